@@ -1,0 +1,4 @@
+//! Meshrow's replication protocol and merge rule. Nothing here touches a socket, a clock or a
+//! disk, so the node and the simulator run the same code.
+
+pub mod ids;

@@ -1,0 +1,196 @@
+//! What a node tells operators: health, status, members, contents and stranded writes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The reply to `GET /v1/health` from a node that answers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Health {
+    pub state: State,
+    /// Why the state is not `ready`.
+    pub reason: Option<String>,
+}
+
+/// Whether a node answers, and on what footing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// Opening its directory, or looking for its peers.
+    #[default]
+    Starting,
+    /// Getting what its peers held when it started.
+    CatchingUp,
+    Ready,
+    /// Serving from an intact directory, though no peer has answered.
+    Alone,
+    /// Serving reads only, until its disk takes writes again.
+    ReadOnly,
+    Stopping,
+}
+
+impl State {
+    /// The name used in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::CatchingUp => "catching_up",
+            Self::Ready => "ready",
+            Self::Alone => "alone",
+            Self::ReadOnly => "read_only",
+            Self::Stopping => "stopping",
+        }
+    }
+}
+
+/// The reply to `GET /v1/status`, which a node gives in every state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    pub name: String,
+    pub region: String,
+    pub state: State,
+    /// Why the state is not `ready`.
+    pub reason: Option<String>,
+    /// The program's version.
+    pub version: String,
+    /// The SQLite file, which other programs may open read-only.
+    pub db_path: String,
+    pub pid: u32,
+    pub uptime_seconds: f64,
+    pub fleet: String,
+    pub member: String,
+    pub origin: String,
+    /// Equal on nodes that hold the same writes.
+    pub holdings: String,
+    /// The number of the last decree applied.
+    pub decree: u64,
+    /// Delete markers held.
+    pub markers: u64,
+    /// The prune point, in microseconds since the Unix epoch.
+    pub prune_point: u64,
+    /// Names of the members whose silence holds the prune point back.
+    pub pruning_held_by: Vec<String>,
+    /// Transactions known of but not yet applied.
+    pub backlog: u64,
+    /// Stranded transactions kept on this node.
+    pub stranded: u64,
+    pub peers: Vec<Peer>,
+    pub counters: Counters,
+}
+
+/// Another node, as this one sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Peer {
+    pub name: String,
+    pub region: String,
+    /// Its peer address.
+    pub address: String,
+    /// Its HTTP URL.
+    pub http: String,
+    pub alive: bool,
+}
+
+/// Totals since the process started, except the sizes `rss_anon_bytes` and `db_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counters {
+    pub cpu_micros: u64,
+    pub rss_anon_bytes: u64,
+    pub peer_bytes_in: u64,
+    pub peer_bytes_out: u64,
+    pub peer_frames_in: u64,
+    pub peer_frames_out: u64,
+    pub disk_write_bytes: u64,
+    pub rows_applied: u64,
+    pub db_bytes: u64,
+}
+
+/// The reply to `GET /v1/members`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    pub members: Vec<Member>,
+}
+
+/// One data directory of the fleet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Member {
+    pub id: String,
+    pub name: String,
+    pub region: String,
+    /// Its peer address.
+    pub address: String,
+    pub voter: bool,
+    pub alive: bool,
+    /// The clock of its last report, in microseconds since the Unix epoch.
+    pub last_report: u64,
+    pub holds_pruning: bool,
+}
+
+/// The reply to `POST /v1/members/{name or id}/retire`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retired {
+    pub id: String,
+    pub name: String,
+    pub token: String,
+}
+
+/// The reply to `GET /v1/digest`: a scan of one node's contents at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// A hash of the schema.
+    pub schema: String,
+    pub tables: BTreeMap<String, TableDigest>,
+}
+
+/// One table's contents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDigest {
+    pub rows: u64,
+    pub hash: String,
+}
+
+/// The reply to `GET /v1/verify`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verify {
+    /// Every member answered, and all hold the same contents.
+    pub identical: bool,
+    pub nodes: Vec<VerifiedNode>,
+}
+
+/// One member's part in a [`Verify`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VerifiedNode {
+    pub name: String,
+    pub digest: Option<Digest>,
+    /// Why there is no digest.
+    pub error: Option<String>,
+    /// Tables that differ from the most common contents, and `(schema)` if that does.
+    pub differs: Vec<String>,
+}
+
+/// The reply to `GET /v1/stranded`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stranded {
+    pub transactions: Vec<StrandedTransaction>,
+}
+
+/// A write that this node held and the fleet closed out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StrandedTransaction {
+    pub token: String,
+    /// When it was written, in microseconds since the Unix epoch.
+    pub time: u64,
+    pub bytes: u64,
+}
+
+/// The reply to `POST /v1/stranded/replay` and `POST /v1/stranded/discard`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StrandedOutcome {
+    /// How many transactions were replayed or discarded.
+    pub transactions: u64,
+}

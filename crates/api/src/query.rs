@@ -1,0 +1,36 @@
+//! The lines of a query's reply.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// One line of the reply to a query or a subscription.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryEvent {
+    Columns(Vec<String>),
+    /// A row's number, from 1, and its cells.
+    Row(u64, Vec<Value>),
+    /// The result is complete. A reply without this line was cut short.
+    #[serde(rename = "eoq")]
+    EndOfQuery {
+        /// Seconds that the query took.
+        time: f64,
+        /// In a subscription, the last change that the rows include.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        change_id: Option<u64>,
+    },
+    /// In a subscription: what happened, to which row, its cells, and the change's id.
+    Change(ChangeKind, u64, Vec<Value>, u64),
+    /// The query failed after the reply began. Nothing follows.
+    Error(String),
+}
+
+/// What happened to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Insert,
+    Update,
+    Delete,
+}

@@ -1,0 +1,172 @@
+//! One SQL statement with its parameters, in any of its four JSON forms.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Value;
+
+/// Reads from `"sql"`, `["sql", [values]]`, `["sql", {named}]` or
+/// `{"query": "sql", "params": [values]}` (or `"named_params": {named}`).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Statement {
+    pub sql: String,
+    pub params: Params,
+}
+
+/// The values bound to a statement.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Params {
+    Positional(Vec<Value>),
+    Named(BTreeMap<String, Value>),
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self::Positional(Vec::new())
+    }
+}
+
+impl Statement {
+    pub fn new(sql: impl Into<String>, params: impl IntoIterator<Item = Value>) -> Self {
+        Self { sql: sql.into(), params: Params::Positional(params.into_iter().collect()) }
+    }
+}
+
+impl From<&str> for Statement {
+    fn from(sql: &str) -> Self {
+        Self::new(sql, [])
+    }
+}
+
+impl From<String> for Statement {
+    fn from(sql: String) -> Self {
+        Self::new(sql, [])
+    }
+}
+
+impl Serialize for Statement {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.params {
+            Params::Positional(values) if values.is_empty() => self.sql.serialize(serializer),
+            params => (&self.sql, params).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Statement {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(StatementVisitor)
+    }
+}
+
+impl<'de> Deserialize<'de> for Params {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ParamsVisitor)
+    }
+}
+
+/// The form with named fields. A misspelt field would otherwise drop its parameters unseen.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Verbose {
+    query: String,
+    params: Option<Vec<Value>>,
+    named_params: Option<BTreeMap<String, Value>>,
+}
+
+struct StatementVisitor;
+
+impl<'de> Visitor<'de> for StatementVisitor {
+    type Value = Statement;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(r#"a statement: "sql", ["sql", parameters] or {"query": "sql", ...}"#)
+    }
+
+    fn visit_str<E: de::Error>(self, sql: &str) -> Result<Statement, E> {
+        Ok(sql.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Statement, A::Error> {
+        let sql = seq.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let params = seq.next_element::<Option<Params>>()?.flatten().unwrap_or_default();
+        if seq.next_element::<IgnoredAny>()?.is_some() {
+            return Err(de::Error::custom(r#"parameters go in one array: ["sql", [a, b]]"#));
+        }
+        Ok(Statement { sql, params })
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Statement, A::Error> {
+        let verbose = Verbose::deserialize(MapAccessDeserializer::new(map))?;
+        let named = verbose.named_params.filter(|named| !named.is_empty());
+        let params = match (verbose.params.unwrap_or_default(), named) {
+            (values, None) => Params::Positional(values),
+            (values, Some(named)) if values.is_empty() => Params::Named(named),
+            _ => return Err(de::Error::custom("give `params` or `named_params`, not both")),
+        };
+        Ok(Statement { sql: verbose.query, params })
+    }
+}
+
+struct ParamsVisitor;
+
+impl<'de> Visitor<'de> for ParamsVisitor {
+    type Value = Params;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("parameters: an array of values, or an object of values by name")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, seq: A) -> Result<Params, A::Error> {
+        Deserialize::deserialize(SeqAccessDeserializer::new(seq)).map(Params::Positional)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Params, A::Error> {
+        Deserialize::deserialize(MapAccessDeserializer::new(map)).map(Params::Named)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(json: &str) -> Result<Statement, String> {
+        serde_json::from_str(json).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn all_four_forms_are_read_and_written_back() {
+        let positional = Statement::new("s", [1.into(), "x".into()]);
+        let named =
+            Statement { sql: "s".into(), params: Params::Named([(":a".into(), 1.into())].into()) };
+        for (json, expected) in [
+            (r#""s""#, &"s".into()),
+            (r#"["s", [1, "x"]]"#, &positional),
+            (r#"["s", {":a": 1}]"#, &named),
+            (r#"{"query": "s", "params": [1, "x"], "named_params": null}"#, &positional),
+            (r#"{"query": "s", "params": [], "named_params": {":a": 1}}"#, &named),
+        ] {
+            assert_eq!(&read(json).unwrap(), expected);
+            assert_eq!(&read(&serde_json::to_string(expected).unwrap()).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn a_misshapen_statement_is_told_what_is_expected() {
+        for (json, hint) in [
+            ("7", "a statement"),
+            (r#"["s", 1]"#, "an array of values"),
+            (r#"["s", [1], [2]]"#, "one array"),
+            (r#"{"query": "s", "parms": []}"#, "unknown field `parms`"),
+            (r#"{"query": "s", "params": [1], "named_params": {"a": 1}}"#, "not both"),
+        ] {
+            let error = read(json).unwrap_err();
+            assert!(error.contains(hint), "{json}: {error}");
+        }
+    }
+}

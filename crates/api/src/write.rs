@@ -1,0 +1,43 @@
+//! Replies to writes and schema changes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// The reply to `POST /v1/transactions`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteReply {
+    /// One result for each statement.
+    pub results: Vec<StatementResult>,
+    /// Seconds from request to reply.
+    pub time: f64,
+    /// The transaction's number at its origin. Absent if it changed nothing.
+    pub version: Option<u64>,
+    /// The transaction's origin.
+    pub actor_id: Option<String>,
+    /// Pass as `?after=` to any node to read this write there.
+    #[serde(default)]
+    pub token: String,
+}
+
+/// What one statement of a transaction did.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatementResult {
+    pub rows_affected: u64,
+    pub time: f64,
+    /// Empty unless the statement returns rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Vec<Vec<Value>>>,
+}
+
+/// The reply to `POST /v1/migrations`, with one result for each DDL statement.
+pub type MigrationReply = WriteReply;
+
+/// The reply to `GET /v1/schema`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SchemaReply {
+    /// `CREATE` statements that make the live schema, in an order that runs.
+    pub statements: Vec<String>,
+}

@@ -1,0 +1,103 @@
+//! The bytes of a segment's header and of a record's header. All numbers are little-endian.
+
+use bytes::{Buf, BufMut};
+use meshrow_core::ids::{OriginId, TxnId};
+
+use crate::{Error, Position};
+
+const MAGIC: &[u8; 8] = b"MESHLOG\n";
+const VERSION: u32 = 1;
+
+pub const SEGMENT_HEADER: u64 = 32;
+pub const RECORD_HEADER: usize = 36;
+/// The most bytes that a record's payload and note may have together.
+pub const MAX_RECORD: usize = 1 << 30;
+
+pub fn encode_segment_header(log_id: u64, start: Position) -> Vec<u8> {
+    let mut out = MAGIC.to_vec();
+    out.put_u32_le(VERSION);
+    out.put_u64_le(log_id);
+    out.put_u64_le(start);
+    out.put_u32_le(crc32fast::hash(&out));
+    out
+}
+
+/// Checks the header of the segment that begins at `start`, and returns its log's id.
+pub fn decode_segment_header(bytes: &[u8], start: Position) -> Result<u64, Error> {
+    let intact = bytes.len() == SEGMENT_HEADER as usize
+        && bytes.starts_with(MAGIC)
+        && bytes[28..] == crc32fast::hash(&bytes[..28]).to_le_bytes();
+    if !intact {
+        return Err(Error::Damaged(start));
+    }
+    let mut fields = &bytes[MAGIC.len()..];
+    match (fields.get_u32_le(), fields.get_u64_le(), fields.get_u64_le()) {
+        (version, ..) if version > VERSION => Err(Error::NewerFormat(version)),
+        (_, log_id, written) if written == start => Ok(log_id),
+        _ => Err(Error::Damaged(start)),
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RecordHeader {
+    pub id: TxnId,
+    pub payload_len: u32,
+    pub note_len: u32,
+    pub body_crc: u32,
+    /// The offset up to which the segment was synced when this record was written. It proves
+    /// that a bad record before that offset is damage and not a torn write.
+    pub synced: u32,
+}
+
+impl RecordHeader {
+    pub fn body_len(&self) -> usize {
+        self.payload_len as usize + self.note_len as usize
+    }
+
+    pub fn record_len(&self) -> u64 {
+        (RECORD_HEADER + self.body_len()) as u64
+    }
+
+    pub fn encode(&self, log_id: u64, at: Position) -> [u8; RECORD_HEADER] {
+        let mut bytes = [0; RECORD_HEADER];
+        let mut fields = &mut bytes[4..];
+        fields.put_u32_le(self.payload_len);
+        fields.put_u32_le(self.note_len);
+        fields.put_u32_le(self.body_crc);
+        fields.put_u32_le(self.synced);
+        fields.put_u64_le(self.id.origin.0);
+        fields.put_u64_le(self.id.version);
+        let crc = header_crc(&bytes[4..], log_id, at);
+        bytes[..4].copy_from_slice(&crc.to_le_bytes());
+        bytes
+    }
+
+    /// Reads the header at the front of `bytes`, if an intact one is there.
+    pub fn decode(bytes: &[u8], log_id: u64, at: Position) -> Option<Self> {
+        let (crc, body) = bytes.get(..RECORD_HEADER)?.split_at(4);
+        let mut fields = body;
+        let header = Self {
+            payload_len: fields.get_u32_le(),
+            note_len: fields.get_u32_le(),
+            body_crc: fields.get_u32_le(),
+            synced: fields.get_u32_le(),
+            id: TxnId { origin: OriginId(fields.get_u64_le()), version: fields.get_u64_le() },
+        };
+        let intact = u64::from(header.synced) >= SEGMENT_HEADER
+            && header.body_len() <= MAX_RECORD
+            && crc == header_crc(body, log_id, at).to_le_bytes();
+        intact.then_some(header)
+    }
+}
+
+/// The log's id and the position are part of the sum, so that neither stale blocks nor a user's
+/// blob that holds a log can pass for a record.
+fn header_crc(fields: &[u8], log_id: u64, at: Position) -> u32 {
+    crc_of(&[&log_id.to_le_bytes(), &at.to_le_bytes(), fields])
+}
+
+pub fn crc_of(parts: &[&[u8]]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize()
+}

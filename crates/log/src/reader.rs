@@ -1,0 +1,136 @@
+//! Reading synced records, from any thread.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use meshrow_core::ids::OriginId;
+
+use crate::format::SEGMENT_HEADER;
+use crate::index::{self, Part, Want};
+use crate::segment::Segment;
+use crate::{Error, Position, Record};
+
+/// A view of the log's synced records. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Reader(Arc<RwLock<Vec<Part>>>);
+
+/// The answer to a pull.
+#[derive(Debug, Default)]
+pub struct Pulled {
+    /// In log order, which is an order in which they can be applied.
+    pub records: Vec<Record>,
+    /// About how many wanted bytes did not fit. Zero only if nothing remains.
+    pub remaining: u64,
+}
+
+impl Reader {
+    pub(crate) fn new(parts: Vec<Part>) -> Self {
+        Self(Arc::new(RwLock::new(parts)))
+    }
+
+    /// The segments, oldest first. There is always one.
+    pub(crate) fn parts(&self) -> RwLockReadGuard<'_, Vec<Part>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn parts_mut(&self) -> RwLockWriteGuard<'_, Vec<Part>> {
+        self.0.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Where the oldest kept segment begins.
+    pub fn start(&self) -> Position {
+        self.parts().first().map_or(0, |part| part.segment.start)
+    }
+
+    /// Where the synced records end.
+    pub fn end(&self) -> Position {
+        self.parts().last().map_or(0, Part::end)
+    }
+
+    /// The newest version of `origin` that the log has.
+    pub fn last_version(&self, origin: OriginId) -> Option<u64> {
+        self.parts().iter().rev().find_map(|part| part.last_version(origin))
+    }
+
+    /// Reads wanted records until their payloads reach `budget` bytes.
+    ///
+    /// Returns `None` if any wanted version is gone: trimmed, never logged here, or damaged.
+    pub fn pull(&self, wants: &[Want], budget: u64) -> Option<Pulled> {
+        let plan = index::plan(&self.parts(), wants, budget)?;
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for (segment, mut offsets) in plan.stops {
+            offsets.sort_unstable();
+            offsets.dedup();
+            for offset in offsets {
+                if bytes >= budget {
+                    break;
+                }
+                let (record, _) = segment
+                    .read(offset.into())
+                    .inspect_err(|error| tracing::error!("cannot serve a peer: {error}"))
+                    .ok()?;
+                bytes += record.payload.len() as u64;
+                records.push(record);
+            }
+        }
+        let left = plan.count - records.len() as u64;
+        let remaining = if left == 0 { 0 } else { plan.bytes.saturating_sub(bytes).max(left) };
+        Some(Pulled { records, remaining })
+    }
+
+    /// The record at a position that [`crate::Log::append`] returned.
+    pub fn read(&self, at: Position) -> Result<Record, Error> {
+        self.replay(at)?.next().ok_or(Error::OutOfRange(at))?.map(|(_, record)| record)
+    }
+
+    /// Every record from `from`, a position between records, to the present end.
+    pub fn replay(&self, from: Position) -> Result<Replay, Error> {
+        if from < self.start() || from > self.end() {
+            return Err(Error::OutOfRange(from));
+        }
+        let parts = self.parts();
+        let ahead = parts.iter().filter(|part| part.end() > from);
+        Ok(Replay { ahead: ahead.map(|part| (part.segment.clone(), part.len)).collect(), at: from })
+    }
+
+    /// The records of the newest segments that together have at least `bytes`.
+    pub fn recent(&self, bytes: u64) -> Replay {
+        let from = self.end().saturating_sub(bytes);
+        let parts = self.parts();
+        let ahead = parts.iter().filter(|part| part.end() > from);
+        Replay { ahead: ahead.map(|part| (part.segment.clone(), part.len)).collect(), at: 0 }
+    }
+}
+
+/// Records in log order, each with the position after it. It ends after the first error, and
+/// trimming does not disturb it.
+#[derive(Debug)]
+pub struct Replay {
+    ahead: VecDeque<(Arc<Segment>, u64)>,
+    at: Position,
+}
+
+impl Iterator for Replay {
+    type Item = Result<(Position, Record), Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let (segment, len) = self.ahead.front()?;
+            let offset = self.at.saturating_sub(segment.start).max(SEGMENT_HEADER);
+            if offset >= *len {
+                self.ahead.pop_front();
+                continue;
+            }
+            return Some(match segment.read(offset) {
+                Ok((record, record_len)) => {
+                    self.at = segment.start + offset + record_len;
+                    Ok((self.at, record))
+                }
+                Err(error) => {
+                    self.ahead.clear();
+                    Err(error)
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Reading the segments at start: builds the index, and tells a torn tail from damage.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::format::{RECORD_HEADER, RecordHeader, SEGMENT_HEADER};
+use crate::index::Part;
+use crate::segment::{self, Segment};
+use crate::{Error, Position};
+
+const WINDOW: usize = 256 << 10;
+
+/// What opening the log found wrong with it.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// Whether a batch that was never synced, and so never acknowledged, was cut from the end.
+    pub torn: bool,
+    /// Places where synced records no longer read back. Those records count as gone.
+    pub damage: Vec<Position>,
+}
+
+pub struct Scanned {
+    pub parts: Vec<Part>,
+    pub findings: Findings,
+    /// The offset of the last batch in the last segment. Its sync may never have finished.
+    pub last_batch: u64,
+}
+
+/// Scans the segments in `dir`, or returns `None` if there are none.
+pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
+    let starts = match segment::list(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        other => other?,
+    };
+    let Some(&newest) = starts.last() else { return Ok(None) };
+    let newest = Segment::open(dir, newest)?;
+    let (mut parts, mut findings) = (Vec::new(), Findings::default());
+    for pair in starts.windows(2) {
+        match Segment::open(dir, pair[0]) {
+            Ok(segment) if segment.log_id == newest.log_id => {
+                parts.push(scan_sealed(segment, pair[1] - pair[0], &mut findings)?);
+            }
+            // Replay must not step over the hole, so what came before it is let go as well.
+            Ok(_) | Err(Error::Damaged(_)) => {
+                findings.damage.push(pair[0]);
+                parts.clear();
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let (part, last_batch) = scan_newest(newest, &mut findings)?;
+    parts.push(part);
+    Ok(Some(Scanned { parts, findings, last_batch }))
+}
+
+/// A sealed segment was synced up to where the next begins, so any gap in it is damage. Bodies
+/// are checked when they are read.
+fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Result<Part> {
+    let segment = Arc::new(segment);
+    let mut part = Part::new(segment.clone());
+    let mut walk = Walk::new(&segment, false)?;
+    while let Some((offset, header)) = walk.next()?.filter(|&(offset, _)| offset < len) {
+        admit(&mut part, offset, &header, findings);
+    }
+    if part.len != len {
+        findings.damage.push(part.end());
+    }
+    part.len = len;
+    part.seal();
+    Ok(part)
+}
+
+/// The disk may have saved any subset of the last batch's blocks. So a gap is a torn write unless
+/// a later record says that the file had been synced past it.
+fn scan_newest(segment: Segment, findings: &mut Findings) -> io::Result<(Part, u64)> {
+    let segment = Arc::new(segment);
+    let mut walk = Walk::new(&segment, true)?;
+    let mut records = Vec::new();
+    while let Some(record) = walk.next()? {
+        records.push(record);
+    }
+    let synced = records.last().map_or(SEGMENT_HEADER, |(_, header)| header.synced.into());
+    let mut part = Part::new(segment.clone());
+    for (offset, header) in records {
+        if offset > part.len.max(synced) {
+            break;
+        }
+        admit(&mut part, offset, &header, findings);
+    }
+    if part.len < synced {
+        findings.damage.push(part.end());
+        part.len = synced;
+    }
+    findings.torn = walk.written_to > part.len;
+    Ok((part, synced))
+}
+
+fn admit(part: &mut Part, offset: u64, header: &RecordHeader, findings: &mut Findings) {
+    if offset != part.len {
+        findings.damage.push(part.end());
+    }
+    part.add(header.id, offset as u32, header.payload_len);
+    part.len = offset + header.record_len();
+}
+
+/// Finds each intact record of a segment, stepping over whatever lies between them.
+struct Walk<'a> {
+    segment: &'a Segment,
+    check_bodies: bool,
+    file_len: u64,
+    offset: u64,
+    window: Vec<u8>,
+    window_at: u64,
+    /// The end of the last byte seen that is not padding.
+    written_to: u64,
+}
+
+impl<'a> Walk<'a> {
+    fn new(segment: &'a Segment, check_bodies: bool) -> io::Result<Self> {
+        let file_len = segment.file.metadata()?.len().min(u32::MAX.into());
+        let (offset, window) = (SEGMENT_HEADER, Vec::new());
+        Ok(Self { segment, check_bodies, file_len, offset, window, window_at: 0, written_to: 0 })
+    }
+
+    fn next(&mut self) -> io::Result<Option<(u64, RecordHeader)>> {
+        let (log_id, start) = (self.segment.log_id, self.segment.start);
+        while self.offset < self.file_len {
+            let offset = self.offset;
+            let front = self.bytes(offset, RECORD_HEADER)?;
+            let Some(header) = RecordHeader::decode(front, log_id, start + offset) else {
+                if front.first().is_some_and(|&byte| byte != 0) {
+                    self.written_to = offset + 1;
+                }
+                self.offset += 1;
+                continue;
+            };
+            self.offset += header.record_len();
+            self.written_to = self.offset;
+            if self.offset <= self.file_len && self.body_is_intact(offset, &header)? {
+                return Ok(Some((offset, header)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn body_is_intact(&mut self, offset: u64, header: &RecordHeader) -> io::Result<bool> {
+        if !self.check_bodies {
+            return Ok(true);
+        }
+        let mut hasher = crc32fast::Hasher::new();
+        let end = offset + header.record_len();
+        for at in (offset + RECORD_HEADER as u64..end).step_by(WINDOW) {
+            hasher.update(self.bytes(at, WINDOW.min((end - at) as usize))?);
+        }
+        Ok(hasher.finalize() == header.body_crc)
+    }
+
+    /// Up to `len` bytes at `offset`: fewer only at the end of the file.
+    fn bytes(&mut self, offset: u64, len: usize) -> io::Result<&[u8]> {
+        let wanted_end = (offset + len as u64).min(self.file_len);
+        if offset < self.window_at || wanted_end > self.window_at + self.window.len() as u64 {
+            self.window.resize(WINDOW, 0);
+            let got = segment::read_up_to(&self.segment.file, &mut self.window, offset)?;
+            self.window.truncate(got);
+            self.window_at = offset;
+        }
+        let rest = &self.window[(offset - self.window_at) as usize..];
+        Ok(&rest[..len.min(rest.len())])
+    }
+}

@@ -1,0 +1,255 @@
+//! Appending, syncing and trimming.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, mem};
+
+use meshrow_core::ids::TxnId;
+
+use crate::format::{self, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
+use crate::index::Part;
+use crate::scan::{self, Findings};
+use crate::segment::{self, Segment};
+use crate::{Error, Faults, Position, Reader, files};
+
+/// Records are gathered into writes of about this size.
+const BUFFER: usize = 256 << 10;
+/// The file is extended by this many zeros at a time. A sync that overwrites them changes no
+/// metadata, so it skips the file system's journal.
+const PADDING: usize = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A segment that has reached this size is sealed before the next batch.
+    pub segment_bytes: u64,
+    pub faults: Faults,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { segment_bytes: 8 << 20, faults: Faults::default() }
+    }
+}
+
+/// The writing end of the log. After any error from a write, call [`Log::abandon`] and open the
+/// log again.
+#[derive(Debug)]
+pub struct Log {
+    dir: PathBuf,
+    options: Options,
+    reader: Reader,
+    active: Arc<Segment>,
+    /// Offsets in the active segment: the ends of what is synced, written and allocated.
+    synced: u64,
+    written: u64,
+    padded: u64,
+    buffer: Vec<u8>,
+    /// The id, offset and payload length of each record that awaits a sync.
+    batch: Vec<(TxnId, u32, u32)>,
+    abandoned: bool,
+}
+
+impl Log {
+    /// Starts an empty log in `dir`, removing any log that is there.
+    pub fn create(dir: &Path, log_id: u64, options: Options) -> Result<Self, Error> {
+        fs::create_dir_all(dir)?;
+        for start in segment::list(dir)? {
+            fs::remove_file(segment::path(dir, start))?;
+        }
+        files::sync_dir(dir)?;
+        let segment = Segment::create(dir, log_id, 0)?;
+        files::sync_dir(dir.parent().unwrap_or(dir))?;
+        Ok(Self::resume(dir, options, vec![Part::new(Arc::new(segment))]))
+    }
+
+    /// Opens the log in `dir`, if there is one, and cuts a torn tail. All that it then shows is
+    /// durable.
+    pub fn open(dir: &Path, options: Options) -> Result<Option<(Self, Findings)>, Error> {
+        let Some(scanned) = scan::scan(dir)? else { return Ok(None) };
+        let log = Self::resume(dir, options, scanned.parts);
+        log.active.file.set_len(log.synced)?;
+        log.write_again(scanned.last_batch)?;
+        log.sync_file()?;
+        Ok(Some((log, scanned.findings)))
+    }
+
+    fn resume(dir: &Path, options: Options, parts: Vec<Part>) -> Self {
+        let newest = &parts[parts.len() - 1];
+        let (active, len) = (newest.segment.clone(), newest.len);
+        Self {
+            dir: dir.to_owned(),
+            options,
+            reader: Reader::new(parts),
+            active,
+            synced: len,
+            written: len,
+            padded: len,
+            buffer: Vec::new(),
+            batch: Vec::new(),
+            abandoned: false,
+        }
+    }
+
+    /// After a failed sync Linux keeps the pages but marks them clean, so they read back well and
+    /// no later sync saves them. Writing them again makes them dirty.
+    fn write_again(&self, from: u64) -> io::Result<()> {
+        let mut block = vec![0; BUFFER];
+        for offset in (from..self.synced).step_by(BUFFER) {
+            let got = segment::read_up_to(&self.active.file, &mut block, offset)?;
+            self.active.file.write_all_at(&block[..got], offset)?;
+        }
+        Ok(())
+    }
+
+    /// The random number that ties this log to its database file.
+    pub fn id(&self) -> u64 {
+        self.active.log_id
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// The position after the last appended record, synced or not.
+    pub fn end(&self) -> Position {
+        self.active.start + self.written + self.buffer.len() as u64
+    }
+
+    /// Adds a record to the batch and returns its position. Nothing is durable before `sync`.
+    pub fn append(&mut self, id: TxnId, payload: &[u8], note: &[u8]) -> Result<Position, Error> {
+        if self.abandoned {
+            return Err(Error::Abandoned);
+        }
+        if self.batch.is_empty() && self.synced >= self.options.segment_bytes {
+            self.roll()?;
+        }
+        let (at, len) = (self.end(), payload.len() + note.len());
+        let offset = at - self.active.start;
+        if len > MAX_RECORD || offset > 2 * MAX_RECORD as u64 {
+            return Err(Error::TooLarge(len));
+        }
+        let header = RecordHeader {
+            id,
+            payload_len: payload.len() as u32,
+            note_len: note.len() as u32,
+            body_crc: format::crc_of(&[payload, note]),
+            synced: self.synced as u32,
+        };
+        self.batch.push((id, offset as u32, header.payload_len));
+        for part in [&header.encode(self.id(), at), payload, note] {
+            self.push(part)?;
+        }
+        Ok(at)
+    }
+
+    fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.buffer.len() + bytes.len() > BUFFER {
+            self.flush()?;
+        }
+        if bytes.len() > BUFFER {
+            return self.write(bytes);
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let mut buffer = mem::take(&mut self.buffer);
+        self.write(&buffer)?;
+        buffer.clear();
+        self.buffer = buffer;
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.options.faults.is_full() {
+            self.active.file.write_all_at(&bytes[..bytes.len() / 2], self.written)?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.active.file.write_all_at(bytes, self.written)?;
+        self.written += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Makes the batch durable and shows it to readers.
+    pub fn sync(&mut self) -> Result<(), Error> {
+        if self.abandoned {
+            return Err(Error::Abandoned);
+        }
+        if self.batch.is_empty() {
+            return Ok(());
+        }
+        self.flush()?;
+        self.pad()?;
+        self.sync_file()?;
+        self.synced = self.written;
+        if let Some(part) = self.reader.parts_mut().last_mut() {
+            self.batch.drain(..).for_each(|(id, offset, len)| part.add(id, offset, len));
+            part.len = self.synced;
+        }
+        Ok(())
+    }
+
+    fn pad(&mut self) -> io::Result<()> {
+        if self.written > self.padded && self.written < self.options.segment_bytes {
+            let len = (self.options.segment_bytes - self.written).min(PADDING as u64);
+            self.active.file.write_all_at(&vec![0; len as usize], self.written)?;
+            self.padded = self.written + len;
+        }
+        Ok(())
+    }
+
+    fn sync_file(&self) -> io::Result<()> {
+        self.options.faults.before_sync()?;
+        self.active.file.sync_data()
+    }
+
+    /// Drops the unsynced batch and refuses further writes. Returns whether the batch is surely
+    /// gone: if not, the next `open` may find any prefix of it.
+    pub fn abandon(&mut self) -> bool {
+        self.abandoned = true;
+        self.batch.is_empty()
+            || self.active.file.set_len(self.synced).and_then(|()| self.sync_file()).is_ok()
+    }
+
+    /// Seals the active segment, which must have no batch open, and starts the next.
+    fn roll(&mut self) -> Result<(), Error> {
+        self.active = Arc::new(Segment::create(&self.dir, self.id(), self.end())?);
+        (self.synced, self.written, self.padded) = (SEGMENT_HEADER, SEGMENT_HEADER, SEGMENT_HEADER);
+        let mut parts = self.reader.parts_mut();
+        parts.last_mut().map(Part::seal);
+        parts.push(Part::new(self.active.clone()));
+        Ok(())
+    }
+
+    /// Syncs, and starts a new segment. Returns the position before which `trim` can then remove
+    /// every record.
+    pub fn seal(&mut self) -> Result<Position, Error> {
+        self.sync()?;
+        self.roll()?;
+        Ok(self.active.start)
+    }
+
+    /// The position up to which `trim` must go for the log to have at most about `max_bytes`, if
+    /// it has more.
+    pub fn excess(&self, max_bytes: u64) -> Option<Position> {
+        let (parts, end) = (self.reader.parts(), self.end());
+        let sealed = parts[..parts.len() - 1].iter();
+        sealed.take_while(|part| end - part.end() >= max_bytes).last().map(Part::end)
+    }
+
+    /// Removes the sealed segments that end at or before `position`.
+    pub fn trim(&mut self, position: Position) -> io::Result<()> {
+        let mut parts = self.reader.parts_mut();
+        let count = parts[..parts.len() - 1].partition_point(|part| part.end() <= position);
+        let removed: Vec<_> = parts.drain(..count).collect();
+        drop(parts);
+        let kept = self.reader.start();
+        for start in segment::list(&self.dir)?.into_iter().take_while(|&start| start < kept) {
+            fs::remove_file(segment::path(&self.dir, start))?;
+        }
+        drop(removed);
+        Ok(())
+    }
+}

@@ -1,0 +1,261 @@
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use meshrow_core::ids::{OriginId, TxnId};
+use meshrow_log::{Error, Findings, Log, Options, Record, Want};
+
+fn id(origin: u64, version: u64) -> TxnId {
+    TxnId { origin: OriginId(origin), version }
+}
+
+fn want(origin: u64, after: u64, up_to: u64) -> Want {
+    Want { origin: OriginId(origin), after, up_to }
+}
+
+fn payload(id: TxnId) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(id.origin.0 << 32 | id.version);
+    (0..rng.usize(1..400)).map(|_| rng.u8(1..)).collect()
+}
+
+fn small() -> Options {
+    Options { segment_bytes: 4096, ..Options::default() }
+}
+
+fn write_batch(log: &mut Log, ids: impl IntoIterator<Item = TxnId>) -> Vec<u64> {
+    let positions = ids.into_iter().map(|id| log.append(id, &payload(id), b"").unwrap()).collect();
+    log.sync().unwrap();
+    positions
+}
+
+fn ids_of(records: &[Record]) -> Vec<TxnId> {
+    records.iter().inspect(|r| assert_eq!(r.payload, payload(r.id))).map(|r| r.id).collect()
+}
+
+fn contents(log: &Log) -> Vec<TxnId> {
+    let replay = log.reader().replay(log.reader().start()).unwrap();
+    ids_of(&replay.map(|record| record.unwrap().1).collect::<Vec<_>>())
+}
+
+fn segments(dir: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+fn reopen(dir: &Path) -> (Log, Findings) {
+    Log::open(dir, Options::default()).unwrap().unwrap()
+}
+
+#[test]
+fn records_and_notes_come_back_in_order_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(Log::open(dir.path(), small()).unwrap().is_none());
+    let mut log = Log::create(dir.path(), 7, small()).unwrap();
+    let ids: Vec<_> = (1..=200).map(|version| id(1, version)).collect();
+    for batch in ids.chunks(7) {
+        write_batch(&mut log, batch.iter().copied());
+    }
+    let noted = log.append(id(2, 1), &payload(id(2, 1)), b"note").unwrap();
+    log.sync().unwrap();
+    let end = log.end();
+
+    let (log, findings) = reopen(dir.path());
+    assert_eq!((findings, log.id(), log.end()), (Findings::default(), 7, end));
+    assert_eq!(contents(&log)[..200], ids);
+    assert_eq!(log.reader().read(noted).unwrap().note, b"note"[..]);
+    assert!(segments(dir.path()).len() > 5);
+}
+
+#[test]
+fn readers_see_nothing_before_the_sync() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::create(dir.path(), 7, small()).unwrap();
+    log.append(id(1, 1), &vec![1; 1 << 20], b"").unwrap();
+    assert!(log.reader().pull(&[want(1, 0, 1)], 1).is_none());
+    log.sync().unwrap();
+    assert_eq!(log.reader().pull(&[want(1, 0, 1)], 1).unwrap().records.len(), 1);
+}
+
+#[test]
+fn a_record_of_300_megabytes_reads_back_and_outlives_its_segment() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::create(dir.path(), 7, Options::default()).unwrap();
+    let large = payload(id(1, 1))[..1].repeat(300 << 20);
+    let at = log.append(id(1, 1), &large, b"").unwrap();
+    log.sync().unwrap();
+    let (mut log, _) = reopen(dir.path());
+    let record = log.reader().read(at).unwrap();
+    let sealed = log.seal().unwrap();
+    log.trim(sealed).unwrap();
+    assert!(record.payload == large);
+    assert_eq!(segments(dir.path()).len(), 1);
+}
+
+#[test]
+fn pulls_give_exactly_the_wanted_records_in_log_order_within_the_budget() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::create(dir.path(), 7, small()).unwrap();
+    let (mut rng, mut last, mut order) = (fastrand::Rng::with_seed(1), [0; 5], Vec::new());
+    for _ in 0..1000 {
+        let origin = rng.usize(..5).min(rng.usize(..5));
+        last[origin] += 1;
+        order.push(id(origin as u64, last[origin]));
+    }
+    for batch in order.chunks(9) {
+        write_batch(&mut log, batch.iter().copied());
+    }
+    for _ in 0..50 {
+        let mut wants: Vec<_> =
+            (0..5).map(|o| want(o as u64, rng.u64(..=last[o]), rng.u64(..=last[o]))).collect();
+        let is_wanted = |id: &&TxnId| {
+            let want = wants[id.origin.0 as usize];
+            id.version > want.after && id.version <= want.up_to
+        };
+        let expected: Vec<_> = order.iter().filter(is_wanted).copied().collect();
+        let mut got = Vec::new();
+        loop {
+            let pulled = log.reader().pull(&wants, 3000).unwrap();
+            assert!(pulled.records.iter().map(|r| r.payload.len()).sum::<usize>() < 3400);
+            pulled.records.iter().for_each(|r| wants[r.id.origin.0 as usize].after = r.id.version);
+            got.extend(ids_of(&pulled.records));
+            let left: usize = expected[got.len()..].iter().map(|&id| payload(id).len()).sum();
+            assert!(pulled.remaining.abs_diff(left as u64) < 3000, "{pulled:?} against {left}");
+            if pulled.remaining == 0 {
+                break;
+            }
+        }
+        assert_eq!(got, expected);
+    }
+}
+
+#[test]
+fn versions_that_were_trimmed_or_skipped_are_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::create(dir.path(), 7, small()).unwrap();
+    for version in (1..=300).chain(400..=410) {
+        write_batch(&mut log, [id(1, version)]);
+    }
+    assert!(log.excess(1 << 20).is_none());
+    log.trim(log.excess(20_000).unwrap()).unwrap();
+    assert!((20_000..26_000).contains(&(log.end() - log.reader().start())));
+
+    let (log, _) = reopen(dir.path());
+    let served = |after, up_to| log.reader().pull(&[want(1, after, up_to)], u64::MAX).is_some();
+    assert!(served(280, 300) && served(399, 410));
+    assert!(!served(0, 300) && !served(290, 405) && !served(405, 411) && !served(0, u64::MAX));
+    assert!(matches!(log.reader().replay(32), Err(Error::OutOfRange(32))));
+}
+
+#[test]
+fn a_last_batch_torn_anywhere_is_cut_back_to_whole_records() {
+    for seed in 0..150 {
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options { segment_bytes: 16 << 10, ..Options::default() };
+        let mut log = Log::create(dir.path(), seed, options).unwrap();
+        write_batch(&mut log, (1..=5).map(|version| id(1, version)));
+        let last = write_batch(&mut log, (6..=15).map(|version| id(1, version)));
+        let (path, mut rng) = (&segments(dir.path())[0], fastrand::Rng::with_seed(seed));
+        let tear = rng.u64(last[0]..log.end() - 40);
+        match seed % 2 {
+            0 => OpenOptions::new().write(true).open(path).unwrap().set_len(tear).unwrap(),
+            _ => overwrite(path, tear, &[0; 40]),
+        }
+
+        let (mut log, findings) = reopen(dir.path());
+        assert_eq!(findings.damage, []);
+        let kept = contents(&log).len() as u64;
+        assert_eq!(kept, 4 + last.iter().filter(|&&at| at <= tear).count() as u64, "seed {seed}");
+        write_batch(&mut log, [id(2, 1)]);
+        let (log, findings) = reopen(dir.path());
+        assert_eq!((contents(&log).len() as u64, findings), (kept + 1, Findings::default()));
+    }
+}
+
+#[test]
+fn damage_in_the_middle_is_reported_and_never_served() {
+    for (options, into_record) in [(Options::default(), 3), (Options::default(), 36), (small(), 9)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log::create(dir.path(), 7, options).unwrap();
+        let at: Vec<_> = (1..=60).flat_map(|v| write_batch(&mut log, [id(1, v)])).collect();
+        let path = &segments(dir.path())[0];
+        let byte = fs::read(path).unwrap()[(at[2] + into_record) as usize];
+        overwrite(path, at[2] + into_record, &[byte ^ 4]);
+        assert!(log.reader().pull(&[want(1, 0, 60)], u64::MAX).is_none());
+
+        let (log, findings) = reopen(dir.path());
+        assert_eq!(findings, Findings { torn: false, damage: vec![at[2]] });
+        assert!(log.reader().pull(&[want(1, 0, 60)], u64::MAX).is_none());
+        assert_eq!(log.reader().pull(&[want(1, 3, 60)], u64::MAX).unwrap().records.len(), 57);
+        let last = log.reader().replay(0).unwrap().last().unwrap();
+        assert!(matches!(last, Err(Error::Damaged(position)) if position == at[2]));
+    }
+}
+
+#[test]
+fn a_failed_batch_is_surely_gone_only_if_cutting_it_was_synced() {
+    for (full, failing_syncs, surely_gone) in [(true, 0, true), (false, 1, true), (false, 2, false)]
+    {
+        let (dir, options) = (tempfile::tempdir().unwrap(), small());
+        let mut log = Log::create(dir.path(), 7, options.clone()).unwrap();
+        write_batch(&mut log, [id(1, 1)]);
+        options.faults.fill_disk(full);
+        options.faults.fail_syncs(failing_syncs);
+        log.append(id(1, 2), &payload(id(1, 2)), b"").unwrap();
+        assert!(log.sync().is_err());
+        assert!(log.reader().pull(&[want(1, 1, 2)], 1).is_none());
+        assert_eq!(log.abandon(), surely_gone);
+        assert!(matches!(log.append(id(1, 2), b"", b""), Err(Error::Abandoned)));
+        assert_eq!(contents(&reopen(dir.path()).0), [id(1, 1)]);
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    Log::create(dir.path(), 7, small()).unwrap();
+    let path = &segments(dir.path())[0];
+    overwrite(path, 8, &2u32.to_le_bytes());
+    overwrite(path, 28, &crc32fast::hash(&fs::read(path).unwrap()[..28]).to_le_bytes());
+    assert!(matches!(Log::open(dir.path(), small()), Err(Error::NewerFormat(2))));
+}
+
+#[test]
+fn mangled_files_never_panic_and_never_yield_a_record_that_was_not_written() {
+    let seeds = std::env::var("MESHROW_FUZZ_SEEDS").map_or(200, |text| text.parse().unwrap());
+    for seed in 0..seeds {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let mut log = Log::create(dir.path(), seed, small()).unwrap();
+        for batch in 0..4 {
+            write_batch(&mut log, (1..=12).map(|n| id(1, batch * 12 + n)));
+        }
+        for _ in 0..rng.usize(1..4) {
+            let path = rng.choice(segments(dir.path())).unwrap();
+            let mut bytes = fs::read(&path).unwrap();
+            let (a, b) = (rng.usize(..=bytes.len()), rng.usize(..=bytes.len()));
+            let (from, to) = (a.min(b), a.max(b));
+            match rng.u8(..5) {
+                0 => bytes.truncate(to),
+                1 => rng.fill(&mut bytes[from..to]),
+                2 => bytes.copy_within(from..to, rng.usize(..=from)),
+                3 => drop(bytes.drain(from..to)),
+                _ => bytes[from..to].iter_mut().take(1).for_each(|byte| *byte ^= 1 << rng.u8(..8)),
+            }
+            fs::write(path, bytes).unwrap();
+        }
+        let Ok(Some((log, _))) = Log::open(dir.path(), small()) else { continue };
+        let replay = log.reader().replay(log.reader().start()).unwrap();
+        let replayed = ids_of(&replay.flatten().map(|(_, record)| record).collect::<Vec<_>>());
+        assert!(replayed.windows(2).all(|pair| pair[0].version + 1 == pair[1].version), "{seed}");
+        for version in 1..=48 {
+            if let Some(pulled) = log.reader().pull(&[want(1, version - 1, version)], 1) {
+                assert_eq!(ids_of(&pulled.records), [id(1, version)]);
+            }
+        }
+    }
+}

@@ -2,3 +2,4 @@
 //! disk, so the node and the simulator run the same code.
 
 pub mod ids;
+pub mod rows;

@@ -1,0 +1,331 @@
+//! The bytes of a transaction's effects, laid out in `docs/formats.md`.
+//!
+//! Every node receives every effect, so they are small: an effect names its table and columns
+//! only when they differ from the previous effect's, and a value may refer to the previous
+//! effect's value in the same place.
+
+use super::{Effect, Op, Value, put_varint, take_varint};
+
+const SAME_SHAPE: u64 = 0;
+/// SQLite's own limit on a table's columns.
+const MAX_COLUMNS: u64 = 2000;
+
+const NULL: u8 = 0;
+const REPEAT: u8 = 1;
+const REAL: u8 = 2;
+/// A real that is a whole number of hundredths.
+const CENTS: u8 = 3;
+const LONG_TEXT: u8 = 4;
+const BLOB: u8 = 5;
+/// Text that ends in lower-case hex digits, as ids and hashes do, packed two to a byte.
+const HEX_TEXT: u8 = 6;
+/// This and the next seven: a zigzag integer in one to eight bytes.
+const INTEGER: u8 = 8;
+/// This and the next 111: the integers from zero.
+const SMALL_INTEGER: u8 = 16;
+/// This and up: text of up to 127 bytes.
+const SHORT_TEXT: u8 = 128;
+
+/// Shorter runs of hex digits do not pay for their two lengths.
+const MIN_HEX_PAIRS: usize = 4;
+/// Longer values are never repeats, so that a few bytes cannot stand for gigabytes.
+const MAX_REPEAT_BYTES: usize = 256;
+
+/// Bytes that no [`EffectWriter`] wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a transaction's row changes are malformed")]
+pub struct DecodeError;
+
+/// Encodes one transaction's effects.
+pub fn encode(effects: impl IntoIterator<Item = Effect>) -> Vec<u8> {
+    let (mut writer, mut out) = (EffectWriter::default(), Vec::new());
+    effects.into_iter().for_each(|effect| writer.write(effect, &mut out));
+    out
+}
+
+/// Decodes a whole transaction. [`EffectReader`] does so in bounded memory.
+pub fn decode(bytes: &[u8]) -> Result<Vec<Effect>, DecodeError> {
+    let (mut reader, mut effects) = (EffectReader::new(bytes), Vec::new());
+    while let Some(effect) = reader.read()? {
+        effects.push(effect.clone());
+    }
+    Ok(effects)
+}
+
+/// Encodes one transaction's effects, one at a time.
+#[derive(Default)]
+pub struct EffectWriter {
+    previous: Option<Effect>,
+}
+
+impl EffectWriter {
+    pub fn write(&mut self, effect: Effect, out: &mut Vec<u8>) {
+        let previous = self.previous.as_ref().filter(|previous| same_shape(previous, &effect));
+        match previous {
+            Some(_) => put_varint(out, SAME_SHAPE),
+            None => put_shape(out, &effect),
+        }
+        let mut earlier = previous.into_iter().flat_map(values);
+        for value in values(&effect) {
+            if earlier.next() == Some(value) && may_repeat(value) {
+                out.push(REPEAT);
+            } else {
+                put_value(out, value);
+            }
+        }
+        drop(earlier);
+        self.previous = Some(effect);
+    }
+}
+
+/// Decodes one transaction's effects, one at a time, reusing its buffers.
+pub struct EffectReader<'a> {
+    input: &'a [u8],
+    effect: Effect,
+    started: bool,
+}
+
+impl<'a> EffectReader<'a> {
+    pub fn new(input: &'a [u8]) -> Self {
+        Self { input, effect: Effect::default(), started: false }
+    }
+
+    pub fn read(&mut self) -> Result<Option<&Effect>, DecodeError> {
+        if self.input.is_empty() {
+            return Ok(None);
+        }
+        self.advance().ok_or(DecodeError)?;
+        Ok(Some(&self.effect))
+    }
+
+    fn advance(&mut self) -> Option<()> {
+        let head = take_varint(&mut self.input)?;
+        let repeats = head == SAME_SHAPE && self.started;
+        if !repeats {
+            take_shape(&mut self.input, head, &mut self.effect)?;
+        }
+        self.started = true;
+        let Effect { key, cells, .. } = &mut self.effect;
+        for value in key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)) {
+            if repeats && self.input.first() == Some(&REPEAT) && may_repeat(value) {
+                self.input = &self.input[1..];
+            } else {
+                take_value(&mut self.input, value)?;
+            }
+        }
+        Some(())
+    }
+}
+
+fn values(effect: &Effect) -> impl Iterator<Item = &Value> {
+    effect.key.iter().chain(effect.cells.iter().map(|(_, value)| value))
+}
+
+fn may_repeat(value: &Value) -> bool {
+    value.as_ref().identity().2.len() <= MAX_REPEAT_BYTES
+}
+
+fn same_shape(a: &Effect, b: &Effect) -> bool {
+    (a.table, a.op, a.key.len()) == (b.table, b.op, b.key.len())
+        && a.cells.iter().map(|cell| cell.0).eq(b.cells.iter().map(|cell| cell.0))
+}
+
+fn put_shape(out: &mut Vec<u8>, effect: &Effect) {
+    let op = match effect.op {
+        Op::Insert => 1,
+        Op::Update => 2,
+        Op::Delete => 3,
+    };
+    put_varint(out, u64::from(effect.table) << 2 | op);
+    put_varint(out, effect.key.len() as u64);
+    put_varint(out, effect.cells.len() as u64);
+    effect.cells.iter().for_each(|(column, _)| put_varint(out, u64::from(*column)));
+}
+
+fn take_shape(input: &mut &[u8], head: u64, effect: &mut Effect) -> Option<()> {
+    effect.op = match head & 3 {
+        1 => Op::Insert,
+        2 => Op::Update,
+        3 => Op::Delete,
+        _ => return None,
+    };
+    effect.table = (head >> 2).try_into().ok()?;
+    let mut count = || take_varint(input).filter(|count| *count <= MAX_COLUMNS);
+    effect.key.resize(count()? as usize, Value::Null);
+    effect.cells.resize(count()? as usize, (0, Value::Null));
+    for (column, _) in &mut effect.cells {
+        *column = take_varint(input)?.try_into().ok()?;
+    }
+    Some(())
+}
+
+fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63).cast_unsigned()
+}
+
+fn unzigzag(bits: u64) -> i64 {
+    (bits >> 1).cast_signed() ^ -(bits & 1).cast_signed()
+}
+
+fn from_cents(cents: i64) -> f64 {
+    cents as f64 / 100.0
+}
+
+pub(super) fn put_value(out: &mut Vec<u8>, value: &Value) {
+    match value {
+        Value::Null => out.push(NULL),
+        Value::Integer(number @ 0..112) => out.push(SMALL_INTEGER + *number as u8),
+        Value::Integer(number) => {
+            let bits = zigzag(*number);
+            let len = 8 - bits.leading_zeros() as usize / 8;
+            out.push(INTEGER + len as u8 - 1);
+            out.extend_from_slice(&bits.to_le_bytes()[..len]);
+        }
+        Value::Real(number) => {
+            let cents = (number * 100.0).round() as i64;
+            if cents.unsigned_abs() < 1 << 48 && from_cents(cents).to_bits() == number.to_bits() {
+                out.push(CENTS);
+                put_varint(out, zigzag(cents));
+            } else {
+                out.push(REAL);
+                out.extend_from_slice(&number.to_le_bytes());
+            }
+        }
+        Value::Text(text) => put_text(out, text),
+        Value::Blob(bytes) => put_bytes(out, BLOB, bytes),
+    }
+}
+
+fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
+    out.push(tag);
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+fn put_text(out: &mut Vec<u8>, text: &[u8]) {
+    let is_hex = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    let pairs = text.iter().rev().take_while(is_hex).count() / 2;
+    if pairs >= MIN_HEX_PAIRS {
+        let (prefix, digits) = text.split_at(text.len() - 2 * pairs);
+        let nibble = |digit: u8| if digit <= b'9' { digit - b'0' } else { digit - b'a' + 10 };
+        put_bytes(out, HEX_TEXT, prefix);
+        put_varint(out, pairs as u64);
+        out.extend(digits.chunks_exact(2).map(|pair| nibble(pair[0]) << 4 | nibble(pair[1])));
+    } else if text.len() < 128 {
+        out.push(SHORT_TEXT + text.len() as u8);
+        out.extend_from_slice(text);
+    } else {
+        put_bytes(out, LONG_TEXT, text);
+    }
+}
+
+fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len: usize = take_varint(input)?.try_into().ok()?;
+    input.split_off(..len)
+}
+
+/// Copies `bytes` into the allocation of the value that they replace.
+fn refill(value: &mut Value, bytes: &[u8]) -> Vec<u8> {
+    let mut buffer = match std::mem::take(value) {
+        Value::Text(buffer) | Value::Blob(buffer) => buffer,
+        _ => Vec::new(),
+    };
+    bytes.clone_into(&mut buffer);
+    buffer
+}
+
+pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
+    *value = match *input.split_off_first()? {
+        NULL => Value::Null,
+        REAL => {
+            let number = f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
+            // SQLite has no NaN: it would store NULL.
+            (!number.is_nan()).then_some(Value::Real(number))?
+        }
+        CENTS => Value::Real(from_cents(unzigzag(take_varint(input)?))),
+        LONG_TEXT => Value::Text(refill(value, take_bytes(input)?)),
+        BLOB => Value::Blob(refill(value, take_bytes(input)?)),
+        HEX_TEXT => {
+            let mut text = refill(value, take_bytes(input)?);
+            let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+            let packed = take_bytes(input)?;
+            text.reserve(2 * packed.len());
+            text.extend(packed.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+            Value::Text(text)
+        }
+        tag @ INTEGER..SMALL_INTEGER => {
+            let (mut bits, len) = ([0; 8], usize::from(tag - INTEGER) + 1);
+            bits[..len].copy_from_slice(input.split_off(..len)?);
+            Value::Integer(unzigzag(u64::from_le_bytes(bits)))
+        }
+        tag @ SMALL_INTEGER..SHORT_TEXT => Value::Integer(i64::from(tag - SMALL_INTEGER)),
+        tag @ SHORT_TEXT.. => {
+            Value::Text(refill(value, input.split_off(..usize::from(tag - SHORT_TEXT))?))
+        }
+        _ => return None,
+    };
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn random_value(rng: &mut fastrand::Rng) -> Value {
+        let len = [0, 3, 9, 127, 128, 300][rng.usize(..6)];
+        match rng.u8(..8) {
+            0 => Value::Null,
+            1 => Value::Integer(rng.i64(..) >> rng.u8(..64)),
+            2 => Value::Integer([i64::MIN, i64::MAX, 0, 111, 112, -1][rng.usize(..6)]),
+            3 => Value::Real(f64::from(rng.i32(..)) / [1.0, 100.0, 7.0][rng.usize(..3)]),
+            4 => Value::Real([-0.0, 0.0, f64::INFINITY, f64::MIN, 1e-320][rng.usize(..5)]),
+            5 => Value::Text((0..len).map(|_| b"0123456789abcdefg"[rng.usize(..17)]).collect()),
+            6 => Value::Text((0..len).map(|_| rng.u8(..)).collect()),
+            _ => Value::Blob(vec![7; len]),
+        }
+    }
+
+    fn random_effects(rng: &mut fastrand::Rng) -> Vec<Effect> {
+        let effect = |_| Effect {
+            table: [0, u32::MAX][rng.usize(..2)],
+            op: [Op::Insert, Op::Update, Op::Delete][rng.usize(..3)],
+            key: vec![random_value(rng)],
+            cells: (0..rng.u32(1..3)).map(|column| (column, random_value(rng))).collect(),
+        };
+        (0..30).map(effect).collect()
+    }
+
+    #[test]
+    fn effects_come_back_bit_for_bit() {
+        for seed in 0..2000 {
+            let effects = random_effects(&mut fastrand::Rng::with_seed(seed));
+            assert_eq!(decode(&encode(effects.clone())), Ok(effects), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn damaged_bytes_decode_or_fail_without_a_panic() {
+        let mut refused = 0;
+        for seed in 0..5000 {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            let mut bytes = encode(random_effects(rng));
+            bytes.truncate(rng.usize(1..=bytes.len()));
+            let at = rng.usize(..bytes.len());
+            bytes[at] = rng.u8(..);
+            refused += usize::from(decode(&bytes).is_err());
+        }
+        assert!(refused > 2500);
+    }
+
+    #[test]
+    fn a_further_row_of_a_report_costs_only_what_differs() {
+        let report = |check: &str, latency: f64| Effect {
+            table: 4,
+            op: Op::Update,
+            key: vec!["svc-0123456789abcdef".into(), check.into()],
+            cells: vec![(3, "passing".into()), (4, latency.into()), (6, 1_799_150_060.into())],
+        };
+        assert_eq!(encode([report("http", 12.5)]).len(), 42);
+        assert_eq!(encode([report("http", 12.5), report("tcp", 3.25)]).len(), 42 + 11);
+    }
+}

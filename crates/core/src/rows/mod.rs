@@ -1,0 +1,20 @@
+//! Row changes: what a transaction carries, and the rule that merges them.
+//!
+//! A transaction's body is a run of [`Effect`]s, never SQL. Every node merges each effect into
+//! its row by the [`RowVersions`] it keeps for that key, so that its tables equal one database
+//! that ran the effects it holds in stamp order. [`Tables`] is that rule over plain maps, for the
+//! simulator and for tests.
+
+mod codec;
+mod effect;
+mod merge;
+mod tables;
+mod value;
+mod varint;
+
+pub use codec::{DecodeError, EffectReader, EffectWriter, decode, encode};
+pub use effect::{Cell, ColumnId, Effect, Op, TableId};
+pub use merge::{Life, RowVersions, Write};
+pub use tables::{Row, RowKey, Tables};
+pub use value::{Value, ValueRef};
+pub use varint::{put_varint, take_varint};

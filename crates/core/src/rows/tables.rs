@@ -1,0 +1,137 @@
+//! The merge rule over plain maps: a replica without SQLite.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use super::{ColumnId, DecodeError, Effect, Op, RowVersions, TableId, Value, Write, decode};
+use crate::ids::{Micros, Stamp};
+
+pub type RowKey = (TableId, Vec<Value>);
+pub type Row = BTreeMap<ColumnId, Value>;
+
+/// Rows and their versions, in memory. Keys are equal only when identical.
+#[derive(Clone, Debug, Default)]
+pub struct Tables {
+    pub rows: BTreeMap<RowKey, Row>,
+    pub versions: BTreeMap<RowKey, RowVersions>,
+}
+
+impl Tables {
+    /// Merges a whole encoded transaction, or nothing of it.
+    pub fn apply(&mut self, stamp: Stamp, rows: &[u8]) -> Result<(), DecodeError> {
+        decode(rows)?.iter().for_each(|effect| self.merge(stamp, effect));
+        Ok(())
+    }
+
+    pub fn merge(&mut self, stamp: Stamp, effect: &Effect) {
+        let key = (effect.table, effect.key.clone());
+        let row = self.rows.get(&key);
+        let versions = self.versions.entry(key.clone());
+        let versions = versions.or_insert_with(|| RowVersions::forgotten(row.is_some()));
+        let read = |column| Ok::<_, Infallible>(row.and_then(|row| row.get(&column)).cloned());
+        let Ok(write) = versions.merge(stamp, effect, read);
+        match write {
+            Write::Nothing => {}
+            Write::Whole => Self::replay(&mut self.rows, effect),
+            Write::Only(cells) => self.rows.entry(key).or_default().extend(cells),
+            Write::Under(cells) => {
+                self.rows.insert(key, effect.cells.iter().cloned().chain(cells).collect());
+            }
+        }
+    }
+
+    /// Runs an effect as one database would. Doing so in stamp order is the rule's oracle.
+    pub fn replay(rows: &mut BTreeMap<RowKey, Row>, effect: &Effect) {
+        let (key, cells) = ((effect.table, effect.key.clone()), effect.cells.iter().cloned());
+        match effect.op {
+            Op::Insert => drop(rows.insert(key, cells.collect())),
+            Op::Update => drop(rows.entry(key).and_modify(|row| row.extend(cells))),
+            Op::Delete => drop(rows.remove(&key)),
+        }
+    }
+
+    /// The insert that an update of this key must wait for, if it is still remembered.
+    pub fn inserted_at(&self, key: &RowKey) -> Option<Stamp> {
+        let life = self.versions.get(key)?.life;
+        (life.live && life.since != Stamp::default()).then_some(life.since)
+    }
+
+    /// Forgets every key's versions whose newest time is at or below `point`, and gives the number
+    /// of markers that went.
+    pub fn prune(&mut self, point: Micros) -> usize {
+        let before = self.markers();
+        self.versions.retain(|_, versions| versions.newest().time > point);
+        before - self.markers()
+    }
+
+    pub fn markers(&self) -> usize {
+        self.versions.values().filter(|versions| versions.is_marker()).count()
+    }
+
+    /// Merges in what another replica remembers and this one does not hold, as a node does with
+    /// its own changes when it takes a snapshot.
+    pub fn absorb(&mut self, other: &Self, mut held: impl FnMut(Stamp) -> bool) {
+        for (key, versions) in &other.versions {
+            let row = || other.rows.get(key).cloned().unwrap_or_default().into_iter().collect();
+            for (stamp, effect) in versions.effects(key.0, &key.1, row()) {
+                if !held(stamp) {
+                    self.merge(stamp, &effect);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::OriginId;
+
+    fn random_txn(rng: &mut fastrand::Rng) -> Vec<Effect> {
+        let effect = |_| {
+            let op = [Op::Insert, Op::Update, Op::Update, Op::Delete][rng.usize(..4)];
+            let columns = match op {
+                Op::Insert => 0..3,
+                Op::Update => rng.u32(..2)..rng.u32(2..4),
+                Op::Delete => 0..0,
+            };
+            let cells = columns.map(|column| (column, rng.i64(..).into())).collect();
+            Effect { table: 1, op, key: vec![rng.i64(0..2).into()], cells }
+        };
+        (0..3).map(effect).collect()
+    }
+
+    fn merged<'a>(txns: impl IntoIterator<Item = &'a (Stamp, Vec<Effect>)>) -> Tables {
+        let mut tables = Tables::default();
+        for (stamp, effects) in txns {
+            effects.iter().for_each(|effect| tables.merge(*stamp, effect));
+        }
+        tables
+    }
+
+    #[test]
+    fn any_order_with_duplicates_or_a_merge_of_two_replicas_equals_stamp_order() {
+        for seed in 0..20_000 {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            let stamp = |time| Stamp { time, origin: OriginId(7) };
+            let mut txns: Vec<_> = (1..7).map(|time| (stamp(time), random_txn(rng))).collect();
+            let mut expected = BTreeMap::new();
+            txns.iter().flat_map(|txn| &txn.1).for_each(|e| Tables::replay(&mut expected, e));
+
+            txns.extend_from_within(..rng.usize(..6));
+            rng.shuffle(&mut txns);
+            let tables = merged(&txns);
+            assert_eq!(tables.rows, expected, "seed {seed}");
+            for versions in tables.versions.values() {
+                let mut bytes = Vec::new();
+                versions.encode(&mut bytes);
+                assert_eq!(RowVersions::decode(&bytes).as_ref(), Some(versions));
+            }
+
+            let (ours, theirs) = txns.split_at(rng.usize(..6));
+            let mut snapshot = merged(theirs);
+            snapshot.absorb(&merged(ours), |stamp| theirs.iter().any(|txn| txn.0 == stamp));
+            assert_eq!(snapshot.rows, expected, "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The virtual network: when a frame arrives, how often, or that it does not.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use meshrow_core::ids::Micros;
+
+/// A machine's index.
+pub type Host = usize;
+
+/// What happens to frames on links that are not cut. The default is a clean network.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of frames that are held back, so that later ones pass them.
+    pub reordering: f64,
+    /// The longest that a held or duplicated frame is late.
+    pub lateness: Micros,
+}
+
+/// The fate of one frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Cut,
+    Lost,
+    Arrives(Micros),
+    /// Arrives out of its turn.
+    Late(Micros),
+    Twice(Micros, Micros),
+}
+
+/// Names a cut, so that overlapping ones heal separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CutId(u64);
+
+#[derive(Debug)]
+struct Cut {
+    from: BTreeSet<Host>,
+    to: BTreeSet<Host>,
+    both_ways: bool,
+}
+
+#[derive(Debug)]
+pub struct Network {
+    pub weather: Weather,
+    rng: fastrand::Rng,
+    cuts: BTreeMap<CutId, Cut>,
+    cuts_made: u64,
+    /// The last arrival on each connection. Never iterated, so its order cannot leak into a run.
+    last_arrival: HashMap<(Host, Host, u8), Micros>,
+}
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            weather: Weather::default(),
+            rng: fastrand::Rng::with_seed(seed),
+            cuts: BTreeMap::new(),
+            cuts_made: 0,
+            last_arrival: HashMap::new(),
+        }
+    }
+
+    /// Drops frames from `from` to `to`, and the reverse if `both_ways`.
+    pub fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, both_ways: bool) -> CutId {
+        self.cuts_made += 1;
+        self.cuts.insert(CutId(self.cuts_made), Cut { from, to, both_ways });
+        CutId(self.cuts_made)
+    }
+
+    pub fn heal(&mut self, cut: CutId) {
+        self.cuts.remove(&cut);
+    }
+
+    /// Ends every cut and clears the weather.
+    pub fn heal_all(&mut self) {
+        self.cuts.clear();
+        self.weather = Weather::default();
+    }
+
+    pub fn cuts(&self) -> usize {
+        self.cuts.len()
+    }
+
+    pub fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.values().any(|cut| {
+            let spans = |a, b| cut.from.contains(a) && cut.to.contains(b);
+            spans(&from, &to) || (cut.both_ways && spans(&to, &from))
+        })
+    }
+
+    /// Decides the fate of a frame that would arrive at `due` on an idle link. Frames on one lane
+    /// of one link keep their order, as on TCP, unless the weather reorders them.
+    pub fn route(&mut self, from: Host, to: Host, lane: u8, due: Micros) -> Fate {
+        if self.is_cut(from, to) {
+            return Fate::Cut;
+        }
+        let Weather { loss, duplication, reordering, lateness } = self.weather;
+        let draw = self.rng.f64();
+        if draw < loss {
+            return Fate::Lost;
+        }
+        if draw < loss + reordering {
+            return Fate::Late(due + self.rng.u64(..=lateness));
+        }
+        let last = self.last_arrival.entry((from, to, lane)).or_default();
+        *last = due.max(*last);
+        if draw < loss + reordering + duplication {
+            return Fate::Twice(*last, *last + self.rng.u64(..=lateness));
+        }
+        Fate::Arrives(*last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlapping_cuts_heal_separately_and_a_one_way_cut_lets_replies_through() {
+        let mut network = Network::new(0);
+        let wide = network.cut([0].into(), [1, 2].into(), true);
+        network.cut([0].into(), [1].into(), false);
+        network.heal(wide);
+        assert_eq!(network.route(0, 1, 0, 5), Fate::Cut);
+        assert_eq!(network.route(1, 0, 0, 5), Fate::Arrives(5));
+        assert_eq!(network.route(0, 2, 0, 5), Fate::Arrives(5));
+    }
+
+    #[test]
+    fn a_lane_keeps_its_order_and_does_not_hold_up_another() {
+        let mut network = Network::new(0);
+        assert_eq!(network.route(0, 1, 1, 90), Fate::Arrives(90));
+        assert_eq!(network.route(0, 1, 1, 20), Fate::Arrives(90));
+        assert_eq!(network.route(0, 1, 0, 20), Fate::Arrives(20));
+    }
+}

@@ -1,5 +1,9 @@
 //! Meshrow's replication protocol and merge rule. Nothing here touches a socket, a clock or a
 //! disk, so the node and the simulator run the same code.
 
+pub mod author;
+pub mod control;
 pub mod ids;
+pub mod ledger;
 pub mod rows;
+pub mod txn;

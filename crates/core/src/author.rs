@@ -1,0 +1,126 @@
+//! Gives a node's own transactions their versions, stamps and dependencies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::control::{Card, Control, Decree};
+use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
+use crate::ledger::{Ledger, Verdict};
+use crate::txn::Txn;
+
+/// A control transaction that is yet to be numbered and stamped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    pub control: Control,
+    /// Dependencies beyond those that the control itself implies.
+    pub deps: Vec<Stamp>,
+}
+
+impl From<Control> for Draft {
+    fn from(control: Control) -> Self {
+        Self { control, deps: Vec::new() }
+    }
+}
+
+/// The origin has not started, or has been ended by a retirement or by another copy of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node is not a running member of its fleet, so it cannot write")]
+pub struct NotWritable;
+
+/// The writer of one origin.
+///
+/// Each transaction that it returns is ready in the ledger it was given. The caller applies it
+/// there, like a peer's, before asking for another.
+#[derive(Clone, Debug)]
+pub struct Author {
+    origin: OriginId,
+    /// Dependencies of earlier transactions, which later ones inherit through the origin's order.
+    declared: BTreeMap<OriginId, Micros>,
+}
+
+impl Author {
+    /// `origin` must be random and never used before.
+    pub fn new(origin: OriginId) -> Self {
+        Self { origin, declared: BTreeMap::new() }
+    }
+
+    /// The first transaction of a new fleet, for an empty ledger.
+    pub fn found(self, wall: Micros, fleet: FleetId, member: MemberId, card: Card) -> Txn {
+        let id = TxnId { origin: self.origin, version: 1 };
+        Txn::of_control(id, wall.max(1), Vec::new(), Control::Found { fleet, member, card })
+    }
+
+    /// The stamp for the next transaction with rows. `wall` is the corrected wall clock.
+    pub fn next_stamp(&self, ledger: &Ledger, wall: Micros) -> Result<Stamp, NotWritable> {
+        let running = ledger.origins().contains_key(&self.origin)
+            && !ledger.is_ended(self.origin)
+            && !ledger.is_closed_out();
+        running.then(|| self.stamp_after(ledger, wall)).ok_or(NotWritable)
+    }
+
+    /// Wraps row effects that were made under `stamp`, the latest from [`Author::next_stamp`].
+    /// `inserts` are the stamps of the inserts of the rows that they update.
+    pub fn rows(&mut self, ledger: &Ledger, stamp: Stamp, inserts: &[Stamp], rows: Bytes) -> Txn {
+        // Every member holds what is sealed.
+        let unsealed = inserts.iter().copied().filter(|dep| dep.time > ledger.prune_point());
+        let deps = self.declare(ledger, unsealed.chain([ledger.schema_stamp()]));
+        Txn::of_rows(self.next_id(ledger), stamp.time, deps, rows)
+    }
+
+    /// Completes a control transaction, or gives `None` if the ledger has overtaken it.
+    pub fn control(&mut self, ledger: &Ledger, wall: Micros, draft: Draft) -> Option<Txn> {
+        let Draft { control, mut deps } = draft;
+        match &control {
+            Control::Start { member, .. } => {
+                let record = ledger.member(*member)?;
+                let earlier = ledger.origins().iter().filter(|(_, held)| held.member == *member);
+                deps.extend(earlier.map(|(&origin, held)| Stamp { time: held.time, origin }));
+                deps.push(record.joined);
+            }
+            Control::Join { member, .. } if ledger.member(*member).is_some() => return None,
+            Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
+            Control::Decree { decree, .. } => {
+                deps.push(ledger.decree_stamp());
+                if let Decree::Seal(seal) = decree {
+                    deps.extend(seal.born.iter().chain(&seal.ends));
+                }
+            }
+            _ => {}
+        }
+        let stamp = match control {
+            Control::Start { .. } => self.stamp_after(ledger, wall),
+            _ => self.next_stamp(ledger, wall).ok()?,
+        };
+        if !deps.iter().all(|dep| dep.time < stamp.time) {
+            return None;
+        }
+        deps.retain(|dep| dep.time > 0);
+        let txn = Txn::of_control(self.next_id(ledger), stamp.time, deps, control);
+        (ledger.check(&txn) == Verdict::Ready).then_some(txn)
+    }
+
+    fn stamp_after(&self, ledger: &Ledger, wall: Micros) -> Stamp {
+        Stamp { time: wall.max(ledger.clock() + 1), origin: self.origin }
+    }
+
+    fn next_id(&self, ledger: &Ledger) -> TxnId {
+        TxnId { origin: self.origin, version: ledger.version(self.origin) + 1 }
+    }
+
+    /// Keeps the latest dependency on each other origin, unless it was declared before.
+    fn declare(&mut self, ledger: &Ledger, deps: impl Iterator<Item = Stamp>) -> Vec<Stamp> {
+        if self.declared.len() > 2 * ledger.origins().len() {
+            self.declared.clear();
+        }
+        let mut fresh = BTreeMap::new();
+        for dep in deps.filter(|dep| dep.origin != self.origin && dep.time > 0) {
+            let declared = self.declared.entry(dep.origin).or_default();
+            if dep.time > *declared {
+                *declared = dep.time;
+                fresh.insert(dep.origin, dep.time);
+            }
+        }
+        fresh.into_iter().map(|(origin, time)| Stamp { time, origin }).collect()
+    }
+}

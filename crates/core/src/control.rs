@@ -1,0 +1,89 @@
+//! Transactions that carry the fleet's own bookkeeping instead of rows.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{FleetId, MemberId, Micros, Stamp};
+
+/// What a member tells the fleet about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    pub name: String,
+    /// Empty when the node has no region.
+    pub region: String,
+    /// Where peers reach it.
+    pub address: SocketAddr,
+    /// Where clients reach it, as a URL.
+    pub http: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    /// The first transaction of a fleet. Its author is the first member and the first voter.
+    Found {
+        fleet: FleetId,
+        member: MemberId,
+        card: Card,
+    },
+    /// A sponsor records a new member, so that pruning waits for it from here on.
+    Join {
+        member: MemberId,
+        card: Card,
+    },
+    /// The first transaction of every other origin. It ends the member's earlier origins.
+    Start {
+        member: MemberId,
+        card: Card,
+    },
+    Report(Report),
+    /// An agreed decree. Several nodes may publish the same one; the first to arrive counts.
+    Decree {
+        number: u64,
+        decree: Decree,
+    },
+}
+
+/// How far a member has got. Reports from all members allow a [`Seal`].
+///
+/// A report also depends on whatever its author holds of ended origins that nobody has vouched
+/// for yet, so a node that holds everyone's reports holds all of those origins that anyone does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The number of the latest retirement that the author knew. Older reports do not count.
+    pub epoch: u64,
+    /// The author holds a transaction this late from every member.
+    pub heard: Micros,
+    /// The author holds every member's report of having heard this far. So it holds all that
+    /// any member will ever hold up to this time.
+    pub settled: Micros,
+}
+
+/// A change that needs one order across the fleet, agreed by a majority of the voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decree {
+    /// A schema change, planned against the schema that decree number `base` left.
+    Schema {
+        base: u64,
+        change: Bytes,
+    },
+    Voters(Vec<MemberId>),
+    /// Stops waiting for a member. If it was the only voter, `heir` takes its place.
+    Retire {
+        member: MemberId,
+        heir: MemberId,
+    },
+    Seal(Seal),
+}
+
+/// Fixes the fleet's history up to a time, so that markers up to that time can go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The new prune point.
+    pub point: Micros,
+    /// The first transaction of each origin that began between the last prune point and this one.
+    pub born: Vec<Stamp>,
+    /// The last transaction of each origin that this seal closes.
+    pub ends: Vec<Stamp>,
+}

@@ -1,0 +1,83 @@
+//! What a donor's snapshot means for the node that receives it.
+
+use super::Ledger;
+use crate::ids::MemberId;
+
+/// How to install a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Install {
+    /// Take the donor's state, merge in the local cells and markers whose stamps the donor's
+    /// ledger does not hold, and carry on with this ledger. The schema is that of the side with
+    /// the higher schema number.
+    Merge(Box<Ledger>),
+    /// Take the donor's state and ledger as they are, keep the local transactions that the donor
+    /// lacks as stranded, and start again as a new member.
+    Replace,
+    /// Try another donor, or this one later.
+    Refuse(&'static str),
+}
+
+impl Ledger {
+    /// Decides how member `me`, with this ledger, installs a snapshot. `outcast` is the engine's
+    /// word that the local state must not be kept.
+    pub fn plan_install(&self, donor: &Self, me: MemberId, outcast: bool) -> Install {
+        if donor.is_empty() || donor.closed_out {
+            return Install::Refuse("the donor is not in step with the fleet");
+        }
+        if self.is_empty() {
+            return Install::Merge(Box::new(donor.clone()));
+        }
+        if donor.fleet != self.fleet {
+            return Install::Refuse("the donor belongs to another fleet");
+        }
+        if donor.prune_point() < self.prune_point() {
+            return Install::Refuse("the donor may lack deletes whose markers are gone here");
+        }
+        let retired = self.is_retired(me) || donor.is_retired(me);
+        if !(outcast || retired || self.closed_out || self.is_left_out_by(donor)) {
+            return Install::Merge(Box::new(self.merged(donor)));
+        }
+        if donor.decree_number() < self.decree_number() {
+            return Install::Refuse("the donor lacks decrees that this node knows");
+        }
+        Install::Replace
+    }
+
+    /// Whether this node holds something that the other's seals left out.
+    fn is_left_out_by(&self, other: &Self) -> bool {
+        self.origins.iter().any(|(&origin, held)| match other.decreed.closed.get(&origin) {
+            Some(end) => held.version > end.version,
+            None => {
+                !other.origins.contains_key(&origin)
+                    && (held.started <= other.prune_point() || other.is_sealed_away(held.member))
+            }
+        })
+    }
+
+    /// The ledger of a node that had applied the transactions of both.
+    fn merged(&self, donor: &Self) -> Self {
+        let mut merged = donor.clone();
+        if self.decree_number() > donor.decree_number() {
+            merged.decreed = self.decreed.clone();
+        }
+        merged.clock = donor.clock.max(self.clock);
+        merged.last_rows = donor.last_rows.max(self.last_rows);
+        for (&origin, held) in self.origins.iter().filter(|(origin, _)| !donor.is_closed(**origin))
+        {
+            let both = merged.origins.entry(origin).or_insert(*held);
+            (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
+            both.claimed = both.claimed.max(held.claimed);
+        }
+        for (&id, member) in self.members.iter().filter(|(id, _)| !donor.is_sealed_away(**id)) {
+            let both = merged.members.entry(id).or_insert_with(|| member.clone());
+            both.joined = both.joined.min(member.joined);
+            if member.started > both.started {
+                (both.started, both.card) = (member.started, member.card.clone());
+            }
+            if member.report.0 > both.report.0 {
+                both.report = member.report;
+            }
+        }
+        merged
+    }
+}

@@ -1,0 +1,349 @@
+//! The replicated bookkeeping: what a node holds, who the members are, and what was decreed.
+//!
+//! A ledger is a function of the set of transactions applied to it, whatever their valid order.
+//! Give it each transaction through [`Ledger::check`] and then [`Ledger::apply`].
+
+mod horizon;
+mod install;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::install::Install;
+use crate::control::{Card, Control, Decree, Report};
+use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
+use crate::txn::Txn;
+
+/// What a node holds of one origin. Order leaves no gaps, so it is versions 1 to `version`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub member: MemberId,
+    /// The time of version 1.
+    pub started: Micros,
+    pub version: u64,
+    /// The time of `version`.
+    pub time: Micros,
+    /// The latest time of this origin that a start or a report depends on.
+    claimed: Micros,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub card: Card,
+    /// The transaction that recorded it.
+    pub joined: Stamp,
+    /// The first transaction of its newest origin.
+    pub started: Option<Stamp>,
+    report: (Stamp, Report),
+}
+
+/// Where a closed origin ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct End {
+    version: u64,
+    time: Micros,
+}
+
+/// All that follows from the decrees so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Decreed {
+    number: u64,
+    /// The transaction that brought decree `number` to this node.
+    stamp: Stamp,
+    schema_number: u64,
+    schema_stamp: Stamp,
+    /// The number of the latest retirement.
+    epoch: u64,
+    voters: Vec<MemberId>,
+    /// The latest retirements, with their decrees' numbers.
+    retired: BTreeMap<MemberId, u64>,
+    prune_point: Micros,
+    /// The number of the latest seal.
+    seal_number: u64,
+    /// The latest closed origins, to tell a returning disk which of its writes the fleet kept.
+    closed: BTreeMap<OriginId, End>,
+    /// No origin that has left `closed` wrote later than this.
+    forgotten: Micros,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    fleet: FleetId,
+    origins: BTreeMap<OriginId, Origin>,
+    members: BTreeMap<MemberId, Member>,
+    decreed: Decreed,
+    clock: Micros,
+    /// The time of the newest transaction with rows.
+    last_rows: Micros,
+    closed_out: bool,
+}
+
+/// Whether a transaction can be applied now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Ready,
+    /// It is applied already.
+    Held,
+    /// Something else must come first.
+    Early,
+    /// It is outside the fleet's sealed history, or breaks its origin's order.
+    Refused,
+}
+
+impl Ledger {
+    /// Zero until the ledger holds its fleet's first transaction.
+    pub fn fleet(&self) -> FleetId {
+        self.fleet
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.fleet == FleetId::default()
+    }
+
+    /// The latest time of any transaction applied.
+    pub fn clock(&self) -> Micros {
+        self.clock
+    }
+
+    /// Versions and markers up to this time may be dropped.
+    pub fn prune_point(&self) -> Micros {
+        self.decreed.prune_point
+    }
+
+    pub fn decree_number(&self) -> u64 {
+        self.decreed.number
+    }
+
+    /// The number of the decree that made the current schema; zero before any.
+    pub fn schema_number(&self) -> u64 {
+        self.decreed.schema_number
+    }
+
+    /// The transaction that made the current schema on this node.
+    pub fn schema_stamp(&self) -> Stamp {
+        self.decreed.schema_stamp
+    }
+
+    /// The transaction that brought the latest decree to this node.
+    pub fn decree_stamp(&self) -> Stamp {
+        self.decreed.stamp
+    }
+
+    /// Who decides the next decree.
+    pub fn voters(&self) -> &[MemberId] {
+        &self.decreed.voters
+    }
+
+    /// The origins that are not closed.
+    pub fn origins(&self) -> &BTreeMap<OriginId, Origin> {
+        &self.origins
+    }
+
+    /// The members that are not retired.
+    pub fn members(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        self.members.iter().map(|(id, member)| (*id, member)).filter(|m| !self.is_retired(m.0))
+    }
+
+    /// A member that is not retired.
+    pub fn member(&self, id: MemberId) -> Option<&Member> {
+        self.members.get(&id).filter(|_| !self.is_retired(id))
+    }
+
+    pub fn is_retired(&self, id: MemberId) -> bool {
+        self.decreed.retired.contains_key(&id)
+    }
+
+    /// Whether this node holds transactions that a seal left out of the fleet's history.
+    pub fn is_closed_out(&self) -> bool {
+        self.closed_out
+    }
+
+    pub fn is_closed(&self, origin: OriginId) -> bool {
+        self.decreed.closed.contains_key(&origin)
+    }
+
+    /// Whether an origin that is not yet closed has a retired or restarted member.
+    pub fn is_ended(&self, origin: OriginId) -> bool {
+        self.origins.get(&origin).is_some_and(|held| {
+            self.is_superseded(held.member, Stamp { time: held.started, origin })
+        })
+    }
+
+    /// Whether an origin of `member` that began at `start` is over.
+    pub fn is_superseded(&self, member: MemberId, start: Stamp) -> bool {
+        self.is_retired(member)
+            || self.members.get(&member).is_some_and(|member| member.started > Some(start))
+    }
+
+    fn end_of(&self, origin: OriginId) -> Option<End> {
+        let open = self.origins.get(&origin).map(|o| End { version: o.version, time: o.time });
+        open.or_else(|| self.decreed.closed.get(&origin).copied())
+    }
+
+    /// The highest version held of an origin, open or closed.
+    pub fn version(&self, origin: OriginId) -> u64 {
+        self.end_of(origin).map_or(0, |end| end.version)
+    }
+
+    /// Whether the transaction is on record as applied. Unlike [`Ledger::holds`], this is false
+    /// for an origin that was closed too long ago to be remembered.
+    pub fn contains(&self, id: TxnId) -> bool {
+        self.version(id.origin) >= id.version
+    }
+
+    /// Whether the transaction with this stamp is applied.
+    pub fn holds(&self, stamp: Stamp) -> bool {
+        stamp.time <= self.end_of(stamp.origin).map_or(self.decreed.forgotten, |end| end.time)
+    }
+
+    /// Whether a dependency is met, or is sealed off and so will never be.
+    pub fn satisfies(&self, dep: Stamp) -> bool {
+        dep.time <= self.prune_point() || self.holds(dep) || self.is_closed(dep.origin)
+    }
+
+    pub fn check(&self, txn: &Txn) -> Verdict {
+        let (id, stamp) = (txn.id(), txn.stamp());
+        if self.contains(id) {
+            return Verdict::Held;
+        }
+        let held = self.origins.get(&id.origin);
+        let opens = matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
+        if stamp.time <= self.prune_point().max(held.map_or(0, |held| held.time))
+            || opens != (id.version == 1)
+            || (held.is_none() && self.is_closed(id.origin))
+        {
+            return Verdict::Refused;
+        }
+        if id.version != held.map_or(0, |held| held.version) + 1
+            || !txn.deps().iter().all(|dep| self.satisfies(*dep))
+        {
+            return Verdict::Early;
+        }
+        match txn.control() {
+            Some(Control::Found { .. }) if !self.is_empty() => Verdict::Refused,
+            Some(Control::Start { member, .. }) if !self.members.contains_key(member) => {
+                if self.is_retired(*member) { Verdict::Refused } else { Verdict::Early }
+            }
+            Some(Control::Decree { number, decree }) if !self.is_due(*number, decree) => {
+                Verdict::Early
+            }
+            _ => Verdict::Ready,
+        }
+    }
+
+    /// Whether a transaction that publishes this decree could be applied now.
+    pub fn is_due(&self, number: u64, decree: &Decree) -> bool {
+        number <= self.decree_number()
+            || number == self.decree_number() + 1
+                && !matches!(decree, Decree::Seal(seal) if !self.has_reached(seal))
+    }
+
+    /// Records a transaction that [`Ledger::check`] found ready. Returns the decree that it
+    /// brings into force, if any: the caller must carry out a schema change.
+    pub fn apply<'t>(&mut self, txn: &'t Txn) -> Option<&'t Decree> {
+        let stamp = txn.stamp();
+        self.clock = self.clock.max(stamp.time);
+        match txn.control() {
+            Some(Control::Found { fleet, member, card }) => {
+                self.fleet = *fleet;
+                self.decreed.voters = vec![*member];
+                self.join(*member, card, stamp);
+                self.start(*member, card, stamp);
+            }
+            Some(Control::Start { member, card }) => self.start(*member, card, stamp),
+            _ => {}
+        }
+        let origin = self.origins.get_mut(&stamp.origin)?;
+        (origin.version, origin.time) = (txn.id().version, stamp.time);
+        let author = origin.member;
+        match txn.control() {
+            None => self.last_rows = self.last_rows.max(stamp.time),
+            Some(Control::Found { .. }) => {}
+            Some(Control::Start { .. }) => self.claim(txn.deps()),
+            Some(Control::Join { member, card }) => self.join(*member, card, stamp),
+            Some(Control::Report(report)) => {
+                self.claim(txn.deps());
+                if let Some(member) = self.members.get_mut(&author).filter(|m| m.report.0 < stamp) {
+                    member.report = (stamp, *report);
+                }
+            }
+            Some(Control::Decree { number, decree }) => {
+                if *number > self.decree_number() {
+                    self.enact(*number, decree, stamp);
+                    return Some(decree);
+                }
+            }
+        }
+        None
+    }
+
+    fn join(&mut self, id: MemberId, card: &Card, joined: Stamp) {
+        if let Some(member) = self.members.get_mut(&id) {
+            member.joined = member.joined.min(joined);
+        } else if !self.is_sealed_away(id) {
+            let report = Default::default();
+            self.members.insert(id, Member { card: card.clone(), joined, started: None, report });
+        }
+    }
+
+    fn start(&mut self, id: MemberId, card: &Card, stamp: Stamp) {
+        let origin = Origin { member: id, started: stamp.time, version: 0, time: 0, claimed: 0 };
+        self.origins.insert(stamp.origin, origin);
+        if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {
+            member.started = Some(stamp);
+            member.card = card.clone();
+        }
+    }
+
+    fn claim(&mut self, deps: &[Stamp]) {
+        for dep in deps {
+            if let Some(origin) = self.origins.get_mut(&dep.origin) {
+                origin.claimed = origin.claimed.max(dep.time);
+            }
+        }
+    }
+
+    fn enact(&mut self, number: u64, decree: &Decree, stamp: Stamp) {
+        let decreed = &mut self.decreed;
+        (decreed.number, decreed.stamp) = (number, stamp);
+        match decree {
+            Decree::Schema { .. } => {
+                (decreed.schema_number, decreed.schema_stamp) = (number, stamp)
+            }
+            Decree::Voters(voters) => decreed.voters.clone_from(voters),
+            Decree::Retire { member, heir } => {
+                decreed.epoch = number;
+                decreed.retired.entry(*member).or_insert(number);
+                decreed.voters.retain(|voter| voter != member);
+                if decreed.voters.is_empty() {
+                    decreed.voters.push(*heir);
+                }
+            }
+            Decree::Seal(seal) => self.seal(seal),
+        }
+    }
+
+    /// Whether a decree may be proposed as the next one.
+    pub fn allows(&self, decree: &Decree) -> bool {
+        match decree {
+            Decree::Schema { base, .. } => *base == self.schema_number(),
+            Decree::Voters(voters) => {
+                !voters.is_empty() && voters.iter().all(|voter| self.member(*voter).is_some())
+            }
+            Decree::Retire { member, heir } => {
+                member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
+            }
+            Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
+        }
+    }
+
+    /// The decree that retires `member`, or `None` if it is the only one.
+    pub fn retirement(&self, member: MemberId, proposer: MemberId) -> Option<Decree> {
+        let others = self.members().map(|(id, _)| id);
+        let heir = [proposer].into_iter().chain(others).find(|id| *id != member)?;
+        Some(Decree::Retire { member, heir })
+    }
+}

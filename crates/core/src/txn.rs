@@ -1,0 +1,245 @@
+//! The transaction, which is the unit of logging, sending and applying, and its encoding.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::control::Control;
+use crate::ids::{Micros, Stamp, TxnId};
+
+/// The most bytes of encoded row effects in one transaction.
+pub const MAX_ROWS_BYTES: usize = 320 << 20;
+/// The most bytes in one encoded transaction.
+pub const MAX_TXN_BYTES: usize = MAX_ROWS_BYTES + (4 << 20);
+/// A longer transaction crosses the wire in pieces of this size.
+pub const PIECE_BYTES: usize = 64 << 10;
+
+/// Bytes that are not a transaction or a piece of one.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("malformed transaction: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("malformed transaction: {0}")]
+    Invalid(&'static str),
+}
+
+/// One transaction. Cloning shares its bytes.
+///
+/// It is encoded as a head followed by the row effects. The two are kept apart so that effects
+/// which were spooled to a file are never copied to the heap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Txn {
+    id: TxnId,
+    time: Micros,
+    deps: Vec<Stamp>,
+    control: Option<Box<Control>>,
+    head: Bytes,
+    rows: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    id: TxnId,
+    time: Micros,
+    /// Each time is the distance back from `time`, which is shorter than the time itself.
+    deps: Vec<Stamp>,
+    control: Option<Box<Control>>,
+}
+
+impl Txn {
+    /// Builds a transaction of row effects. Every dependency must be older than `time`.
+    pub fn of_rows(id: TxnId, time: Micros, deps: Vec<Stamp>, rows: Bytes) -> Self {
+        Self::build(id, time, deps, None, rows)
+    }
+
+    /// Builds a bookkeeping transaction. Every dependency must be older than `time`.
+    pub fn of_control(id: TxnId, time: Micros, deps: Vec<Stamp>, control: Control) -> Self {
+        Self::build(id, time, deps, Some(Box::new(control)), Bytes::new())
+    }
+
+    fn build(
+        id: TxnId,
+        time: Micros,
+        deps: Vec<Stamp>,
+        control: Option<Box<Control>>,
+        rows: Bytes,
+    ) -> Self {
+        let ages = deps.iter().map(|dep| Stamp { time: time - dep.time, ..*dep }).collect();
+        let head = Head { id, time, deps: ages, control };
+        let encoded = postcard::to_stdvec(&head).expect("a head always encodes");
+        Self { id, time, deps, control: head.control, head: encoded.into(), rows }
+    }
+
+    /// Reads a transaction, sharing `bytes`. The row effects are not looked at.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
+        let (mut head, rest) = postcard::take_from_bytes::<Head>(&bytes)?;
+        // Half the range is far beyond any clock, and leaves the logical clock room to count.
+        if head.id.version == 0 || head.time > Micros::MAX / 2 {
+            return Err(DecodeError::Invalid("version or time out of range"));
+        }
+        if head.control.is_some() && !rest.is_empty() {
+            return Err(DecodeError::Invalid("row effects in a control transaction"));
+        }
+        for dep in &mut head.deps {
+            if !(1..=head.time).contains(&dep.time) {
+                return Err(DecodeError::Invalid("a dependency is not older"));
+            }
+            dep.time = head.time - dep.time;
+        }
+        let rows = bytes.split_off(bytes.len() - rest.len());
+        let Head { id, time, deps, control } = head;
+        Ok(Self { id, time, deps, control, head: bytes, rows })
+    }
+
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp { time: self.time, origin: self.id.origin }
+    }
+
+    /// What must be applied first, besides the origin's previous transaction.
+    pub fn deps(&self) -> &[Stamp] {
+        &self.deps
+    }
+
+    pub fn control(&self) -> Option<&Control> {
+        self.control.as_deref()
+    }
+
+    /// The encoded row effects; empty in a control transaction.
+    pub fn rows(&self) -> &Bytes {
+        &self.rows
+    }
+
+    /// The encoding, in two parts that [`Txn::decode`] takes joined.
+    pub fn encoded(&self) -> [&[u8]; 2] {
+        [&self.head, &self.rows]
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        self.head.len() + self.rows.len()
+    }
+
+    /// The encoding cut for the wire, starting with piece number `first`.
+    pub fn pieces(&self, first: u32) -> impl Iterator<Item = Piece> + '_ {
+        let total = self.encoded_len();
+        (first..piece_count(total)).map(move |index| {
+            let start = index as usize * PIECE_BYTES;
+            let end = total.min(start + PIECE_BYTES);
+            let head = self.head.len();
+            let rows = start.saturating_sub(head)..end.saturating_sub(head);
+            let data = if start >= head {
+                self.rows.slice(rows)
+            } else {
+                [&self.head[start..end.min(head)], &self.rows[rows]].concat().into()
+            };
+            Piece { id: self.id, index, total: total as u32, data }
+        })
+    }
+}
+
+fn piece_count(total: usize) -> u32 {
+    total.div_ceil(PIECE_BYTES) as u32
+}
+
+/// A whole small transaction, or one part of a large one. It is the unit of broadcast.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "WirePiece", into = "WirePiece")]
+pub struct Piece {
+    pub id: TxnId,
+    pub index: u32,
+    /// The length of the whole encoded transaction.
+    pub total: u32,
+    pub data: Bytes,
+}
+
+impl Piece {
+    /// How many pieces the transaction has.
+    pub fn count(&self) -> u32 {
+        piece_count(self.total as usize)
+    }
+
+    /// Where `data` starts in the encoded transaction.
+    pub fn offset(&self) -> usize {
+        self.index as usize * PIECE_BYTES
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum WirePiece {
+    /// The encoding begins with the id, so it is not repeated.
+    Whole(Bytes),
+    Part {
+        id: TxnId,
+        index: u32,
+        total: u32,
+        data: Bytes,
+    },
+}
+
+impl From<Piece> for WirePiece {
+    fn from(piece: Piece) -> Self {
+        if piece.count() == 1 {
+            return Self::Whole(piece.data);
+        }
+        let Piece { id, index, total, data } = piece;
+        Self::Part { id, index, total, data }
+    }
+}
+
+impl TryFrom<WirePiece> for Piece {
+    type Error = DecodeError;
+
+    fn try_from(wire: WirePiece) -> Result<Self, DecodeError> {
+        let piece = match wire {
+            WirePiece::Whole(data) => {
+                let id = postcard::take_from_bytes(&data)?.0;
+                Self { id, index: 0, total: data.len() as u32, data }
+            }
+            WirePiece::Part { id, index, total, data } => Self { id, index, total, data },
+        };
+        let total = piece.total as usize;
+        let fits = total <= MAX_TXN_BYTES
+            && piece.id.version > 0
+            && piece.index < piece.count()
+            && piece.data.len() == PIECE_BYTES.min(total - piece.offset());
+        fits.then_some(piece).ok_or(DecodeError::Invalid("a piece does not fit its transaction"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::OriginId;
+
+    fn txn_of(len: usize) -> Txn {
+        let id = TxnId { origin: OriginId(7), version: 3 };
+        let deps = vec![Stamp { time: 40, origin: OriginId(8) }];
+        Txn::of_rows(id, 100, deps, (0..len).map(|i| (i % 251) as u8).collect())
+    }
+
+    #[test]
+    fn pieces_of_any_length_join_into_the_same_transaction() {
+        let head = txn_of(0).encoded_len();
+        for len in [0, 1, PIECE_BYTES - head, PIECE_BYTES - head + 1, 3 * PIECE_BYTES] {
+            let txn = txn_of(len);
+            let mut joined = Vec::new();
+            for piece in txn.pieces(0) {
+                let sent: Piece =
+                    postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap();
+                assert_eq!(sent, piece);
+                assert_eq!(sent.offset(), joined.len());
+                joined.extend_from_slice(&sent.data);
+            }
+            assert_eq!(Txn::decode(joined.into()).unwrap(), txn);
+        }
+    }
+
+    #[test]
+    fn a_piece_of_the_wrong_length_is_refused() {
+        let mut piece = txn_of(3 * PIECE_BYTES).pieces(1).next().unwrap();
+        piece.data.truncate(10);
+        assert!(postcard::from_bytes::<Piece>(&postcard::to_stdvec(&piece).unwrap()).is_err());
+    }
+}

@@ -5,5 +5,6 @@ pub mod author;
 pub mod control;
 pub mod ids;
 pub mod ledger;
+pub mod overlay;
 pub mod rows;
 pub mod txn;

@@ -1,0 +1,350 @@
+//! Which peers are alive, how far away they are, and which are this node's neighbours.
+//!
+//! A node probes the next node of its region and the next of the whole fleet, in an order that
+//! all share. It passes over those that do not answer and keeps probing them, which is how a
+//! partition mends. Now and then it also visits a peer at random, so that any link that joins two
+//! halves of the fleet is found. The cost does not grow with the fleet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use super::clocks::Clocks;
+use super::directory::Directory;
+use super::rumours::Rumours;
+use super::{Message, Outbox, Peer, Ping, Pong};
+use crate::ids::{MILLI, Micros, SECOND};
+
+const ROUND: Micros = SECOND;
+/// The pace of a node that has just started and found nobody yet.
+const EAGER_ROUND: Micros = 250 * MILLI;
+/// Silence after a ping that counts as failure. It covers dialling across the world, with a loss.
+const PATIENCE: Micros = 2500 * MILLI;
+/// How long an answer, or being chosen as a neighbour, counts.
+const MEMORY: Micros = 4 * SECOND;
+/// Up to this many peers, a node probes them all.
+const SMALL_FLEET: usize = 12;
+const RETRIES_A_ROUND: usize = 4;
+const VISIT_GAP: Micros = 20 * SECOND;
+const TROUBLED_VISIT_GAP: Micros = 3 * SECOND;
+/// Limits the argument with a peer that the others can reach.
+const ACCUSATION_GAP: Micros = 30 * SECOND;
+
+/// What this node has seen of one peer for itself.
+#[derive(Default)]
+struct Contact {
+    pinged: Option<Micros>,
+    /// The first ping since the last answer.
+    waiting_since: Option<Micros>,
+    answered: Option<Micros>,
+    failed: Option<Micros>,
+    accused: Option<Micros>,
+    chose_me: Option<Micros>,
+    round_trip: Option<Micros>,
+}
+
+impl Contact {
+    fn is_confirmed(&self, now: Micros) -> bool {
+        self.failed.is_none() && within(self.answered, MEMORY, now)
+    }
+}
+
+fn within(moment: Option<Micros>, span: Micros, now: Micros) -> bool {
+    moment.is_some_and(|moment| now < moment + span)
+}
+
+pub struct Members {
+    pub directory: Directory,
+    pub clocks: Clocks,
+    seeds: Vec<SocketAddr>,
+    contacts: BTreeMap<SocketAddr, Contact>,
+    chosen: BTreeSet<SocketAddr>,
+    rumours: Rumours,
+    /// The peer being visited, and since when.
+    visit: (Option<SocketAddr>, Micros),
+    /// Since when some peer has answered, without a break.
+    connected: Option<Micros>,
+    started: Micros,
+    now: Micros,
+    next_round: Micros,
+    rng: fastrand::Rng,
+}
+
+impl Members {
+    pub fn new(me: SocketAddr, region: &str, rng: fastrand::Rng, now: Micros) -> Self {
+        Self {
+            directory: Directory::new(me, region),
+            clocks: Clocks::default(),
+            seeds: Vec::new(),
+            contacts: BTreeMap::new(),
+            chosen: BTreeSet::new(),
+            rumours: Rumours::default(),
+            visit: (None, now),
+            connected: None,
+            started: now,
+            now,
+            next_round: now,
+            rng,
+        }
+    }
+
+    pub fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
+        seeds.retain(|seed| *seed != self.directory.me());
+        self.seeds = seeds;
+        self.hurry();
+    }
+
+    pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+        self.directory.set_roster(roster);
+        self.rumours.forget_departed(&self.directory);
+        self.hurry();
+    }
+
+    pub fn deadline(&self) -> Micros {
+        self.next_round
+    }
+
+    /// A frame shows only that the peer can send, so a failed one is asked to answer.
+    pub fn heard(&mut self, now: Micros, from: SocketAddr, out: &mut Outbox) {
+        self.now = now;
+        let doubted = |c: &Contact| c.failed.is_some() && !within(c.pinged, EAGER_ROUND, now);
+        if self.contacts.get(&from).is_some_and(doubted) {
+            self.ping(from, out);
+        }
+    }
+
+    pub fn fail(&mut self, now: Micros, addr: SocketAddr) {
+        self.now = now;
+        self.contacts.entry(addr).or_default().failed.get_or_insert(now);
+        if self.chosen.contains(&addr) {
+            self.hurry();
+        }
+    }
+
+    pub fn on_ping(&mut self, wall: Micros, from: SocketAddr, ping: Ping, out: &mut Outbox) {
+        let now = self.now;
+        self.directory.welcome(now, from, &ping.region);
+        if ping.chosen {
+            let contact = self.contacts.entry(from).or_default();
+            contact.chose_me = Some(now);
+            if !within(contact.pinged, 2 * ROUND, now) {
+                self.ping(from, out);
+            }
+        }
+        let pong = Pong {
+            sent: ping.sent,
+            wall,
+            region: self.directory.region().to_string(),
+            rumours: self.rumours.digest(),
+            peers: if ping.wants_peers { self.introductions(&ping.region) } else { Vec::new() },
+        };
+        out.push((from, Message::Pong(pong)));
+    }
+
+    pub fn on_pong(&mut self, from: SocketAddr, pong: Pong, out: &mut Outbox) {
+        let now = self.now;
+        // An answer to this address's previous process may carry any time.
+        if !(self.started..=now).contains(&pong.sent) {
+            return;
+        }
+        let sample = now - pong.sent;
+        self.clocks.read_peer(now, from, pong.wall, sample);
+        let contact = self.contacts.entry(from).or_default();
+        // Dialling and queues only ever add, so a lower sample is believed at once.
+        let smooth = |old: Micros| sample.min(old + sample.saturating_sub(old) / 8);
+        contact.round_trip = Some(contact.round_trip.map_or(sample, smooth));
+        contact.answered = Some(now);
+        (contact.waiting_since, contact.accused) = (None, None);
+        let mut news = contact.failed.take().is_some() || self.connected.is_none();
+        self.connected.get_or_insert(now);
+        news |= self.directory.welcome(now, from, &pong.region);
+        for (addr, region) in &pong.peers {
+            news |= self.directory.welcome(now, *addr, region);
+        }
+        if news {
+            self.hurry();
+        }
+        if pong.rumours != self.rumours.digest() && self.chosen.contains(&from) {
+            out.push((from, Message::Rumours { counts: self.rumours.beyond(&[]), answer: true }));
+        }
+    }
+
+    /// Merges a peer's rumours, and returns those that it lacks.
+    pub fn on_rumours(&mut self, counts: &[(SocketAddr, u32)]) -> Vec<(SocketAddr, u32)> {
+        self.rumours.merge(&self.directory, counts);
+        self.rumours.beyond(counts)
+    }
+
+    pub fn tick(&mut self, now: Micros, out: &mut Outbox) {
+        self.now = now;
+        if now < self.next_round {
+            return;
+        }
+        self.directory.expire_guests(now);
+        self.judge(now - self.next_round);
+        let mut retries = self.choose();
+        let contacts = &self.contacts;
+        retries.sort_by_key(|addr| contacts.get(addr).and_then(|contact| contact.pinged));
+        retries.dedup();
+        self.forget_all_but(&retries);
+        let eager = self.connected.is_none() && now < self.started + 10 * SECOND;
+        let round = if eager { EAGER_ROUND } else { ROUND };
+        let due: Vec<_> = self.chosen.iter().chain(retries.iter().take(RETRIES_A_ROUND)).collect();
+        for addr in due.into_iter().copied().collect::<Vec<_>>() {
+            if !within(self.contacts.get(&addr).and_then(|c| c.pinged), round / 2, now) {
+                self.ping(addr, out);
+            }
+        }
+        self.next_round = now + round - self.rng.u64(..round / 8);
+    }
+
+    pub fn is_alive(&self, addr: SocketAddr) -> bool {
+        match self.contacts.get(&addr) {
+            _ if addr == self.directory.me() => true,
+            Some(contact) if contact.failed.is_some() => false,
+            Some(contact) if contact.is_confirmed(self.now) => true,
+            _ => {
+                self.connected.is_some()
+                    && self.directory.peer_count() > SMALL_FLEET
+                    && self.directory.is_member(addr)
+                    && !self.rumours.is_down(addr)
+            }
+        }
+    }
+
+    pub fn has_failed(&self, addr: SocketAddr) -> bool {
+        self.contacts.get(&addr).is_some_and(|contact| contact.failed.is_some())
+    }
+
+    pub fn peers(&self) -> Vec<Peer> {
+        let peer = |(addr, region): (SocketAddr, &std::sync::Arc<str>)| Peer {
+            addr,
+            region: region.to_string(),
+            alive: self.is_alive(addr),
+            round_trip: self.contacts.get(&addr).and_then(|contact| contact.round_trip),
+        };
+        self.directory.peers().map(peer).collect()
+    }
+
+    pub fn nearest(&self) -> Vec<SocketAddr> {
+        let mut distances = BTreeMap::from([(self.directory.region(), 0)]);
+        for (addr, contact) in &self.contacts {
+            if let (Some(region), Some(rtt)) = (self.directory.region_of(*addr), contact.round_trip)
+            {
+                distances.entry(region).and_modify(|least| *least = rtt.min(*least)).or_insert(rtt);
+            }
+        }
+        let mut peers: Vec<_> = self.directory.peers().filter(|p| self.is_alive(p.0)).collect();
+        peers.sort_by_cached_key(|(addr, region)| {
+            let own = self.contacts.get(addr).and_then(|contact| contact.round_trip);
+            (distances.get(region).copied().unwrap_or(Micros::MAX), own.unwrap_or(Micros::MAX))
+        });
+        peers.into_iter().map(|(addr, _)| addr).collect()
+    }
+
+    pub fn neighbours(&self) -> Vec<SocketAddr> {
+        let linked = |(addr, contact): &(&SocketAddr, &Contact)| {
+            contact.is_confirmed(self.now)
+                && (self.chosen.contains(addr) || within(contact.chose_me, MEMORY, self.now))
+        };
+        self.contacts.iter().filter(linked).map(|(addr, _)| *addr).collect()
+    }
+
+    /// Brings the next round forward, though not so far that a stream of news makes a busy loop.
+    fn hurry(&mut self) {
+        self.next_round = self.next_round.min(self.now + 50 * MILLI);
+    }
+
+    fn ping(&mut self, to: SocketAddr, out: &mut Outbox) {
+        let contact = self.contacts.entry(to).or_default();
+        contact.pinged = Some(self.now);
+        contact.waiting_since.get_or_insert(self.now);
+        let ping = Ping {
+            sent: self.now,
+            region: self.directory.region().to_string(),
+            chosen: self.chosen.contains(&to),
+            wants_peers: self.connected.is_none() || !self.directory.is_listed(),
+        };
+        out.push((to, Message::Ping(ping)));
+    }
+
+    /// Fails the peers that have kept silent, and tells the fleet. `late` is how long this node
+    /// itself stood still, which is not held against them.
+    fn judge(&mut self, late: Micros) {
+        let now = self.now;
+        for contact in self.contacts.values_mut() {
+            contact.waiting_since = contact.waiting_since.map(|since| now.min(since + late));
+            if contact.waiting_since.is_some_and(|since| now >= since + PATIENCE) {
+                contact.failed.get_or_insert(now);
+            }
+        }
+        if !self.contacts.values().any(|contact| contact.is_confirmed(now)) {
+            self.connected = None;
+        }
+        // A node that was cut off itself has learned nothing about the others.
+        let Some(connected) = self.connected else { return };
+        for (addr, contact) in &mut self.contacts {
+            let sure = |failed| failed > connected || now > connected + 2 * MEMORY;
+            if contact.failed.is_some_and(sure)
+                && !within(contact.accused, ACCUSATION_GAP, now)
+                && self.directory.is_member(*addr)
+            {
+                contact.accused = Some(now);
+                self.rumours.accuse(*addr);
+            }
+        }
+    }
+
+    /// Chooses this round's neighbours, and returns the failed peers that were passed over.
+    fn choose(&mut self) -> Vec<SocketAddr> {
+        let (mut chosen, mut passed) = (BTreeSet::new(), Vec::new());
+        let mut take = |peers: &mut dyn Iterator<Item = SocketAddr>, count| {
+            let answering = peers.filter(|addr| {
+                passed.extend(self.has_failed(*addr).then_some(*addr));
+                !self.has_failed(*addr)
+            });
+            chosen.extend(answering.take(count));
+        };
+        let small = self.directory.peer_count() <= SMALL_FLEET;
+        take(&mut self.directory.locals(), 1);
+        take(&mut self.directory.peers().map(|p| p.0), if small { SMALL_FLEET } else { 1 });
+        if self.connected.is_none() {
+            let mut seeds = self.seeds.clone();
+            self.rng.shuffle(&mut seeds);
+            chosen.extend(seeds.into_iter().take(RETRIES_A_ROUND));
+        }
+        let gap = if passed.is_empty() { VISIT_GAP } else { TROUBLED_VISIT_GAP };
+        if self.now >= self.visit.1 + gap {
+            self.visit = (self.anyone(), self.now);
+        }
+        chosen.extend(self.visit.0.filter(|_| self.now < self.visit.1 + TROUBLED_VISIT_GAP));
+        self.chosen = chosen;
+        passed
+    }
+
+    /// A random peer, or at times a seed: it may know a part of the fleet that the roster lacks.
+    fn anyone(&mut self) -> Option<SocketAddr> {
+        if self.rng.u8(..8) == 0 {
+            return self.rng.choice(&self.seeds).copied();
+        }
+        let index = self.rng.choice(0..self.directory.peer_count())?;
+        self.directory.peers().nth(index).map(|(addr, _)| addr)
+    }
+
+    /// Drops what would go stale: contacts that nothing probes any more.
+    fn forget_all_but(&mut self, retries: &[SocketAddr]) {
+        let retries: BTreeSet<_> = retries.iter().collect();
+        self.contacts.retain(|addr, contact| {
+            let last = contact.failed.or(contact.pinged).max(contact.chose_me);
+            self.chosen.contains(addr) || retries.contains(addr) || within(last, MEMORY, self.now)
+        });
+    }
+
+    /// Some live peers for a newcomer in `region`: a few of its own, and a few of any.
+    fn introductions(&mut self, region: &str) -> Vec<(SocketAddr, String)> {
+        let live = self.directory.peers().filter(|(addr, _)| self.is_alive(*addr));
+        let (near, far): (Vec<_>, Vec<_>) = live.partition(|(_, theirs)| &***theirs == region);
+        let mut picks = self.rng.choose_multiple(near, 4);
+        picks.extend(self.rng.choose_multiple(far, 2));
+        picks.into_iter().map(|(addr, region)| (addr, region.to_string())).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! Membership and epidemic push.
+//!
+//! The engine drives an [`Overlay`]: it reports every frame with [`Overlay::heard`], passes on
+//! the overlay's own messages, calls [`Overlay::tick`] once [`Overlay::deadline`] has come, and
+//! after any call sends what [`Overlay::take_outgoing`] returns. Push is best effort: it may
+//! lose, repeat and reorder pieces, and the engine's repair makes up for that.
+
+mod clocks;
+mod directory;
+mod fanout;
+mod members;
+mod rumours;
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use self::fanout::Fanout;
+use self::members::Members;
+use crate::ids::Micros;
+use crate::txn::Piece;
+
+type Outbox = Vec<(SocketAddr, Message)>;
+
+/// What one node's overlay says to another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Push(Vec<Piece>),
+    Ping(Ping),
+    Pong(Pong),
+    /// Who is said to be down, and whether the sender wants to hear what it lacks.
+    Rumours {
+        counts: Vec<(SocketAddr, u32)>,
+        answer: bool,
+    },
+}
+
+impl Message {
+    /// Whether this belongs in the transport's bulk lane, behind live changes.
+    pub fn is_bulk(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's timer, to be echoed.
+    sent: Micros,
+    region: String,
+    /// The sender counts the receiver among its neighbours.
+    chosen: bool,
+    wants_peers: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pong {
+    sent: Micros,
+    wall: Micros,
+    region: String,
+    /// A digest of the sender's rumours.
+    rumours: u32,
+    peers: Vec<(SocketAddr, String)>,
+}
+
+/// Another node, as this one sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub addr: SocketAddr,
+    pub region: String,
+    pub alive: bool,
+    /// Known only for the peers that this node probes.
+    pub round_trip: Option<Micros>,
+}
+
+pub struct Overlay {
+    members: Members,
+    push: Fanout,
+    out: Outbox,
+}
+
+impl Overlay {
+    /// `now` is a timer that never goes back. Wherever `wall` is asked for, it is the machine's
+    /// own clock, without correction.
+    pub fn new(me: SocketAddr, region: &str, seed: u64, now: Micros) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let members = Members::new(me, region, rng.fork(), now);
+        Self { members, push: Fanout::new(rng), out: Vec::new() }
+    }
+
+    /// Addresses to try when no peer answers.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.members.set_seeds(seeds);
+    }
+
+    /// Every member's address and region, this node's too once it has joined. It takes time in
+    /// proportion to the fleet, so call it only when they change.
+    pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+        self.members.set_roster(roster);
+    }
+
+    /// A frame of any kind arrived.
+    pub fn heard(&mut self, now: Micros, from: SocketAddr) {
+        self.members.heard(now, from, &mut self.out);
+    }
+
+    /// A connection could not be made, or broke.
+    pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr) {
+        self.members.fail(now, addr);
+    }
+
+    /// Handles a peer's message. `is_new` is given each piece in it, and says whether the engine
+    /// sees it for the first time.
+    pub fn on_message(
+        &mut self,
+        now: Micros,
+        wall: Micros,
+        from: SocketAddr,
+        message: Message,
+        mut is_new: impl FnMut(&Piece) -> bool,
+    ) {
+        // A seed's name may resolve to this very node.
+        if from == self.members.directory.me() {
+            return;
+        }
+        self.heard(now, from);
+        self.members.clocks.read_own(now, wall);
+        match message {
+            Message::Push(pieces) => {
+                for piece in pieces.into_iter().filter(|piece| is_new(piece)) {
+                    self.push.push(Some(from), piece);
+                }
+                self.push.tick(now, &self.members, &mut self.out);
+            }
+            Message::Ping(ping) => self.members.on_ping(wall, from, ping, &mut self.out),
+            Message::Pong(pong) => self.members.on_pong(from, pong, &mut self.out),
+            Message::Rumours { counts, answer } => {
+                let counts = self.members.on_rumours(&counts);
+                if answer && !counts.is_empty() {
+                    self.out.push((from, Message::Rumours { counts, answer: false }));
+                }
+            }
+        }
+    }
+
+    /// Spreads a piece of one of this node's own transactions.
+    pub fn broadcast(&mut self, now: Micros, piece: Piece) {
+        self.push.push(None, piece);
+        self.push.tick(now, &self.members, &mut self.out);
+    }
+
+    pub fn tick(&mut self, now: Micros, wall: Micros) {
+        self.members.clocks.read_own(now, wall);
+        self.members.tick(now, &mut self.out);
+        self.push.tick(now, &self.members, &mut self.out);
+    }
+
+    /// When [`Self::tick`] is next due.
+    pub fn deadline(&self) -> Micros {
+        self.members.deadline().min(self.push.deadline().unwrap_or(Micros::MAX))
+    }
+
+    pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Message)> {
+        std::mem::take(&mut self.out)
+    }
+
+    /// Every other node that this one knows of.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.members.peers()
+    }
+
+    /// Live peers, nearest first. It sorts the whole fleet, so keep the result for a while.
+    pub fn nearest(&self) -> Vec<SocketAddr> {
+        self.members.nearest()
+    }
+
+    /// The few peers, near and far, to swap summaries with. Each has just answered a ping, and
+    /// counts this node among its own neighbours.
+    pub fn neighbours(&self) -> Vec<SocketAddr> {
+        self.members.neighbours()
+    }
+
+    /// Whether a peer answers this node or, if this node does not probe it, those that do.
+    pub fn is_alive(&self, addr: SocketAddr) -> bool {
+        self.members.is_alive(addr)
+    }
+
+    /// Microseconds by which this node's wall clock is ahead of the median clock, once two peers
+    /// have been read.
+    pub fn clock_offset(&self) -> Option<i64> {
+        self.members.clocks.offset()
+    }
+}

@@ -1,0 +1,64 @@
+//! What the fleet says about who is down, for the peers that this node does not probe itself.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::directory::{Directory, scatter};
+
+/// A count for each member that was ever accused of being down, merged by maximum. An accusation
+/// makes it odd, and only the member itself makes it even again.
+#[derive(Default)]
+pub struct Rumours {
+    counts: BTreeMap<SocketAddr, u32>,
+    digest: u32,
+}
+
+impl Rumours {
+    pub fn is_down(&self, addr: SocketAddr) -> bool {
+        self.count(addr) % 2 == 1
+    }
+
+    pub fn accuse(&mut self, addr: SocketAddr) {
+        self.raise(addr, self.count(addr) | 1);
+    }
+
+    /// Equal on two nodes that know the same.
+    pub fn digest(&self) -> u32 {
+        self.digest
+    }
+
+    /// What a peer lacks that knows `theirs`.
+    pub fn beyond(&self, theirs: &[(SocketAddr, u32)]) -> Vec<(SocketAddr, u32)> {
+        let theirs: BTreeMap<_, _> = theirs.iter().copied().collect();
+        let ours = self.counts.iter().map(|(addr, count)| (*addr, *count));
+        ours.filter(|(addr, count)| theirs.get(addr).is_none_or(|known| known < count)).collect()
+    }
+
+    /// Takes in a peer's counts, and denies any that has this node down.
+    pub fn merge(&mut self, directory: &Directory, theirs: &[(SocketAddr, u32)]) {
+        for &(addr, count) in theirs.iter().filter(|(addr, _)| directory.is_member(*addr)) {
+            let denial = if addr == directory.me() { count % 2 } else { 0 };
+            self.raise(addr, count.saturating_add(denial));
+        }
+    }
+
+    pub fn forget_departed(&mut self, directory: &Directory) {
+        self.counts.retain(|addr, _| directory.is_member(*addr));
+        self.digest = self.counts.iter().fold(0, |sum, (addr, count)| sum ^ hash(*addr, *count));
+    }
+
+    fn count(&self, addr: SocketAddr) -> u32 {
+        self.counts.get(&addr).copied().unwrap_or(0)
+    }
+
+    fn raise(&mut self, addr: SocketAddr, count: u32) {
+        if count > self.count(addr) {
+            let old = self.counts.insert(addr, count);
+            self.digest ^= old.map_or(0, |old| hash(addr, old)) ^ hash(addr, count);
+        }
+    }
+}
+
+fn hash(addr: SocketAddr, count: u32) -> u32 {
+    scatter(addr, count.into()) as u32
+}

@@ -1,0 +1,5 @@
+//! The overlay's behaviour, seen through its public interface.
+
+mod fleet;
+mod membership;
+mod push;

@@ -77,6 +77,16 @@ pub enum Decree {
     Seal(Seal),
 }
 
+impl Decree {
+    /// Tells decrees apart. It is FNV-1a, so it is the same on every node.
+    pub fn digest(&self) -> u64 {
+        let encoded = postcard::to_stdvec(self).expect("a decree always encodes");
+        encoded.iter().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+            (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3)
+        })
+    }
+}
+
 /// Fixes the fleet's history up to a time, so that markers up to that time can go.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {

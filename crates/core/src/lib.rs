@@ -3,6 +3,7 @@
 
 pub mod author;
 pub mod control;
+pub mod council;
 pub mod ids;
 pub mod ledger;
 pub mod overlay;

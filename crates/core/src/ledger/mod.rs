@@ -8,7 +8,7 @@ mod install;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ pub use self::install::Install;
 use crate::control::{Card, Control, Decree, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
+
+/// How many decrees' digests are remembered.
+const DIGESTS: usize = 64;
 
 /// What a node holds of one origin. Order leaves no gaps, so it is versions 1 to `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,8 @@ struct Decreed {
     number: u64,
     /// The transaction that brought decree `number` to this node.
     stamp: Stamp,
+    /// The digests of the latest decrees, oldest first.
+    digests: VecDeque<u64>,
     schema_number: u64,
     schema_stamp: Stamp,
     /// The number of the latest retirement.
@@ -115,6 +120,12 @@ impl Ledger {
 
     pub fn decree_number(&self) -> u64 {
         self.decreed.number
+    }
+
+    /// The [`Decree::digest`] of one of the latest decrees.
+    pub fn decree_digest(&self, number: u64) -> Option<u64> {
+        let age = self.decreed.number.checked_sub(number)?;
+        self.decreed.digests.iter().rev().nth(usize::try_from(age).ok()?).copied()
     }
 
     /// The number of the decree that made the current schema; zero before any.
@@ -309,6 +320,10 @@ impl Ledger {
     fn enact(&mut self, number: u64, decree: &Decree, stamp: Stamp) {
         let decreed = &mut self.decreed;
         (decreed.number, decreed.stamp) = (number, stamp);
+        if decreed.digests.len() == DIGESTS {
+            decreed.digests.pop_front();
+        }
+        decreed.digests.push_back(decree.digest());
         match decree {
             Decree::Schema { .. } => {
                 (decreed.schema_number, decreed.schema_stamp) = (number, stamp)

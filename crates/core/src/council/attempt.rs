@@ -1,0 +1,166 @@
+//! One proposer's attempt, under one ballot, to have a slot decided.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::canvass::Canvass;
+use super::message::{Answer, Ballot};
+use super::{Outbox, majority};
+use crate::control::Decree;
+use crate::ids::{MemberId, Micros, SECOND};
+
+/// A phase that needs particular members to answer gives up on them after this long.
+const PATIENCE: Micros = 3 * SECOND;
+/// How long a forced attempt listens for survivors.
+pub(super) const SURVEY: Micros = 3 * SECOND;
+
+#[derive(Debug)]
+enum Phase {
+    /// Forced attempts only: find out who is left.
+    Survey,
+    Prepare,
+    /// Ask the promisers again. If each is still in the run that promised, all the promises
+    /// stood at one moment, and a voter that is rolled back later will recover its own.
+    Confirm(BTreeMap<MemberId, u64>),
+    Accept,
+}
+
+/// What the council must know after a step.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Progress {
+    Waiting,
+    /// The value has just been sent for acceptance.
+    Offered(Decree),
+    Chosen(Decree),
+    /// Try again later with a ballot above this one.
+    Failed(Ballot),
+    /// Neither we nor any promiser has a value.
+    NothingToDo,
+    /// A forced attempt found a working majority.
+    MajorityAnswers,
+}
+
+#[derive(Debug)]
+pub(super) struct Attempt {
+    phase: Phase,
+    pub canvass: Canvass,
+    acceptors: BTreeSet<MemberId>,
+    quorum: usize,
+    forced: bool,
+}
+
+impl Attempt {
+    pub fn new(
+        now: Micros,
+        slot: u64,
+        above: Ballot,
+        voters: BTreeSet<MemberId>,
+        out: &mut Outbox,
+    ) -> Self {
+        let ballot = out.ballot_above(above);
+        let canvass = out.canvass(now, slot, ballot, None, voters.clone());
+        let quorum = majority(voters.len());
+        Self { phase: Phase::Prepare, canvass, acceptors: voters, quorum, forced: false }
+    }
+
+    /// Surveys all members, since one that is not a voter may hold the newest decree.
+    pub fn forced(
+        now: Micros,
+        slot: u64,
+        voters: BTreeSet<MemberId>,
+        members: BTreeSet<MemberId>,
+        out: &mut Outbox,
+    ) -> Self {
+        let canvass = out.canvass(now, slot, Ballot::default(), None, &members | &voters);
+        let quorum = majority(voters.len());
+        Self { phase: Phase::Survey, canvass, acceptors: voters, quorum, forced: true }
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.forced
+    }
+
+    /// Moves on if the answers allow. `own` is the value to offer if the slot is free.
+    pub fn step(&mut self, now: Micros, own: Option<&Decree>, out: &mut Outbox) -> Progress {
+        let progress = match self.phase {
+            Phase::Survey => self.survey(now, out),
+            _ => self.vote(now, own, out),
+        };
+        if matches!(progress, Progress::Waiting | Progress::Offered(_)) {
+            out.ask(now, &mut self.canvass);
+        }
+        progress
+    }
+
+    /// Once the survey is over, all surviving voters are the quorum. With none left, the lowest
+    /// member stands in, so that two operators who force at once still meet somewhere.
+    fn survey(&mut self, now: Micros, out: &mut Outbox) -> Progress {
+        let canvass = &self.canvass;
+        let voters = canvass.answers.iter().filter(|(id, _)| self.acceptors.contains(id));
+        if voters.filter(|(_, answer)| answer.recovered).count() >= self.quorum {
+            return Progress::MajorityAnswers;
+        }
+        if now < canvass.started + SURVEY {
+            return Progress::Waiting;
+        }
+        let heard: BTreeSet<_> =
+            canvass.answers.keys().chain(canvass.elsewhere.keys()).copied().collect();
+        let mut survivors = &heard & &self.acceptors;
+        let lagging = survivors.iter().any(|id| canvass.elsewhere.contains_key(id));
+        if survivors.is_empty() {
+            survivors.extend(canvass.answers.keys().next());
+        }
+        if canvass.behind() || lagging || survivors.is_empty() {
+            return Progress::Failed(Ballot::default());
+        }
+        // A member that stood in for an earlier forced attempt may hold its value.
+        let holders = canvass.answers.iter().filter(|(_, answer)| answer.vote.accepted.is_some());
+        survivors.extend(holders.map(|(id, _)| *id));
+        let ballot = out.ballot_above(canvass.highest_promise());
+        self.quorum = survivors.len();
+        self.acceptors = survivors.clone();
+        self.canvass = out.canvass(now, canvass.question.slot, ballot, None, survivors);
+        self.phase = Phase::Prepare;
+        Progress::Waiting
+    }
+
+    fn vote(&mut self, now: Micros, own: Option<&Decree>, out: &mut Outbox) -> Progress {
+        let (slot, ballot) = (self.canvass.question.slot, self.canvass.question.ballot);
+        let ayes: BTreeMap<_, _> = (self.canvass.answers.iter())
+            .filter(|(id, answer)| self.is_aye(id, answer))
+            .map(|(id, answer)| (*id, answer.run))
+            .collect();
+        if ayes.len() < self.quorum {
+            let highest = self.canvass.highest_promise();
+            let may_wait = matches!(self.phase, Phase::Prepare) && !self.forced;
+            let overdue = !may_wait && now >= self.canvass.started + PATIENCE;
+            let failed = highest > ballot || overdue;
+            return if failed { Progress::Failed(highest.max(ballot)) } else { Progress::Waiting };
+        }
+        if let Some(value) = &self.canvass.question.value {
+            return Progress::Chosen(value.clone());
+        }
+        if matches!(self.phase, Phase::Prepare) {
+            self.canvass = out.canvass(now, slot, ballot, None, ayes.keys().copied().collect());
+            self.phase = Phase::Confirm(ayes);
+            return Progress::Waiting;
+        }
+        let found = self.canvass.latest_accepted().map(|(_, value)| value);
+        let Some(value) = found.or_else(|| own.cloned()) else { return Progress::NothingToDo };
+        self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), self.acceptors.clone());
+        self.phase = Phase::Accept;
+        Progress::Offered(value)
+    }
+
+    fn is_aye(&self, id: &MemberId, answer: &Answer) -> bool {
+        let ballot = self.canvass.question.ballot;
+        let agrees = match &self.phase {
+            Phase::Survey => false,
+            Phase::Prepare => answer.vote.promised == ballot,
+            Phase::Confirm(runs) => {
+                answer.vote.promised == ballot && runs.get(id) == Some(&answer.run)
+            }
+            Phase::Accept => answer.vote.accepted.as_ref().is_some_and(|(at, _)| *at == ballot),
+        };
+        agrees && (answer.recovered || self.forced)
+    }
+}

@@ -1,0 +1,71 @@
+//! One question put to some members, repeated until the asker has heard enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::message::{Answer, Ballot, Question, Vote};
+use crate::control::Decree;
+use crate::ids::{MILLI, MemberId, Micros};
+
+/// Longer than a round trip between any two regions plus a sync.
+const RESEND: Micros = 500 * MILLI;
+
+#[derive(Debug)]
+pub(super) struct Canvass {
+    pub question: Question,
+    pub asked: BTreeSet<MemberId>,
+    /// Answers about the question's slot.
+    pub answers: BTreeMap<MemberId, Answer>,
+    /// Members that answered about another slot, with that slot.
+    pub elsewhere: BTreeMap<MemberId, u64>,
+    pub started: Micros,
+    pub resend_at: Micros,
+}
+
+impl Canvass {
+    pub fn new(now: Micros, question: Question, asked: BTreeSet<MemberId>) -> Self {
+        let (answers, elsewhere) = Default::default();
+        Self { question, asked, answers, elsewhere, started: now, resend_at: now }
+    }
+
+    /// The members to send the question to now. Those that answered a ballot are asked again
+    /// too, so that a refusal names only the voters that are silent by then.
+    pub fn due(&mut self, now: Micros) -> Vec<MemberId> {
+        if now < self.resend_at {
+            return Vec::new();
+        }
+        self.resend_at = now + RESEND;
+        let reads = self.question.ballot == Ballot::default();
+        let settled = |id: &MemberId| reads && self.answers.get(id).is_some_and(|a| a.recovered);
+        self.asked.iter().copied().filter(|member| !settled(member)).collect()
+    }
+
+    pub fn record(&mut self, from: MemberId, answer: &Answer) {
+        if answer.nonce != self.question.nonce || !self.asked.contains(&from) {
+            return;
+        }
+        if answer.vote.slot == self.question.slot {
+            self.elsewhere.remove(&from);
+            self.answers.insert(from, answer.clone());
+        } else {
+            self.elsewhere.insert(from, answer.vote.slot);
+        }
+    }
+
+    /// Whether someone knows a decree that we do not.
+    pub fn behind(&self) -> bool {
+        self.elsewhere.values().any(|slot| *slot > self.question.slot)
+    }
+
+    pub fn highest_promise(&self) -> Ballot {
+        self.answers.values().map(|answer| answer.vote.promised).max().unwrap_or_default()
+    }
+
+    /// The value accepted under the latest ballot among the answers.
+    pub fn latest_accepted(&self) -> Option<(Ballot, Decree)> {
+        let mut merged = Vote::default();
+        for answer in self.answers.values() {
+            merged.adopt(answer.vote.accepted.as_ref());
+        }
+        merged.accepted
+    }
+}

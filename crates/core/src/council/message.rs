@@ -1,0 +1,58 @@
+//! What council members say to each other, and what a voter keeps on its disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::Decree;
+
+/// Orders the attempts at one decree number. The default ballot is below every real one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub(super) round: u64,
+    /// Random, so a proposer needs no disk to avoid reusing a ballot.
+    pub(super) draw: u64,
+}
+
+/// A voter's word on one decree number. The host saves it and gives it back at the next start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub(super) slot: u64,
+    pub(super) promised: Ballot,
+    pub(super) accepted: Option<(Ballot, Decree)>,
+}
+
+impl Vote {
+    /// Takes over `other` if it was accepted under a later ballot than ours.
+    pub(super) fn adopt(&mut self, other: Option<&(Ballot, Decree)>) {
+        let ballot = |accepted: Option<&(Ballot, Decree)>| accepted.map(|(ballot, _)| *ballot);
+        if ballot(other) > ballot(self.accepted.as_ref()) {
+            self.accepted = other.cloned();
+        }
+    }
+}
+
+/// One question and one answer serve Paxos's phases, recovery and the forced way out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Ask(Question),
+    Tell(Answer),
+}
+
+/// "Promise this ballot unless you promised a later one, accept the value if there is one, and
+/// tell me your vote." With the default ballot it only reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub(super) nonce: u64,
+    pub(super) slot: u64,
+    pub(super) ballot: Ballot,
+    pub(super) value: Option<Decree>,
+}
+
+/// A member's saved vote after a question. Its slot tells the asker who is behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub(super) nonce: u64,
+    pub(super) run: u64,
+    /// False while the member may have lost votes. Such an answer counts towards no majority.
+    pub(super) recovered: bool,
+    pub(super) vote: Vote,
+}

@@ -1,0 +1,408 @@
+//! Agreement on decrees: single-decree Paxos for the ledger's next decree number (the slot),
+//! among the voters that the earlier decrees name. Any member may propose.
+//!
+//! The host feeds [`Council`] events, calls [`Council::tick`] at [`Council::deadline`] and
+//! whenever the ledger's decree number moves, and drains [`Council::poll`] after every call.
+//!
+//! Two things differ from the textbook, because a disk can be rolled back unseen. A voter that
+//! starts counts towards no majority until it has recovered its votes from other voters. And a
+//! proposer has its promises confirmed before it relies on them.
+
+mod attempt;
+mod canvass;
+mod choose;
+mod message;
+#[cfg(test)]
+mod tests;
+mod voter;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
+pub use message::{Message, Vote};
+
+use crate::control::Decree;
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ledger::Ledger;
+use attempt::{Attempt, Progress};
+use canvass::Canvass;
+use message::{Answer, Ballot, Question};
+use voter::Voter;
+
+/// Requests that may wait their turn on one node.
+const MAX_REQUESTS: usize = 256;
+/// A voter finishes a value that it accepted once its proposer has been quiet for this long,
+/// and for up to as long again.
+const ORPHAN: Micros = 2 * SECOND;
+/// A voter counts as answering for this long after its last answer.
+const RECENT: Micros = 4 * SECOND;
+/// The shortest timeout with which [`Council::force`] has room to finish another's value first.
+pub const FORCE_TIMEOUT: Micros = 5 * attempt::SURVEY;
+
+/// What the host must do.
+#[derive(Debug)]
+pub enum Output {
+    Send(MemberId, Message),
+    /// Replace the saved vote, sync, then call [`Council::on_vote_saved`]: once for each, in order.
+    SaveVote(Vote),
+    /// Author this decree as a transaction. Several nodes may publish the same one.
+    Publish {
+        number: u64,
+        decree: Decree,
+    },
+    /// The end of a request. On success the ledger has applied the decree of that number.
+    Done {
+        request: u64,
+        result: Result<u64, Refusal>,
+    },
+}
+
+/// Why a request did not succeed. Only after `Undecided` can it still take effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "nothing changed: no majority of the voters answered (silent: {silent:?}; restarted and waiting for other voters: {recovering:?})"
+    )]
+    NoMajority { silent: Vec<MemberId>, recovering: Vec<MemberId> },
+    #[error(
+        "nothing changed: other decrees kept the voters busy, or this node is behind; try again"
+    )]
+    Busy,
+    #[error("nothing changed: another decree came first, and this one no longer applies")]
+    Stale,
+    #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
+    MajorityAnswers,
+    #[error("the voters were asked but no decision arrived in time; it may still take effect")]
+    Undecided,
+}
+
+#[derive(Debug)]
+struct Request {
+    id: u64,
+    decree: Decree,
+    expires: Micros,
+    forced: bool,
+    /// The decree went out for acceptance in the current slot.
+    offered: bool,
+    /// A forced request has seen that there is no majority. If one comes back, it uses that.
+    justified: bool,
+}
+
+/// One node's part in agreeing on decrees.
+#[derive(Debug)]
+pub struct Council {
+    out: Outbox,
+    slot: u64,
+    voter: Voter,
+    requests: VecDeque<Request>,
+    attempt: Option<Attempt>,
+    /// The highest ballot that we know of in this slot.
+    highest: Ballot,
+    failures: u32,
+    /// No attempt starts before this.
+    rest_until: Micros,
+    /// When to finish the value that our voter accepted.
+    finish_at: Option<Micros>,
+    /// When each voter last answered, and whether it had recovered.
+    heard: BTreeMap<MemberId, (Micros, bool)>,
+    tick_now: bool,
+}
+
+impl Council {
+    /// `saved` is the last [`Output::SaveVote`]. `seed` must differ in each run.
+    pub fn new(me: MemberId, saved: Option<Vote>, seed: u64, ledger: &Ledger) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (outputs, to_self) = Default::default();
+        Self {
+            out: Outbox { me, run: rng.u64(..), rng, outputs, to_self },
+            slot: ledger.decree_number() + 1,
+            voter: Voter::new(saved),
+            requests: VecDeque::new(),
+            attempt: None,
+            highest: Ballot::default(),
+            failures: 0,
+            rest_until: 0,
+            finish_at: None,
+            heard: BTreeMap::new(),
+            tick_now: true,
+        }
+    }
+
+    /// Says that this member's id was drawn in this run, so it has no votes to recover.
+    ///
+    /// Becoming a voter during the run is not enough: a disk that was rolled back sees the
+    /// decree that seated it for a second time.
+    pub fn mark_new_member(&mut self) {
+        self.voter.trust_all();
+    }
+
+    /// Whether this node's vote would count.
+    pub fn recovered(&self) -> bool {
+        self.voter.recovered()
+    }
+
+    /// Whether no request is waiting.
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// Asks for a decree. Exactly one [`Output::Done`] follows, within `timeout`.
+    pub fn propose(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
+        self.enqueue(request, decree, now.saturating_add(timeout), false);
+    }
+
+    /// Passes a decree with the voters that are left, when most are gone for good. The decree
+    /// should unseat those. It is refused while a majority answers, and it first waits for any
+    /// newer decree that a member holds and finishes any value that a survivor accepted.
+    ///
+    /// If the missing voters are only cut off, they can decide the same number differently.
+    pub fn force(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
+        self.enqueue(request, decree, now.saturating_add(timeout), true);
+    }
+
+    pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
+        self.follow(ledger);
+        self.receive(now, from, message);
+        self.tick(now, ledger);
+    }
+
+    pub fn on_vote_saved(&mut self) {
+        self.voter.on_saved(&mut self.out);
+    }
+
+    pub fn tick(&mut self, now: Micros, ledger: &Ledger) {
+        self.tick_now = false;
+        self.follow(ledger);
+        let voters: BTreeSet<_> = ledger.voters().iter().copied().collect();
+        self.expire(now, &voters, ledger);
+        loop {
+            self.voter.recover(now, self.slot, &voters, &mut self.out);
+            self.begin(now, &voters, ledger);
+            self.advance(now);
+            let Some(message) = self.out.to_self.pop_front() else { break };
+            self.receive(now, self.out.me, message);
+        }
+    }
+
+    /// When to call [`Council::tick`] next. It may be in the past.
+    pub fn deadline(&self) -> Option<Micros> {
+        if self.tick_now || !self.out.to_self.is_empty() {
+            return Some(0);
+        }
+        let work = match &self.attempt {
+            Some(attempt) => Some(attempt.canvass.resend_at),
+            None => self.next_attempt(),
+        };
+        let expiries = self.requests.iter().map(|request| request.expires);
+        expiries.chain(work).chain(self.voter.deadline()).min()
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.out.outputs.pop_front()
+    }
+
+    fn enqueue(&mut self, id: u64, decree: Decree, expires: Micros, forced: bool) {
+        if self.requests.len() >= MAX_REQUESTS {
+            return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
+        }
+        let request = Request { id, decree, expires, forced, offered: false, justified: false };
+        if forced {
+            // The requests before it are waiting for the majority that it is to restore.
+            self.requests.push_front(request);
+            self.attempt.take_if(|attempt| !attempt.is_forced());
+        } else {
+            self.requests.push_back(request);
+        }
+        self.tick_now = true;
+    }
+
+    /// Moves to the ledger's next slot, and ends the requests that the last one settled.
+    fn follow(&mut self, ledger: &Ledger) {
+        let (decided, slot) = (self.slot, ledger.decree_number() + 1);
+        self.voter.enter(slot);
+        if slot == decided {
+            return;
+        }
+        (self.slot, self.attempt, self.finish_at) = (slot, None, None);
+        (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
+        let winner = ledger.decree_digest(decided);
+        self.end_requests(|request| match winner {
+            _ if !std::mem::take(&mut request.offered) => None,
+            Some(digest) => (digest == request.decree.digest()).then_some(Ok(decided)),
+            None => Some(Err(Refusal::Undecided)),
+        });
+    }
+
+    fn expire(&mut self, now: Micros, voters: &BTreeSet<MemberId>, ledger: &Ledger) {
+        self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
+        if self.requests.is_empty() {
+            return;
+        }
+        let which = |state| -> Vec<_> {
+            let matches = |id: &MemberId| self.heard.get(id).map(|heard| heard.1) == state;
+            voters.iter().copied().filter(matches).collect()
+        };
+        let timed_out = if which(Some(true)).len() >= majority(voters.len()) {
+            Refusal::Busy
+        } else {
+            Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
+        };
+        self.end_requests(|request| {
+            let expired = now >= request.expires;
+            if request.offered {
+                expired.then_some(Err(Refusal::Undecided))
+            } else if !ledger.allows(&request.decree) {
+                Some(Err(Refusal::Stale))
+            } else {
+                expired.then(|| Err(timed_out.clone()))
+            }
+        });
+    }
+
+    fn end_requests(
+        &mut self,
+        mut outcome: impl FnMut(&mut Request) -> Option<Result<u64, Refusal>>,
+    ) {
+        self.requests.retain_mut(|request| {
+            let Some(result) = outcome(request) else { return true };
+            self.out.push(Output::Done { request: request.id, result });
+            false
+        });
+    }
+
+    fn receive(&mut self, now: Micros, from: MemberId, message: Message) {
+        match message {
+            Message::Ask(question) => {
+                if question.slot == self.slot && question.ballot > self.voter.vote.promised {
+                    self.finish_at = None;
+                }
+                self.voter.on_question(from, question, &mut self.out);
+            }
+            Message::Tell(answer) => self.on_answer(now, from, &answer),
+        }
+    }
+
+    fn on_answer(&mut self, now: Micros, from: MemberId, answer: &Answer) {
+        self.heard.insert(from, (now, answer.recovered));
+        self.voter.on_answer(from, answer);
+        if let Some(attempt) = &mut self.attempt {
+            attempt.canvass.record(from, answer);
+        }
+    }
+
+    fn next_attempt(&self) -> Option<Micros> {
+        let wanted = if self.requests.is_empty() { self.finish_at? } else { 0 };
+        Some(wanted.max(self.rest_until))
+    }
+
+    /// Drops an attempt that nobody wants any more, and starts one that is due.
+    fn begin(&mut self, now: Micros, voters: &BTreeSet<MemberId>, ledger: &Ledger) {
+        let vote = &self.voter.vote;
+        let holds_value = vote.slot == self.slot && vote.accepted.is_some();
+        if holds_value && self.finish_at.is_none() {
+            self.finish_at = Some(now + ORPHAN + self.out.rng.u64(..ORPHAN));
+        }
+        let forcing = self.requests.front().is_some_and(|request| request.forced);
+        let wanted = holds_value || !self.requests.is_empty();
+        self.attempt.take_if(|attempt| !wanted || (attempt.is_forced() && !forcing));
+        if self.attempt.is_some() || self.next_attempt().is_none_or(|at| now < at) {
+            return;
+        }
+        let restored =
+            self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
+        let justified = self.requests.front().is_some_and(|request| request.justified);
+        self.attempt = Some(if forcing && !(justified && restored) {
+            let members = ledger.members().map(|(id, _)| id).collect();
+            Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
+        } else {
+            let above = self.highest.max(vote.promised);
+            Attempt::new(now, self.slot, above, voters.clone(), &mut self.out)
+        });
+    }
+
+    fn advance(&mut self, now: Micros) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let own = self.requests.front().map(|request| &request.decree);
+        match attempt.step(now, own, &mut self.out) {
+            Progress::Waiting => return,
+            Progress::Offered(value) => {
+                // One request at a time, or two equal ones would both claim the same decree.
+                if let Some(request) = self.requests.front_mut() {
+                    request.offered |= request.decree == value;
+                    request.justified |= attempt.is_forced();
+                }
+                return;
+            }
+            Progress::Chosen(decree) => {
+                self.out.push(Output::Publish { number: self.slot, decree });
+                self.rest_until = now + ORPHAN;
+            }
+            Progress::Failed(highest) => {
+                self.highest = self.highest.max(highest);
+                // The first failure usually just tells us where the ballots stand.
+                let window = (100 * MILLI) << self.failures.min(4);
+                self.rest_until =
+                    now + if self.failures == 0 { 0 } else { self.out.rng.u64(window / 4..window) };
+                self.failures += 1;
+            }
+            Progress::NothingToDo => self.rest_until = now + ORPHAN,
+            Progress::MajorityAnswers => {
+                if let Some(request) = self.requests.pop_front_if(|request| !request.justified) {
+                    let result = Err(Refusal::MajorityAnswers);
+                    self.out.push(Output::Done { request: request.id, result });
+                }
+            }
+        }
+        self.attempt = None;
+    }
+}
+
+fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}
+
+/// This run's identity, randomness and outgoing queue, shared by the voter and the proposer.
+#[derive(Debug)]
+struct Outbox {
+    me: MemberId,
+    run: u64,
+    rng: fastrand::Rng,
+    outputs: VecDeque<Output>,
+    to_self: VecDeque<Message>,
+}
+
+impl Outbox {
+    fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    fn send(&mut self, to: MemberId, message: Message) {
+        if to == self.me {
+            self.to_self.push_back(message);
+        } else {
+            self.push(Output::Send(to, message));
+        }
+    }
+
+    fn ask(&mut self, now: Micros, canvass: &mut Canvass) {
+        for member in canvass.due(now) {
+            self.send(member, Message::Ask(canvass.question.clone()));
+        }
+    }
+
+    fn canvass(
+        &mut self,
+        now: Micros,
+        slot: u64,
+        ballot: Ballot,
+        value: Option<Decree>,
+        asked: BTreeSet<MemberId>,
+    ) -> Canvass {
+        Canvass::new(now, Question { nonce: self.rng.u64(..), slot, ballot, value }, asked)
+    }
+
+    /// A ballot above `other` that this run has never used.
+    fn ballot_above(&mut self, other: Ballot) -> Ballot {
+        Ballot { round: other.round.saturating_add(1), draw: self.rng.u64(..) }
+    }
+}

@@ -1,0 +1,148 @@
+//! The acceptor: holds the vote, answers only from what is saved, and recovers lost votes.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::canvass::Canvass;
+use super::message::{Answer, Ballot, Question, Vote};
+use super::{Outbox, Output, majority};
+use crate::control::Decree;
+use crate::ids::{MemberId, Micros};
+
+/// Answers held for a slow disk. Askers repeat their questions, so the rest can be dropped.
+const MAX_HELD: usize = 256;
+
+/// For which slots this run's vote is known to include all that earlier runs said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trust {
+    None,
+    /// This slot may have been decided before we started, so we may have voted in later ones.
+    Slot(u64),
+    All,
+}
+
+#[derive(Debug)]
+pub(super) struct Voter {
+    pub vote: Vote,
+    trust: Trust,
+    recovery: Option<Canvass>,
+    saves_asked: u64,
+    saves_done: u64,
+    /// Answers, each with the number of the save that it waits for.
+    held: VecDeque<(u64, MemberId, Answer)>,
+}
+
+impl Voter {
+    pub fn new(saved: Option<Vote>) -> Self {
+        Self {
+            vote: saved.unwrap_or_default(),
+            trust: Trust::None,
+            recovery: None,
+            saves_asked: 0,
+            saves_done: 0,
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn trust_all(&mut self) {
+        self.trust = Trust::All;
+        self.recovery = None;
+    }
+
+    pub fn recovered(&self) -> bool {
+        self.trust == Trust::All || self.trust == Trust::Slot(self.vote.slot)
+    }
+
+    /// Forgets the vote on a slot that the ledger has passed.
+    pub fn enter(&mut self, slot: u64) {
+        if self.vote.slot < slot {
+            self.vote = Vote { slot, ..Vote::default() };
+            self.recovery = None;
+        }
+    }
+
+    pub fn on_question(&mut self, from: MemberId, question: Question, out: &mut Outbox) {
+        let Question { nonce, slot, ballot, value } = question;
+        if slot == self.vote.slot && ballot >= self.vote.promised {
+            self.raise(ballot, value.map(|value| (ballot, value)).as_ref(), out);
+        }
+        let vote = if slot == self.vote.slot {
+            self.vote.clone()
+        } else {
+            Vote { slot: self.vote.slot, ..Vote::default() }
+        };
+        if self.held.len() < MAX_HELD {
+            let answer = Answer { nonce, run: out.run, recovered: self.recovered(), vote };
+            self.held.push_back((self.saves_asked, from, answer));
+        }
+        self.release(out);
+    }
+
+    pub fn on_saved(&mut self, out: &mut Outbox) {
+        self.saves_done = (self.saves_done + 1).min(self.saves_asked);
+        self.release(out);
+    }
+
+    pub fn on_answer(&mut self, from: MemberId, answer: &Answer) {
+        if let Some(canvass) = &mut self.recovery {
+            canvass.record(from, answer);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.recovery.as_ref().map(|canvass| canvass.resend_at)
+    }
+
+    /// Takes recovery as far as the answers allow.
+    ///
+    /// It asks twice. The first pass finds a ballot above any under which we can have accepted.
+    /// The second has that ballot promised, so a majority that counts a vote we forgot is either
+    /// complete, and we learn its value, or can never be completed.
+    pub fn recover(
+        &mut self,
+        now: Micros,
+        slot: u64,
+        voters: &BTreeSet<MemberId>,
+        out: &mut Outbox,
+    ) {
+        if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
+            self.recovery = None;
+            return;
+        }
+        let others: BTreeSet<_> = voters.iter().copied().filter(|id| *id != out.me).collect();
+        let needed = (voters.len() - majority(voters.len()) + 1).min(others.len());
+        let mut canvass = match self.recovery.take() {
+            Some(canvass) => canvass,
+            None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
+        };
+        while canvass.answers.len() >= needed {
+            if canvass.question.ballot != Ballot::default() {
+                let accepted = canvass.latest_accepted();
+                self.raise(canvass.highest_promise(), accepted.as_ref(), out);
+                let undecided = self.vote.accepted.is_none() && !canvass.behind();
+                self.trust = if undecided { Trust::All } else { Trust::Slot(slot) };
+                return;
+            }
+            let fence = out.ballot_above(canvass.highest_promise());
+            canvass = out.canvass(now, slot, fence, None, others.clone());
+        }
+        out.ask(now, &mut canvass);
+        self.recovery = Some(canvass);
+    }
+
+    fn raise(&mut self, promise: Ballot, accepted: Option<&(Ballot, Decree)>, out: &mut Outbox) {
+        let before = self.vote.clone();
+        self.vote.promised = self.vote.promised.max(promise);
+        self.vote.adopt(accepted);
+        if self.vote != before {
+            self.saves_asked += 1;
+            out.push(Output::SaveVote(self.vote.clone()));
+        }
+    }
+
+    fn release(&mut self, out: &mut Outbox) {
+        let done = self.saves_done;
+        while let Some((_, to, answer)) = self.held.pop_front_if(|(save, ..)| *save <= done) {
+            out.send(to, super::Message::Tell(answer));
+        }
+    }
+}

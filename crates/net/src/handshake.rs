@@ -1,0 +1,197 @@
+//! Opens a connection: a versioned preamble, a Noise handshake under the fleet secret, then the dialler's hello.
+
+use std::{io, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use snow::{Builder, HandshakeState, TransportState};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{Lane, Secret, Shared, counters::Tally, record};
+
+/// The version of everything that peers send each other, the frames' contents included.
+pub const WIRE_VERSION: u8 = 1;
+const PREAMBLE: [u8; 5] = [b'M', b'R', b'O', b'W', WIRE_VERSION];
+const NOISE: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+/// The largest message of the handshake.
+const MAX_MESSAGE: usize = 1024;
+
+/// How a node is called. Link shaping goes by this, so that a links file needs no addresses.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub name: String,
+    pub region: String,
+}
+
+/// The dialler's first record. A recording of the first handshake message can be replayed and this cannot, so
+/// the listener trusts nothing until it arrives.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub advertised: SocketAddr,
+    pub lane: Lane,
+    /// The same for a connection and those that replace it.
+    pub stream: u64,
+    pub identity: Identity,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    #[error("it has a different fleet secret")]
+    WrongSecret,
+    #[error(
+        "it speaks wire version {0} and this node speaks {WIRE_VERSION}; upgrade the older of the two"
+    )]
+    Version(u8),
+    #[error("it does not speak Meshrow's peer protocol; check that the port is a peer port")]
+    NotMeshrow,
+    #[error("its handshake is malformed")]
+    Malformed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl HandshakeError {
+    /// The heading under which the log limits this error, or `None` for the network's everyday failures.
+    pub fn heading(&self) -> Option<&'static str> {
+        match self {
+            Self::WrongSecret => Some("peer with the wrong secret"),
+            Self::Version(_) => Some("peer with another wire version"),
+            Self::NotMeshrow | Self::Malformed => Some("not a Meshrow peer"),
+            Self::Io(_) => None,
+        }
+    }
+}
+
+impl From<snow::Error> for HandshakeError {
+    fn from(_: snow::Error) -> Self {
+        Self::Malformed
+    }
+}
+
+impl From<postcard::Error> for HandshakeError {
+    fn from(_: postcard::Error) -> Self {
+        Self::Malformed
+    }
+}
+
+/// The dialler's side. Returns the cipher for its records and who answered.
+pub(crate) async fn initiate(
+    stream: &mut TcpStream,
+    tally: &Tally,
+    secret: &Secret,
+    hello: &Hello,
+) -> Result<(TransportState, Identity), HandshakeError> {
+    let mut wire = Wire { stream, tally };
+    let mut noise = builder(secret)?.build_initiator()?;
+    wire.write_opening(&noise_message(&mut noise, &[])?).await?;
+    wire.read_preamble().await?;
+    let answer = wire.read_message().await?;
+    if answer.is_empty() {
+        return Err(HandshakeError::WrongSecret);
+    }
+    let mut payload = vec![0; MAX_MESSAGE];
+    let length = noise.read_message(&answer, &mut payload)?;
+    let peer = postcard::from_bytes(&payload[..length])?;
+    let mut cipher = noise.into_transport_mode()?;
+    wire.write(&record::seal(&mut cipher, &postcard::to_stdvec(hello)?)?).await?;
+    Ok((cipher, peer))
+}
+
+/// The listener's side. A refused dialler gets the preamble and an empty message, and nothing else.
+pub(crate) async fn respond(
+    stream: &mut TcpStream,
+    shared: &Shared,
+) -> Result<(TransportState, Hello), HandshakeError> {
+    let mut wire = Wire { stream, tally: &shared.tally };
+    let mut noise = match wire.read_opening(&shared.secrets).await {
+        Ok(noise) => noise,
+        Err(error @ HandshakeError::Io(_)) => return Err(error),
+        Err(refusal) => {
+            wire.refuse().await;
+            return Err(refusal);
+        }
+    };
+    wire.write_opening(&noise_message(&mut noise, &postcard::to_stdvec(&shared.identity)?)?)
+        .await?;
+    let mut cipher = noise.into_transport_mode()?;
+    let record = wire.read_message().await?;
+    let mut payload = vec![0; MAX_MESSAGE];
+    let length = cipher.read_message(&record, &mut payload)?;
+    Ok((cipher, postcard::from_bytes(&payload[..length])?))
+}
+
+fn builder(secret: &Secret) -> Result<Builder<'_>, snow::Error> {
+    Builder::new(NOISE.parse()?).prologue(&PREAMBLE)?.psk(0, &secret.0)
+}
+
+fn noise_message(noise: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, snow::Error> {
+    let mut message = vec![0; MAX_MESSAGE];
+    let length = noise.write_message(payload, &mut message)?;
+    message.truncate(length);
+    Ok(message)
+}
+
+/// A socket whose bytes are counted.
+struct Wire<'a> {
+    stream: &'a mut TcpStream,
+    tally: &'a Tally,
+}
+
+impl Wire<'_> {
+    /// Reads the dialler's first message and finds the secret it was made with.
+    async fn read_opening(&mut self, secrets: &[Secret]) -> Result<HandshakeState, HandshakeError> {
+        self.read_preamble().await?;
+        let message = self.read_message().await?;
+        for secret in secrets {
+            let mut noise = builder(secret)?.build_responder()?;
+            if noise.read_message(&message, &mut []).is_ok() {
+                return Ok(noise);
+            }
+        }
+        Err(HandshakeError::WrongSecret)
+    }
+
+    async fn refuse(&mut self) {
+        // Closing with unread bytes resets the connection, which could discard the refusal on its way.
+        let _ = self.stream.try_read(&mut [0; MAX_MESSAGE]);
+        let _ = self.write_opening(&[]).await;
+    }
+
+    async fn read_preamble(&mut self) -> Result<(), HandshakeError> {
+        let mut preamble = [0; PREAMBLE.len()];
+        self.read(&mut preamble).await?;
+        match preamble {
+            PREAMBLE => Ok(()),
+            [magic @ .., version] if PREAMBLE.starts_with(&magic) => {
+                Err(HandshakeError::Version(version))
+            }
+            _ => Err(HandshakeError::NotMeshrow),
+        }
+    }
+
+    async fn read_message(&mut self) -> Result<Vec<u8>, HandshakeError> {
+        let mut length = [0; 2];
+        self.read(&mut length).await?;
+        let length = usize::from(u16::from_be_bytes(length));
+        if length > MAX_MESSAGE {
+            return Err(HandshakeError::Malformed);
+        }
+        let mut message = vec![0; length];
+        self.read(&mut message).await?;
+        Ok(message)
+    }
+
+    async fn write_opening(&mut self, message: &[u8]) -> io::Result<()> {
+        self.write(&[&PREAMBLE[..], &(message.len() as u16).to_be_bytes(), message].concat()).await
+    }
+
+    async fn read(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        self.stream.read_exact(buffer).await.map(|length| self.tally.bytes_in.add(length))
+    }
+
+    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes).await.map(|()| self.tally.bytes_out.add(bytes.len()))
+    }
+}

@@ -1,0 +1,183 @@
+//! Accepts connections and reads their frames.
+
+use std::{
+    cell::RefCell,
+    collections::{HashMap, VecDeque},
+    future::poll_fn,
+    io,
+    net::SocketAddr,
+    pin::{Pin, pin},
+    sync::{Arc, Mutex},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::{TcpListener, TcpStream},
+    sync::oneshot,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Shared,
+    handshake::{self, Hello},
+    lock,
+    record::{Decoder, MAX_RECORD},
+};
+
+/// Handshakes in progress. Past this the oldest is dropped, so that silent sockets cannot lock peers out.
+const MAX_HANDSHAKES: usize = 1024;
+/// The pause after `accept` fails, as it does when file descriptors run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const READ_SIZE: usize = 2 * MAX_RECORD;
+
+thread_local! {
+    /// Connections borrow this while they decode, so an idle one holds no buffer.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_SIZE + MAX_RECORD]);
+}
+
+/// Dropping this ends the work of whoever holds the receiver.
+type Lease = oneshot::Sender<()>;
+
+/// The newest connection of each stream. An older one must stop, or its late frames would arrive out of order.
+type Streams = Mutex<HashMap<u64, Lease>>;
+
+pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
+    let streams = Arc::new(Streams::default());
+    let mut connections = JoinSet::new();
+    let mut handshakes = VecDeque::<Lease>::new();
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(_) = connections.join_next() => continue,
+        };
+        match accepted {
+            Ok((stream, remote)) => {
+                handshakes.retain(|lease| !lease.is_closed());
+                if handshakes.len() >= MAX_HANDSHAKES {
+                    handshakes.pop_front();
+                }
+                let (lease, evicted) = oneshot::channel();
+                handshakes.push_back(lease);
+                connections.spawn(serve(shared.clone(), streams.clone(), stream, remote, evicted));
+            }
+            Err(error) => {
+                shared.log_limit.warn("cannot accept a peer's connection", shared.bound, &error);
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve(
+    shared: Arc<Shared>,
+    streams: Arc<Streams>,
+    mut stream: TcpStream,
+    remote: SocketAddr,
+    evicted: oneshot::Receiver<()>,
+) {
+    // Boxed, so that the handshake's state is freed and does not stay part of the task.
+    let Some((decoder, hello)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
+    else {
+        return shared.tally.refused.add(1);
+    };
+    let _open = shared.tally.connections.hold();
+    let (lease, replaced) = oneshot::channel();
+    lock(&streams).insert(hello.stream, lease);
+    tokio::select! {
+        biased;
+        _ = replaced => return,
+        result = read_frames(&shared, stream, decoder, &hello) => match result {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                shared.log_limit.warn("closed a peer's connection", remote, &error);
+            }
+            result => tracing::debug!(peer = %hello.advertised, ?result, "incoming connection ended"),
+        },
+    }
+    let mut streams = lock(&streams);
+    if streams.get(&hello.stream).is_some_and(Lease::is_closed) {
+        streams.remove(&hello.stream);
+    }
+}
+
+async fn admit(
+    shared: &Shared,
+    stream: &mut TcpStream,
+    remote: SocketAddr,
+    evicted: oneshot::Receiver<()>,
+) -> Option<(Decoder, Hello)> {
+    let result = tokio::select! {
+        result = timeout(shared.timeouts.handshake, handshake::respond(stream, shared)) => result.ok()?,
+        _ = evicted => return None,
+    };
+    match result {
+        Ok((cipher, mut hello)) => {
+            if hello.advertised.ip().is_unspecified() {
+                hello.advertised.set_ip(remote.ip().to_canonical());
+            }
+            Some((Decoder::new(cipher), hello))
+        }
+        Err(error) => {
+            if let Some(heading) = error.heading() {
+                shared.log_limit.warn(
+                    heading,
+                    remote,
+                    &format_args!("refused its connection: {error}"),
+                );
+            }
+            None
+        }
+    }
+}
+
+async fn read_frames(
+    shared: &Shared,
+    mut stream: TcpStream,
+    mut decoder: Decoder,
+    hello: &Hello,
+) -> io::Result<()> {
+    let patience = 2 * shared.timeouts.idle;
+    let mut silence = pin!(sleep(patience));
+    loop {
+        let mut frames = Vec::new();
+        let length = tokio::select! {
+            biased;
+            length = poll_fn(|cx| poll_frames(cx, &mut stream, &mut decoder, &mut frames)) => length?,
+            () = &mut silence => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        if length == 0 {
+            return Ok(());
+        }
+        shared.tally.bytes_in.add(length);
+        shared.tally.frames_in.add(frames.len());
+        if let Some(links) = &shared.links {
+            links.pace_incoming(&hello.identity, hello.lane, length).await;
+        }
+        for frame in frames {
+            shared.inbox.deliver(hello.advertised, hello.lane, frame).await;
+        }
+        silence.as_mut().reset(Instant::now() + patience);
+    }
+}
+
+/// Reads once and decodes. Unlike `try_read`, `poll_read` knows from a short read that the socket is drained,
+/// which saves a system call for each frame.
+fn poll_frames(
+    cx: &mut Context<'_>,
+    stream: &mut TcpStream,
+    decoder: &mut Decoder,
+    frames: &mut Vec<Bytes>,
+) -> Poll<io::Result<usize>> {
+    SCRATCH.with_borrow_mut(|scratch| {
+        let (input, plain) = scratch.split_at_mut(READ_SIZE);
+        let mut input = ReadBuf::new(input);
+        ready!(Pin::new(stream).poll_read(cx, &mut input))?;
+        decoder
+            .feed(input.filled(), plain, frames)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Poll::Ready(Ok(input.filled().len()))
+    })
+}

@@ -1,0 +1,86 @@
+//! Hands received frames to the caller, live ones first, and stops reading when the caller falls behind.
+
+use std::{future::poll_fn, net::SocketAddr, sync::Arc, task::Poll};
+
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::{Lane, MAX_FRAME, outbox::FRAME_OVERHEAD};
+
+/// Bytes of one lane that may wait for the caller.
+const LANE_LIMIT: usize = 2 * MAX_FRAME;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// `from` is the sender's advertised address.
+    Frame { from: SocketAddr, lane: Lane, bytes: Bytes },
+    /// A connection to this address failed or broke. Frames sent to it earlier may be lost.
+    Unreachable(SocketAddr),
+}
+
+/// The receiving half of a transport.
+pub struct Events {
+    queues: [mpsc::UnboundedReceiver<Event>; 2],
+    room: Arc<[Semaphore; 2]>,
+}
+
+pub(crate) struct Inbox {
+    queues: [mpsc::UnboundedSender<Event>; 2],
+    room: Arc<[Semaphore; 2]>,
+}
+
+pub(crate) fn channel() -> (Inbox, Events) {
+    let (live, bulk) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let room = Arc::new([Semaphore::new(LANE_LIMIT), Semaphore::new(LANE_LIMIT)]);
+    (
+        Inbox { queues: [live.0, bulk.0], room: room.clone() },
+        Events { queues: [live.1, bulk.1], room },
+    )
+}
+
+impl Inbox {
+    pub async fn deliver(&self, from: SocketAddr, lane: Lane, bytes: Bytes) {
+        if let Ok(permit) =
+            self.room[lane as usize].acquire_many((bytes.len() + FRAME_OVERHEAD) as u32).await
+        {
+            permit.forget();
+            let _ = self.queues[lane as usize].send(Event::Frame { from, lane, bytes });
+        }
+    }
+
+    /// Needs no room of its own: each report follows a frame that the caller sent.
+    pub fn report_unreachable(&self, addr: SocketAddr) {
+        let _ = self.queues[Lane::Live as usize].send(Event::Unreachable(addr));
+    }
+}
+
+impl Events {
+    /// The next event, or `None` once the transport is dropped. Safe to cancel.
+    pub async fn recv(&mut self) -> Option<Event> {
+        let [live, bulk] = &mut self.queues;
+        let event = poll_fn(|cx| match live.poll_recv(cx) {
+            Poll::Ready(Some(event)) => Poll::Ready(Some(event)),
+            _ => bulk.poll_recv(cx),
+        });
+        event.await.inspect(|event| self.release(event))
+    }
+
+    /// Like [`recv`](Self::recv), but leaves bulk frames waiting, which in turn slows their senders.
+    pub async fn recv_live(&mut self) -> Option<Event> {
+        self.queues[Lane::Live as usize].recv().await.inspect(|event| self.release(event))
+    }
+
+    /// The next event, if one is waiting.
+    pub fn try_recv(&mut self) -> Option<Event> {
+        self.queues
+            .iter_mut()
+            .find_map(|queue| queue.try_recv().ok())
+            .inspect(|event| self.release(event))
+    }
+
+    fn release(&self, event: &Event) {
+        if let Event::Frame { lane, bytes, .. } = event {
+            self.room[*lane as usize].add_permits(bytes.len() + FRAME_OVERHEAD);
+        }
+    }
+}

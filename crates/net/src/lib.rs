@@ -1,0 +1,245 @@
+//! Carries frames between peers over TCP, authenticated and encrypted with Noise under the fleet secret.
+//!
+//! A connection goes one way and serves one [`Lane`], so bulk bytes never sit ahead of live ones, not even
+//! in a kernel buffer. [`Transport::send`] dials on demand and is best-effort: frames of one lane arrive in
+//! order and at most once, and when a connection fails its queue is discarded and the sender gets
+//! [`Event::Unreachable`]. Repairing the loss is the protocol's job.
+
+mod counters;
+mod handshake;
+mod inbound;
+mod inbox;
+mod log_limit;
+mod outbound;
+mod outbox;
+mod record;
+mod secret;
+pub mod shaping;
+
+use std::{
+    hash::RandomState,
+    io,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpSocket, runtime::Handle, task::JoinSet};
+
+pub use counters::Counters;
+pub use handshake::WIRE_VERSION;
+pub use inbox::{Event, Events};
+pub use secret::{EmptySecret, Secret};
+pub use shaping::Links;
+
+use crate::{
+    counters::Tally, handshake::Identity, inbox::Inbox, log_limit::LogLimit, outbox::Outbox,
+};
+
+/// The largest frame, in bytes.
+pub const MAX_FRAME: usize = 8 << 20;
+/// The longest node name or region, in bytes.
+const MAX_LABEL: usize = 255;
+const LISTEN_BACKLOG: u32 = 4096;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// New changes and everything else that someone is waiting for.
+    Live,
+    /// Catch-up traffic.
+    Bulk,
+}
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub listen: SocketAddr,
+    /// The address that receivers see frames come from; the bound address by default. Receivers replace an
+    /// unspecified IP with the one that the connection came from.
+    pub advertise: Option<SocketAddr>,
+    pub name: String,
+    pub region: String,
+    /// Peers holding any of these are accepted. Dialling tries them in order.
+    pub secrets: Vec<Secret>,
+    /// Link shaping, for stand-in fleets only.
+    pub links: Option<Links>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    #[error("cannot listen for peers on {addr}: {cause}")]
+    Listen { addr: SocketAddr, cause: io::Error },
+    #[error("peers need a fleet secret, and none was given")]
+    NoSecret,
+    #[error("a node's name and region may each have at most {MAX_LABEL} bytes")]
+    LongLabel,
+}
+
+/// The sending half. Dropping the last clone closes the listener and every connection.
+#[derive(Clone)]
+pub struct Transport {
+    shared: Arc<Shared>,
+    tasks: Arc<Mutex<JoinSet<()>>>,
+    runtime: Handle,
+}
+
+/// What the transport's tasks have in common.
+struct Shared {
+    identity: Identity,
+    bound: SocketAddr,
+    advertised: SocketAddr,
+    secrets: Vec<Secret>,
+    links: Option<Links>,
+    timeouts: Timeouts,
+    outbox: Outbox,
+    inbox: Inbox,
+    tally: Tally,
+    log_limit: LogLimit,
+    stream_ids: RandomState,
+    refusal: Mutex<Option<(SocketAddr, String)>>,
+}
+
+/// How long the transport waits. Only tests have a reason to change these.
+#[derive(Debug, Clone, Copy)]
+pub struct Timeouts {
+    /// For TCP to connect. Short, because a fresh attempt finds a healed path sooner than TCP's own backoff.
+    pub connect: Duration,
+    /// For each side to finish the handshake.
+    pub handshake: Duration,
+    /// For a peer to take any of the bytes sent to it.
+    pub stall: Duration,
+    /// Before a sender closes an unused connection. Receivers allow twice as long.
+    pub idle: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        let seconds = Duration::from_secs;
+        Timeouts {
+            connect: seconds(2),
+            handshake: seconds(5),
+            stall: seconds(4),
+            idle: seconds(120),
+        }
+    }
+}
+
+impl Transport {
+    /// Starts listening. The transport's tasks run on the calling runtime.
+    pub async fn bind(config: Config) -> Result<(Transport, Events), BindError> {
+        Self::bind_with(config, Timeouts::default()).await
+    }
+
+    pub async fn bind_with(
+        config: Config,
+        timeouts: Timeouts,
+    ) -> Result<(Transport, Events), BindError> {
+        let Config { listen, advertise, name, region, secrets, links } = config;
+        if secrets.is_empty() {
+            return Err(BindError::NoSecret);
+        }
+        if name.len().max(region.len()) > MAX_LABEL {
+            return Err(BindError::LongLabel);
+        }
+        raise_open_file_limit();
+        let (listener, bound) =
+            listen_on(listen).map_err(|cause| BindError::Listen { addr: listen, cause })?;
+        let (inbox, events) = inbox::channel();
+        let shared = Arc::new(Shared {
+            identity: Identity { name, region },
+            bound,
+            advertised: advertise.unwrap_or(bound),
+            secrets,
+            links,
+            timeouts,
+            outbox: Outbox::default(),
+            inbox,
+            tally: Tally::default(),
+            log_limit: LogLimit::default(),
+            stream_ids: RandomState::new(),
+            refusal: Mutex::default(),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(inbound::accept_forever(listener, shared.clone()));
+        Ok((
+            Transport { shared, tasks: Arc::new(Mutex::new(tasks)), runtime: Handle::current() },
+            events,
+        ))
+    }
+
+    /// Queues a frame without blocking. Returns false, and drops the frame, if the queue is full or the frame
+    /// is larger than [`MAX_FRAME`]. Frames queued before the caller next yields leave in one write.
+    pub fn send(&self, to: SocketAddr, lane: Lane, frame: Bytes) -> bool {
+        let route = outbox::Route { to, lane };
+        match self.shared.outbox.push(route, frame) {
+            Ok(None) => true,
+            Ok(Some(wake)) => {
+                let mut tasks = lock(&self.tasks);
+                while tasks.try_join_next().is_some() {}
+                tasks.spawn_on(outbound::serve(self.shared.clone(), route, wake), &self.runtime);
+                true
+            }
+            Err(reason) => {
+                self.shared.tally.frames_dropped.add(1);
+                self.shared.log_limit.warn("dropped a frame for a peer", to, &reason);
+                false
+            }
+        }
+    }
+
+    /// Bytes that wait to be sent to one peer.
+    pub fn queued(&self, to: SocketAddr, lane: Lane) -> usize {
+        self.shared.outbox.queued(outbox::Route { to, lane })
+    }
+
+    /// Bytes that wait to be sent to all peers together.
+    pub fn queued_total(&self, lane: Lane) -> usize {
+        self.shared.outbox.queued_total(lane)
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.shared.tally.read()
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.shared.bound
+    }
+
+    pub fn advertised(&self) -> SocketAddr {
+        self.shared.advertised
+    }
+
+    /// The latest refusal by a peer (another secret or wire version), until that peer accepts this node.
+    pub fn refusal(&self) -> Option<String> {
+        lock(&self.shared.refusal).as_ref().map(|(peer, reason)| format!("peer {peer}: {reason}"))
+    }
+}
+
+fn listen_on(addr: SocketAddr) -> io::Result<(tokio::net::TcpListener, SocketAddr)> {
+    let listener =
+        socket_for(addr).and_then(|socket| socket.bind(addr).and(socket.listen(LISTEN_BACKLOG)))?;
+    let bound = listener.local_addr()?;
+    Ok((listener, bound))
+}
+
+fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Also on dialling sockets: one that happens to take a stopped node's port must not block its restart.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// Lifts the soft limit on open files, often 1,024, to the hard limit.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

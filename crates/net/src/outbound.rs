@@ -1,0 +1,195 @@
+//! One task for each peer and lane: dials when frames wait, writes them, and dials again after a failure.
+
+use std::{hash::BuildHasher, io, pin::pin, sync::Arc, time::Duration};
+
+use snow::TransportState;
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpStream, tcp::WriteHalf},
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Shared,
+    handshake::{self, HandshakeError, Hello, Identity},
+    lock,
+    outbox::Route,
+    record,
+    shaping::{DelayLine, Path},
+    socket_for,
+};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Unsent bytes that the kernel may hold. The rest waits in the outbox, where the caller can see it.
+const KERNEL_BACKLOG: u32 = 128 << 10;
+
+pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) {
+    let mut sender = Sender { shared: &shared, route, wake: &wake, path: None };
+    let mut backoff = FIRST_BACKOFF;
+    loop {
+        if sender.wait_for_frames().await {
+            let started = Instant::now();
+            if let Err(error) = sender.connect_and_send().await {
+                sender.give_up(&error);
+                // Sooner after a connection that lasted, or an attempt that has already waited long.
+                backoff = if started.elapsed() > MAX_BACKOFF {
+                    FIRST_BACKOFF
+                } else {
+                    MAX_BACKOFF.min(2 * backoff)
+                };
+                sleep(backoff.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+                continue;
+            }
+        }
+        if shared.outbox.remove_if_empty(route) {
+            return;
+        }
+    }
+}
+
+struct Sender<'a> {
+    shared: &'a Shared,
+    route: Route,
+    wake: &'a Notify,
+    /// The shaped path to the peer that last answered at this address.
+    path: Option<Path>,
+}
+
+impl Sender<'_> {
+    /// Returns false if none came within the idle time.
+    async fn wait_for_frames(&self) -> bool {
+        let frames = async {
+            while self.shared.outbox.queued(self.route) == 0 {
+                self.wake.notified().await;
+            }
+        };
+        timeout(self.shared.timeouts.idle, frames).await.is_ok()
+    }
+
+    /// Returns `Ok` once the connection has been idle for long enough to close.
+    async fn connect_and_send(&mut self) -> Result<(), HandshakeError> {
+        // Boxed, so that the handshake's state is freed and does not stay part of the task.
+        let (mut stream, cipher) = Box::pin(self.open()).await?;
+        let _open = self.shared.tally.connections.hold();
+        let (mut reader, writer) = stream.split();
+        let closed = async {
+            // A listener says nothing after the handshake, so any outcome of a read is the end.
+            let error =
+                reader.read_u8().await.err().unwrap_or_else(|| io::ErrorKind::InvalidData.into());
+            if let Some(path) = &self.path {
+                path.carry_reset(self.shared.timeouts.stall).await;
+            }
+            error
+        };
+        tokio::select! {
+            biased;
+            error = closed => Err(error.into()),
+            result = self.send(writer, cipher) => Ok(result?),
+        }
+    }
+
+    async fn open(&mut self) -> Result<(TcpStream, TransportState), HandshakeError> {
+        let (started, patience) = (Instant::now(), self.shared.timeouts.connect);
+        if let Some(path) = &self.path {
+            path.carry_connect(patience).await?;
+        }
+        let (stream, cipher, peer) = self.dial().await?;
+        if let Some(links) = &self.shared.links {
+            self.path.insert(links.path_to(peer)).carry_handshake(started, patience).await?;
+        }
+        self.shared.tally.dials.add(1);
+        lock(&self.shared.refusal).take_if(|(peer, _)| *peer == self.route.to);
+        Ok((stream, cipher))
+    }
+
+    async fn dial(&self) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
+        let Shared { timeouts, tally, secrets, .. } = self.shared;
+        let hello = Hello {
+            advertised: self.shared.advertised,
+            lane: self.route.lane,
+            stream: self.shared.stream_ids.hash_one(self.route),
+            identity: self.shared.identity.clone(),
+        };
+        for secret in secrets {
+            let mut stream = self.connect().await?;
+            let handshake = timeout(
+                timeouts.handshake,
+                handshake::initiate(&mut stream, tally, secret, &hello),
+            );
+            match handshake.await.map_err(io::Error::from)? {
+                Err(HandshakeError::WrongSecret) => {}
+                result => return result.map(|(cipher, peer)| (stream, cipher, peer)),
+            }
+        }
+        Err(HandshakeError::WrongSecret)
+    }
+
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let socket = socket_for(self.route.to)?;
+        let options = SockRef::from(&socket);
+        options.set_tcp_user_timeout(Some(self.shared.timeouts.stall))?;
+        options.set_tcp_notsent_lowat(KERNEL_BACKLOG)?;
+        let stream = timeout(self.shared.timeouts.connect, socket.connect(self.route.to)).await??;
+        // Dialling a closed local port in the ephemeral range can connect the socket to itself.
+        if stream.local_addr()? == self.route.to {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        Ok(stream)
+    }
+
+    async fn send(&self, writer: WriteHalf<'_>, cipher: TransportState) -> io::Result<()> {
+        let Some(path) = &self.path else { return self.pump(Sink::Socket(writer), cipher).await };
+        let (line, carrier) =
+            DelayLine::new(path, self.route.lane, writer, self.shared.timeouts.stall)?;
+        tokio::try_join!(biased; self.pump(Sink::Shaped(line), cipher), Box::pin(carrier)).map(drop)
+    }
+
+    async fn pump(&self, mut sink: Sink<'_>, mut cipher: TransportState) -> io::Result<()> {
+        let Shared { outbox, tally, timeouts, .. } = self.shared;
+        let mut idle = pin!(sleep(timeouts.idle));
+        loop {
+            while let Some(batch) = outbox.take(self.route) {
+                let record =
+                    record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
+                tally.writes.add(1);
+                tally.frames_out.add(batch.frames);
+                tally.bytes_out.add(record.len());
+                match &mut sink {
+                    Sink::Socket(writer) => writer.write_all(&record).await?,
+                    Sink::Shaped(line) => line.push(record).await,
+                }
+            }
+            idle.as_mut().reset(Instant::now() + timeouts.idle);
+            tokio::select! {
+                biased;
+                () = self.wake.notified() => {}
+                () = &mut idle => return Ok(()),
+            }
+        }
+    }
+
+    fn give_up(&self, error: &HandshakeError) {
+        let (shared, peer) = (self.shared, self.route.to);
+        shared.tally.frames_dropped.add(shared.outbox.clear(self.route));
+        match error.heading() {
+            Some(heading) => {
+                shared.log_limit.warn(
+                    heading,
+                    peer,
+                    &format_args!("cannot connect to it: {error}"),
+                );
+                *lock(&shared.refusal) = Some((peer, error.to_string()));
+            }
+            None => shared.log_limit.warn("cannot reach a peer", peer, error),
+        }
+        shared.inbox.report_unreachable(peer);
+    }
+}
+
+enum Sink<'a> {
+    Socket(WriteHalf<'a>),
+    Shaped(DelayLine<'a>),
+}

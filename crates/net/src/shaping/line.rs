@@ -1,0 +1,153 @@
+//! The records that are "in flight" on one shaped connection.
+
+use std::{io, os::fd::OwnedFd, sync::Arc, time::Duration};
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+use tokio::{
+    io::{AsyncWriteExt, Interest, unix::AsyncFd},
+    net::tcp::WriteHalf,
+    sync::{Semaphore, mpsc},
+    time::Instant,
+};
+
+use super::{Conditions, Path, bandwidth};
+use crate::Lane;
+
+/// Bytes in flight, like TCP's window. It covers 300 Mbit/s over the longest delay.
+const WINDOW: usize = 6 << 20;
+const PACKET: usize = 1448;
+/// The least time that TCP takes to send a lost packet again.
+const MIN_RECOVERY: Duration = Duration::from_millis(10);
+/// TCP's doubling waits are followed this far.
+const MAX_RETRIES: u32 = 6;
+
+struct InFlight {
+    due: Instant,
+    record: Vec<u8>,
+}
+
+pub(crate) struct DelayLine<'a> {
+    path: &'a Path,
+    lane: Lane,
+    flights: mpsc::UnboundedSender<InFlight>,
+    window: Arc<Semaphore>,
+}
+
+impl<'a> DelayLine<'a> {
+    /// Returns the line's entrance, and the future that writes its records to the socket as they fall due.
+    /// That future fails when a cut outlasts `stall`, and ends once the entrance is dropped and the line is empty.
+    pub fn new(
+        path: &'a Path,
+        lane: Lane,
+        mut writer: WriteHalf<'a>,
+        stall: Duration,
+    ) -> io::Result<(Self, impl Future<Output = io::Result<()>> + 'a)> {
+        let (flights, mut arrivals) = mpsc::unbounded_channel::<InFlight>();
+        let window = Arc::new(Semaphore::new(WINDOW));
+        let (line, timer) =
+            (DelayLine { path, lane, flights, window: window.clone() }, FineTimer::new()?);
+        let carrier = async move {
+            // Taking records in order makes a late one hold up those behind it, as in TCP.
+            while let Some(InFlight { due, record }) = arrivals.recv().await {
+                timer.sleep_until(due).await?;
+                path.wait_while_cut(stall).await?;
+                if let Err(error) = writer.write_all(&record).await {
+                    path.carry_reset(stall).await;
+                    return Err(error);
+                }
+                window.add_permits(record.len());
+            }
+            Ok(())
+        };
+        Ok((line, carrier))
+    }
+
+    pub async fn push(&mut self, record: Vec<u8>) {
+        if let Ok(permit) = self.window.acquire_many(record.len() as u32).await {
+            permit.forget();
+        }
+        let now = Instant::now();
+        let (sent, conditions) = self.path.reserve(self.lane, record.len(), now);
+        let due = sent + travel_time(&conditions, record.len(), &mut fastrand::Rng::new());
+        let _ = self.flights.send(InFlight { due, record });
+        bandwidth::wait_for_turn(sent, now).await;
+    }
+}
+
+/// Delay, jitter, and the stall if a packet is lost: two round trips (TCP's tail-loss probe), doubled each
+/// time the packet is lost again.
+fn travel_time(conditions: &Conditions, bytes: usize, rng: &mut fastrand::Rng) -> Duration {
+    let mut time = conditions.delay + conditions.jitter.mul_f64(rng.f64());
+    // Total loss is a cut, which the carrier deals with.
+    let loss = if conditions.loss < 1.0 { conditions.loss } else { 0.0 };
+    let mut chance = 1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32);
+    for retry in 0..MAX_RETRIES {
+        if rng.f64() >= chance {
+            break;
+        }
+        time += (4 * conditions.delay).max(MIN_RECOVERY) * (1 << retry);
+        chance = loss;
+    }
+    time
+}
+
+/// Tokio's timers fire up to 2 ms late, which is eight times the delay inside a region.
+struct FineTimer(AsyncFd<OwnedFd>);
+
+impl FineTimer {
+    #[allow(unsafe_code)]
+    fn new() -> io::Result<FineTimer> {
+        let timer = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
+        // SAFETY: the `AsyncFd` owns the `OwnedFd`, which stays open and is never replaced.
+        Ok(FineTimer(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
+    }
+
+    async fn sleep_until(&self, due: Instant) -> io::Result<()> {
+        while let Some(left) =
+            due.checked_duration_since(Instant::now()).filter(|left| !left.is_zero())
+        {
+            let it_value = left.try_into().map_err(io::Error::other)?;
+            let once = Itimerspec { it_interval: Default::default(), it_value };
+            // Setting the timer also clears its last expiry, so it never has to be read.
+            timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once)?;
+            self.0.readable().await?.clear_ready();
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loss_stalls_records_in_proportion_to_their_packets() {
+        let (delay, jitter) = (Duration::from_millis(50), Duration::from_millis(5));
+        let conditions = Conditions {
+            delay,
+            jitter,
+            loss: 0.01,
+            link_mbit: 0.0,
+            wan_mbit: None,
+            cut_out: false,
+            cut_in: false,
+        };
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (bytes, expected) in [(100, 800..1200), (10 * PACKET, 9000..10_200)] {
+            let times: Vec<_> =
+                (0..100_000).map(|_| travel_time(&conditions, bytes, &mut rng)).collect();
+            assert!(
+                times
+                    .iter()
+                    .all(|time| (delay..=delay + jitter).contains(time) || *time >= 5 * delay)
+            );
+            let stalled = times.iter().filter(|time| **time >= 5 * delay).count();
+            assert!(expected.contains(&stalled), "{stalled} records of {bytes} bytes stalled");
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Makes fast links behave like a wide-area network: delay, jitter, loss, bandwidth caps and cuts.
+//!
+//! Nothing here runs unless the node was given a links file. The sender holds each encrypted record back until
+//! it would have arrived, and then writes it to the real socket.
+
+mod bandwidth;
+mod file;
+mod line;
+
+use std::{
+    fmt, fs, io,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, SystemTime},
+};
+
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+pub use file::{Cut, InvalidLinks, LinksFile};
+pub(crate) use line::DelayLine;
+
+use crate::{Lane, handshake::Identity, lock};
+use bandwidth::Port;
+
+/// A node reads the file again when it needs it and its copy is this old. So a change governs everything sent
+/// this long after it, and an idle node does no polling.
+pub const REFRESH: Duration = Duration::from_millis(50);
+
+/// One node's view of a links file.
+#[derive(Clone)]
+pub struct Links(Arc<Inner>);
+
+struct Inner {
+    path: PathBuf,
+    own: Identity,
+    state: Mutex<State>,
+}
+
+struct State {
+    file: LinksFile,
+    /// The text last read, valid or not.
+    text: String,
+    read_at: Instant,
+    sending: Port,
+    receiving: Port,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the links file {path}: {cause}")]
+pub struct LinksError {
+    path: PathBuf,
+    cause: String,
+}
+
+/// What the file says about the way from this node to one peer.
+#[derive(Debug, Clone, Copy)]
+struct Conditions {
+    delay: Duration,
+    jitter: Duration,
+    loss: f64,
+    link_mbit: f64,
+    /// `None` inside a region.
+    wan_mbit: Option<f64>,
+    cut_out: bool,
+    cut_in: bool,
+}
+
+impl Links {
+    /// Reads the file for the node with this name and region.
+    pub fn open(path: impl Into<PathBuf>, name: &str, region: &str) -> Result<Links, LinksError> {
+        let path = path.into();
+        let fail =
+            |cause: &dyn fmt::Display| LinksError { path: path.clone(), cause: cause.to_string() };
+        let now = Instant::now();
+        let text = fs::read_to_string(&path).map_err(|error| fail(&error))?;
+        let file = LinksFile::parse(&text).map_err(|error| fail(&error))?;
+        let state =
+            State { file, text, read_at: now, sending: Port::new(now), receiving: Port::new(now) };
+        let own = Identity { name: name.into(), region: region.into() };
+        Ok(Links(Arc::new(Inner { path, own, state: Mutex::new(state) })))
+    }
+
+    /// The wall clock with this node's offset.
+    pub fn now(&self) -> SystemTime {
+        let ms = self.state().file.clock_offset_ms.get(&self.0.own.name).copied().unwrap_or(0);
+        let (now, offset) = (SystemTime::now(), Duration::from_millis(ms.unsigned_abs()));
+        if ms < 0 { (now - offset).max(SystemTime::UNIX_EPOCH) } else { now + offset }
+    }
+
+    pub(crate) fn path_to(&self, peer: Identity) -> Path {
+        Path { links: self.clone(), peer }
+    }
+
+    /// Waits until the node's link has had time to bring in these bytes.
+    pub(crate) async fn pace_incoming(&self, peer: &Identity, lane: Lane, bytes: usize) {
+        let now = Instant::now();
+        let done = {
+            let mut state = self.state();
+            let conditions = state.conditions(&self.0.own, peer);
+            state.receiving.reserve(&conditions, lane, bytes, now)
+        };
+        bandwidth::wait_for_turn(done, now).await;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        let (mut state, now) = (lock(&self.0.state), Instant::now());
+        if now.duration_since(state.read_at) >= REFRESH {
+            state.read_at = now;
+            if let Err(error) = state.reload(&self.0.path) {
+                tracing::warn!(path = %self.0.path.display(), "the links file is invalid and was ignored: {error}");
+            }
+        }
+        state
+    }
+}
+
+impl fmt::Debug for Links {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Links").field(&self.0.path).finish()
+    }
+}
+
+impl State {
+    /// Keeps the last good contents while the file is missing or invalid.
+    fn reload(&mut self, path: &std::path::Path) -> Result<(), InvalidLinks> {
+        if let Ok(text) = fs::read_to_string(path)
+            && text != self.text
+        {
+            self.text = text;
+            self.file = LinksFile::parse(&self.text)?;
+        }
+        Ok(())
+    }
+
+    fn conditions(&self, own: &Identity, peer: &Identity) -> Conditions {
+        let file = &self.file;
+        let (own, peer) = (file.end(&own.name, &own.region), file.end(&peer.name, &peer.region));
+        let wan = own.region != peer.region;
+        Conditions {
+            delay: file.delay(own, peer),
+            jitter: Duration::from_secs_f64(if wan { file.jitter_ms / 1000.0 } else { 0.0 }),
+            loss: if wan { file.loss_percent / 100.0 } else { 0.0 },
+            link_mbit: file.link_mbit,
+            wan_mbit: wan.then_some(file.wan_mbit),
+            cut_out: file.is_cut(own, peer),
+            cut_in: file.is_cut(peer, own),
+        }
+    }
+}
+
+/// The shaped way from this node to one peer.
+pub(crate) struct Path {
+    links: Links,
+    peer: Identity,
+}
+
+impl Path {
+    /// Takes as long as TCP's connect would: a round trip, or for ever across a cut.
+    pub async fn carry_connect(&self, patience: Duration) -> io::Result<()> {
+        self.wait_while_cut(patience).await?;
+        sleep(2 * self.conditions().delay).await;
+        Ok(())
+    }
+
+    /// Waits until a connection begun at `started` would be ready: one round trip for TCP and one for Noise.
+    pub async fn carry_handshake(&self, started: Instant, patience: Duration) -> io::Result<()> {
+        self.wait_while_cut(patience).await?;
+        sleep_until(started + 4 * self.conditions().delay).await;
+        Ok(())
+    }
+
+    /// Waits until the news that the peer closed the connection would get here, or TCP would give up.
+    pub async fn carry_reset(&self, patience: Duration) {
+        let _ = self.wait_while(|conditions| conditions.cut_in, patience).await;
+        sleep(self.conditions().delay).await;
+    }
+
+    async fn wait_while_cut(&self, patience: Duration) -> io::Result<()> {
+        self.wait_while(|conditions| conditions.cut_out || conditions.loss >= 1.0, patience).await
+    }
+
+    async fn wait_while(
+        &self,
+        blocked: fn(Conditions) -> bool,
+        patience: Duration,
+    ) -> io::Result<()> {
+        if !blocked(self.conditions()) {
+            return Ok(());
+        }
+        let healed = async {
+            while blocked(self.conditions()) {
+                // On a shared grid, so that all of a node's cut connections wake it once.
+                let read_at = self.links.state().read_at;
+                sleep_until(read_at + REFRESH).await;
+            }
+        };
+        Ok(timeout(patience, healed).await?)
+    }
+
+    fn conditions(&self) -> Conditions {
+        self.links.state().conditions(&self.links.0.own, &self.peer)
+    }
+
+    /// Books the node's link for a record, and returns when its last byte leaves.
+    fn reserve(&self, lane: Lane, bytes: usize, now: Instant) -> (Instant, Conditions) {
+        let mut state = self.links.state();
+        let conditions = state.conditions(&self.links.0.own, &self.peer);
+        (state.sending.reserve(&conditions, lane, bytes, now), conditions)
+    }
+}

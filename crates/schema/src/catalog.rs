@@ -1,0 +1,181 @@
+//! What the schema holds, with the permanent ids by which row effects name tables and columns.
+
+use std::fmt;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, syntax};
+
+const FORMAT: u32 = 1;
+
+/// A node's schema. It is a pure function of the changes applied, so it is equal on all nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// How many changes made this schema.
+    pub version: u64,
+    /// In order of id.
+    pub tables: Vec<Table>,
+    /// In order of creation.
+    pub indexes: Vec<Index>,
+    /// In order of creation.
+    pub views: Vec<View>,
+    /// The highest table id ever given. An id up to it that no table has is a dropped table's.
+    pub last_table_id: u32,
+}
+
+/// A replicated table. It is always `WITHOUT ROWID`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// From 1. It survives renames and is never reused.
+    pub id: u32,
+    pub name: String,
+    /// In SQLite's order, which is also the order of id. Generated columns are included.
+    pub columns: Vec<Column>,
+    /// The primary key, in key order. It never changes.
+    pub key: Vec<KeyPart>,
+    pub strict: bool,
+    /// The statement that SQLite keeps for it.
+    pub sql: String,
+    /// The next column's id. A lower id that no column has is a dropped column's.
+    pub next_column_id: u32,
+}
+
+/// A column of a [`Table`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// From 0 in each table. It survives renames and is never reused.
+    pub id: u32,
+    pub name: String,
+    /// Empty if none was declared.
+    pub declared_type: String,
+    pub not_null: bool,
+    /// The default, as SQL. For a column added to an existing table it is a constant, and an
+    /// `INSERT` that omits the column stores just what the older rows show.
+    pub default: Option<String>,
+    /// Each node computes generated columns itself, so effects never carry them.
+    pub generated: Option<Generated>,
+}
+
+/// How SQLite keeps a generated column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Generated {
+    Virtual,
+    Stored,
+}
+
+/// One column of a primary key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPart {
+    /// The column's id.
+    pub column: u32,
+    /// `BINARY`, `NOCASE` or `RTRIM`. It can differ from the column's own collation.
+    pub collation: String,
+    pub descending: bool,
+}
+
+/// A secondary index. It is never unique.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    pub name: String,
+    pub table: String,
+    pub sql: String,
+}
+
+/// A view over users' tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub name: String,
+    pub sql: String,
+}
+
+impl Catalog {
+    /// Reads the catalog of a node's database. One that never had a change has an empty catalog.
+    pub fn load(conn: &Connection) -> Result<Self, Error> {
+        let stored = "SELECT 1 FROM main.sqlite_schema WHERE name = '_meshrow_schema'";
+        if !conn.prepare(stored)?.exists([])? {
+            return Ok(Self::default());
+        }
+        let (format, json): (u32, String) =
+            conn.query_row("SELECT format, catalog FROM main._meshrow_schema", [], |row| {
+                Ok((row.get(0)?, row.get(1)?))
+            })?;
+        if format != FORMAT {
+            return Err(Error::Format(format!(
+                "the catalog has format {format}, and this Meshrow reads format {FORMAT}"
+            )));
+        }
+        serde_json::from_str(&json).map_err(|error| Error::Format(error.to_string()))
+    }
+
+    pub(crate) fn store(&self, conn: &Connection) -> Result<(), Error> {
+        let json = serde_json::to_string(self).map_err(|error| Error::Format(error.to_string()))?;
+        conn.execute_batch(
+            "CREATE TABLE IF NOT EXISTS main._meshrow_schema (format INTEGER, catalog TEXT);
+             DELETE FROM main._meshrow_schema",
+        )?;
+        conn.execute("INSERT INTO main._meshrow_schema VALUES (?1, ?2)", (FORMAT, json))?;
+        Ok(())
+    }
+
+    /// The table called `name`, ignoring ASCII case as SQLite does.
+    pub fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name.eq_ignore_ascii_case(name))
+    }
+
+    /// The table with this id, unless it was dropped.
+    pub fn table_by_id(&self, id: u32) -> Option<&Table> {
+        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
+    }
+
+    /// The statements that build this schema in an empty database.
+    pub fn statements(&self) -> impl Iterator<Item = &str> {
+        let tables = self.tables.iter().map(|table| table.sql.as_str());
+        let indexes = self.indexes.iter().map(|index| index.sql.as_str());
+        tables.chain(indexes).chain(self.views.iter().map(|view| view.sql.as_str()))
+    }
+}
+
+/// The schema as a file that [`diff`](crate::diff) finds equal to it.
+impl fmt::Display for Catalog {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut blocks = Vec::new();
+        for table in &self.tables {
+            let mut block = format!("{};\n", syntax::lay_out_table(&table.sql));
+            for index in self.indexes.iter().filter(|index| index.table == table.name) {
+                block += &format!("{};\n", index.sql);
+            }
+            blocks.push(block);
+        }
+        blocks.extend(self.views.iter().map(|view| format!("{};\n", view.sql)));
+        out.write_str(&blocks.join("\n"))
+    }
+}
+
+impl Table {
+    /// The column called `name`, ignoring ASCII case as SQLite does.
+    pub fn column(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name))
+    }
+
+    /// The column with this id, unless it was dropped.
+    pub fn column_by_id(&self, id: u32) -> Option<&Column> {
+        self.columns.binary_search_by_key(&id, |column| column.id).ok().map(|at| &self.columns[at])
+    }
+
+    /// Whether the column with this id is part of the primary key.
+    pub fn is_key(&self, column: u32) -> bool {
+        self.key.iter().any(|part| part.column == column)
+    }
+
+    /// The key's columns, in key order.
+    pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
+        self.key.iter().filter_map(|part| self.column_by_id(part.column))
+    }
+
+    /// The columns that writes can assign, besides the key's.
+    pub fn value_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| column.generated.is_none() && !self.is_key(column.id))
+    }
+}

@@ -1,0 +1,32 @@
+//! The replicated schema.
+//!
+//! [`plan`] turns users' DDL into a [`Change`] that succeeds on every node, whatever rows it holds
+//! or receives later. [`apply`] runs a change on a node's database and keeps the [`Catalog`] in
+//! step. [`diff`] finds the DDL that takes a live catalog to what a schema file describes.
+
+mod catalog;
+mod change;
+mod diff;
+mod error;
+mod expression;
+mod inspect;
+pub mod lexer;
+mod plan;
+mod rules;
+mod scratch;
+mod syntax;
+
+pub use catalog::{Catalog, Column, Generated, Index, KeyPart, Table, View};
+pub use change::{Change, apply};
+pub use diff::{Diff, DiffStep, diff};
+pub use error::Error;
+pub use lexer::quote;
+pub use plan::plan;
+
+/// Names that start with this belong to Meshrow.
+pub const RESERVED_PREFIX: &str = "_meshrow_";
+
+/// Whether `name` belongs to Meshrow. SQL names ignore ASCII case.
+pub fn is_reserved(name: &str) -> bool {
+    lexer::has_prefix(name, RESERVED_PREFIX)
+}

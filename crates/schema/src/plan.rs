@@ -1,0 +1,329 @@
+//! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
+
+use std::collections::BTreeSet;
+
+use rusqlite::Connection;
+
+use crate::change::Step;
+use crate::error::refuse;
+use crate::lexer::{self, has_prefix, render, render_with, tokenize};
+use crate::rules::{self, Judge, Rewrites};
+use crate::scratch::Scratch;
+use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
+use crate::{Catalog, Change, Error, Table, inspect, is_reserved, quote};
+
+const MAX_DDL_BYTES: usize = 2 << 20;
+const MAX_STATEMENTS: usize = 5_000;
+const MAX_TABLES: usize = 2_000;
+
+/// Validates `ddl` against `catalog`, as one change. Each text may hold several statements.
+pub fn plan<S: AsRef<str>>(catalog: &Catalog, ddl: &[S]) -> Result<Change, Error> {
+    rehearse(catalog, ddl).map(|(change, _)| change)
+}
+
+/// The change, and the catalog that it leads to.
+pub(crate) fn rehearse<S: AsRef<str>>(
+    catalog: &Catalog,
+    ddl: &[S],
+) -> Result<(Change, Catalog), Error> {
+    let too_large = |what: String| Error::TooLarge(format!("{what}. Send it in parts"));
+    if ddl.iter().map(|text| text.as_ref().len()).sum::<usize>() > MAX_DDL_BYTES {
+        return Err(too_large(format!("a schema change is limited to {MAX_DDL_BYTES} bytes")));
+    }
+    let texts: Vec<_> = ddl.iter().map(|text| tokenize(text.as_ref())).collect();
+    if texts.iter().flat_map(|tokens| lexer::statements(tokens)).count() > MAX_STATEMENTS {
+        return Err(too_large(format!(
+            "a schema change is limited to {MAX_STATEMENTS} statements"
+        )));
+    }
+    let mut planner = Planner::new(catalog)?;
+    for (number, tokens) in texts.iter().enumerate() {
+        for statement in lexer::statements(tokens) {
+            planner.statement(statement).map_err(|error| {
+                error.blame(Some(number), &describe(ddl[number].as_ref(), statement))
+            })?;
+        }
+    }
+    planner.finish()
+}
+
+/// Enough of a statement for its author to find it.
+fn describe(text: &str, statement: Tokens) -> String {
+    let head = statement.iter().take(8).take_while(|token| !token.is_any(&["(", "AS"])).count();
+    let head: String = render(&statement[..head.max(1)]).chars().take(100).collect();
+    match text[..statement[0].offset].matches('\n').count() {
+        0 => head,
+        newlines => format!("line {}, {head}", newlines + 1),
+    }
+}
+
+struct Planner {
+    conn: Scratch,
+    catalog: Catalog,
+    change: Change,
+    /// Tables with a higher id are created by this change.
+    last_old_table: u32,
+}
+
+impl Planner {
+    fn new(catalog: &Catalog) -> Result<Self, Error> {
+        let conn = Scratch::new(catalog)?;
+        let change = Change { base: catalog.version, steps: Vec::new(), notes: Vec::new() };
+        Ok(Self { conn, catalog: catalog.clone(), change, last_old_table: catalog.last_table_id })
+    }
+
+    fn statement(&mut self, tokens: Tokens) -> Result<(), Error> {
+        if tokens.iter().any(|token| token.text.contains('\0')) {
+            refuse!("the statement holds a NUL character. Save the text as UTF-8");
+        }
+        let mut cursor = Cursor { rest: tokens };
+        if cursor.eat(&["CREATE"]) {
+            self.create(tokens, cursor)
+        } else if cursor.eat(&["ALTER", "TABLE"]) {
+            self.alter_table(tokens, cursor)
+        } else if let Some(kind) =
+            ["TABLE", "INDEX", "VIEW", "TRIGGER"].into_iter().find(|it| cursor.eat(&["DROP", it]))
+        {
+            cursor.eat(&["IF", "EXISTS"]);
+            let name = cursor.name()?;
+            rules::check_name(&name)?;
+            self.run(render(tokens), Some(name).filter(|_| kind == "TABLE"), None)
+        } else {
+            refuse!(
+                "a schema change can only CREATE, ALTER or DROP tables, indexes and views. Write \
+                 rows in a transaction"
+            )
+        }
+    }
+
+    fn create(&mut self, tokens: Tokens, mut cursor: Cursor) -> Result<(), Error> {
+        let Some(kind) = ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| cursor.eat(&[it])) else {
+            return Err(Error::refused(cannot_create(cursor.rest)));
+        };
+        let if_absent = cursor.eat(&["IF", "NOT", "EXISTS"]);
+        let name = cursor.name()?;
+        rules::check_name(&name)?;
+        let exists = "SELECT 1 FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE";
+        if kind == "TABLE" && cursor.eat(&["AS"]) {
+            refuse!(
+                "CREATE TABLE … AS SELECT has no primary key, and would copy different rows on \
+                 each node. Create the table, then run INSERT … SELECT in a transaction"
+            );
+        }
+        if if_absent && self.conn.prepare(exists)?.exists([&name])? {
+            return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
+        }
+        match kind {
+            "TABLE" => self.create_table(tokens, name),
+            "INDEX" => self.create_index(tokens, &name),
+            _ => self.run(render(tokens), None, None),
+        }
+    }
+
+    fn create_table(&mut self, tokens: Tokens, name: String) -> Result<(), Error> {
+        self.conn.prepare(&render(tokens)).map(drop).or_else(|error| {
+            // Our own words are better for these two.
+            let text = error.to_string();
+            let ours = text.contains("PRIMARY KEY missing") || text.contains("AUTOINCREMENT");
+            if ours { Ok(()) } else { Err(error) }
+        })?;
+        let syntax = TableSyntax::of(tokens)?;
+        syntax.definitions().try_for_each(rules::check_clauses)?;
+        if !syntax.definitions().any(|definition| has_words(definition, &["PRIMARY", "KEY"])) {
+            refuse!("nodes match rows by their primary key, and this table has none. Declare one");
+        }
+        if self.catalog.tables.len() >= MAX_TABLES {
+            return Err(Error::TooLarge(format!("a schema is limited to {MAX_TABLES} tables")));
+        }
+        let suffix = match syntax.options {
+            [] => " WITHOUT ROWID",
+            options if has_words(options, &["WITHOUT"]) => "",
+            _ => ", WITHOUT ROWID",
+        };
+        let rewrites = self.trial(&(render(tokens) + suffix), &name, true, |judge| {
+            judge.keys()?;
+            syntax.definitions().try_for_each(|definition| judge.checks(definition))?;
+            let mut rewrites = Rewrites::new();
+            for column in &syntax.columns {
+                rewrites.extend(judge.column(column)?);
+            }
+            Ok(rewrites)
+        })?;
+        let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
+        self.run(sql, None, Some(name))
+    }
+
+    fn create_index(&mut self, tokens: Tokens, name: &str) -> Result<(), Error> {
+        let sql = render(tokens);
+        self.conn.prepare(&sql)?;
+        let index = IndexSyntax::of(tokens)?;
+        let table = self.table(&index.table)?;
+        let judge = Judge { conn: &self.conn, table, fresh: table.id > self.last_old_table };
+        let tests = judge.index(&index)?.join(" AND ");
+        if tests.is_empty() {
+            return self.run(sql, None, None);
+        }
+        self.change.notes.push(format!(
+            "index {name} leaves out rows with malformed JSON, so a query uses it only if it also \
+             says AND {tests}"
+        ));
+        let condition = match index.condition {
+            [] => tests,
+            condition => format!("{tests} AND ({})", render(condition)),
+        };
+        self.run(format!("{} WHERE {condition}", render(index.head)), None, None)
+    }
+
+    fn alter_table(&mut self, tokens: Tokens, mut cursor: Cursor) -> Result<(), Error> {
+        let name = cursor.name()?;
+        rules::check_name(&name)?;
+        let mut after = name.clone();
+        let of_constraint = cursor.rest.get(1).is_some_and(|next| {
+            next.is_any(&["CONSTRAINT", "CHECK", "PRIMARY", "UNIQUE", "FOREIGN"])
+        });
+        if of_constraint || cursor.eat(&["ALTER"]) || cursor.eat(&["MODIFY"]) {
+            refuse!(
+                "a column's type and constraints cannot change, since other nodes may hold rows \
+                 that break them. Add a new column, copy the values, and drop the old one"
+            );
+        } else if cursor.eat(&["ADD"]) {
+            cursor.eat(&["COLUMN"]);
+            return self.add_column(tokens, name, cursor.rest);
+        } else if cursor.eat(&["RENAME", "TO"]) {
+            after = cursor.name()?;
+            rules::check_name(&after)?;
+        } else if let (true, Some(new_name)) = (cursor.eat(&["RENAME"]), tokens.last()) {
+            rules::check_column_name(&new_name.unquoted())?;
+        }
+        self.run(render(tokens), Some(name), Some(after))
+    }
+
+    fn add_column(&mut self, tokens: Tokens, name: String, column: Tokens) -> Result<(), Error> {
+        rules::check_clauses(column)?;
+        if has_words(column, &["UNIQUE"]) {
+            refuse!("{}", rules::NO_UNIQUE);
+        }
+        let fresh = self.table(&name)?.id > self.last_old_table;
+        let rewrites = self.trial(&render(tokens), &name, fresh, |judge| {
+            judge.checks(column)?;
+            let rewrites = judge.column(column)?;
+            match judge.table.columns.last().and_then(|added| added.generated) {
+                _ if fresh => {}
+                None => rules::check_added_default(judge.table, column)?,
+                Some(crate::Generated::Virtual) => {}
+                Some(crate::Generated::Stored) => refuse!(
+                    "SQLite cannot add a STORED column on a node that holds rows. Make it VIRTUAL"
+                ),
+            }
+            Ok(rewrites)
+        })?;
+        let sql = self.rewritten(tokens, &name, &rewrites);
+        self.run(sql, Some(name.clone()), Some(name))
+    }
+
+    fn table(&self, name: &str) -> Result<&Table, Error> {
+        self.catalog.table(name).ok_or_else(|| Error::refused(format!("no such table: {name}")))
+    }
+
+    /// Runs `sql` as the user wrote it, judges the table that results, and takes it back.
+    fn trial(
+        &self,
+        sql: &str,
+        table: &str,
+        fresh: bool,
+        judge: impl FnOnce(&Judge) -> Result<Rewrites, Error>,
+    ) -> Result<Rewrites, Error> {
+        let undone_on_drop = self.conn.unchecked_transaction()?;
+        undone_on_drop.execute(sql, [])?;
+        let table = inspect::read_table(&self.conn, table, 0, None)?;
+        // SQLite finds a loop among generated columns only when it compiles a write.
+        let column = table.key_columns().next().map_or("", |column| &column.name);
+        let insert = format!("INSERT INTO {} ({}) VALUES (0)", quote(&table.name), quote(column));
+        self.conn.prepare(&insert)?;
+        judge(&Judge { conn: &self.conn, table: &table, fresh })
+    }
+
+    fn rewritten(&mut self, tokens: Tokens, table: &str, rewrites: &Rewrites) -> String {
+        if !rewrites.is_empty() {
+            let note = format!("a generated column of {table} treats malformed JSON as NULL");
+            self.change.notes.push(note);
+        }
+        // The spaces keep a guard apart from a neighbouring keyword, as in `NOT"meta"`.
+        render_with(tokens, |token| rewrites.get(&token.offset).map(|guard| format!(" {guard} ")))
+    }
+
+    /// Runs a statement, and adds it to the change unless it did nothing.
+    fn run(
+        &mut self,
+        sql: String,
+        before: Option<String>,
+        after: Option<String>,
+    ) -> Result<(), Error> {
+        let version = |conn: &Connection| {
+            conn.pragma_query_value(None, "schema_version", |row| row.get::<_, i64>(0))
+        };
+        let old_version = version(&self.conn)?;
+        self.conn.execute(&sql, [])?;
+        if version(&self.conn)? != old_version {
+            let step = Step { sql, before, after };
+            inspect::follow_step(&self.conn, &mut self.catalog, &step)?;
+            self.change.steps.push(step);
+        }
+        Ok(())
+    }
+
+    /// Views are judged last, so that a change may create them before their tables.
+    fn finish(mut self) -> Result<(Change, Catalog), Error> {
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+        for view in &self.catalog.views {
+            check_view(&self.conn, &view.name)
+                .map_err(|error| error.blame(None, &format!("view {}", view.name)))?;
+        }
+        let mut seen = BTreeSet::new();
+        self.change.notes.retain(|note| seen.insert(note.clone()));
+        Ok((self.change, self.catalog))
+    }
+}
+
+fn cannot_create(what: Tokens) -> &'static str {
+    match what.first().map(|word| word.text.to_ascii_uppercase()).as_deref() {
+        Some("UNIQUE") => rules::NO_UNIQUE,
+        Some("TEMP" | "TEMPORARY") => {
+            "temporary objects belong to one connection and cannot replicate. Use an ordinary \
+             table, or a WITH clause"
+        }
+        Some("TRIGGER") => {
+            "a trigger would see different rows on each node. Make its writes in the same \
+             transaction as the statement, or use a generated column or a view"
+        }
+        Some("VIRTUAL") => {
+            "a virtual table keeps its rows where they cannot be merged. Use an ordinary table \
+             with an index"
+        }
+        _ => "syntax error: TABLE, INDEX or VIEW should follow CREATE",
+    }
+}
+
+fn check_view(conn: &Scratch, name: &str) -> Result<(), Error> {
+    const PRIVATE: &str = "a view can read only your own tables and views";
+    let uses = match conn.uses(&format!("SELECT * FROM {}", quote(name))) {
+        Ok(uses) => uses,
+        Err(error) if error.to_string().to_ascii_lowercase().contains(crate::RESERVED_PREFIX) => {
+            refuse!("{PRIVATE}, and names that start with _meshrow_ are reserved")
+        }
+        Err(Error::Sqlite(error)) => refuse!(
+            "it would not work after this change ({}). Correct it or drop it in the same change",
+            crate::error::sqlite_message(&error)
+        ),
+        Err(other) => return Err(other),
+    };
+    let is_local = |table: &&String| {
+        is_reserved(table)
+            || ["sqlite_", "pragma_"].iter().any(|prefix| has_prefix(table, prefix))
+            || table.eq_ignore_ascii_case("dbstat")
+    };
+    match uses.tables.iter().find(is_local) {
+        Some(table) => refuse!("{PRIVATE}, and {table} differs from node to node"),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,294 @@
+//! What a table, a column or an index must be like for every merge of rows to be storable.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rusqlite::Connection;
+use rusqlite::types::Value;
+
+use crate::error::{refuse, sqlite_message};
+use crate::expression::{self, leading_validity_test};
+use crate::lexer::{Token, closing, has_prefix, render, starts_with, tokenize};
+use crate::scratch::{Scratch, Uses};
+use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
+use crate::{Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
+
+pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
+    same value. Make those columns the primary key, of this table or of a second one, or use a \
+    plain index";
+
+/// Text to put in place of tokens, by their offsets.
+pub(crate) type Rewrites = BTreeMap<usize, String>;
+
+/// Refuses a name for a table, index or view that is not the user's to take.
+pub(crate) fn check_name(name: &str) -> Result<(), Error> {
+    match [RESERVED_PREFIX, "sqlite_", "pragma_"].iter().find(|it| has_prefix(name, it)) {
+        Some(prefix) => refuse!("names that start with {prefix} are reserved. Choose another"),
+        None => Ok(()),
+    }
+}
+
+/// Refuses a column name that is reserved, or would change what existing expressions mean.
+pub(crate) fn check_column_name(name: &str) -> Result<(), Error> {
+    if is_reserved(name) || ["", "true", "false"].iter().any(|it| name.eq_ignore_ascii_case(it)) {
+        refuse!("the column name {} is reserved. Choose another", quote(name));
+    }
+    Ok(())
+}
+
+/// Refuses the clauses of a column definition or table constraint that no merge can honour.
+pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
+    if definition.iter().any(|token| token.is("AUTOINCREMENT")) {
+        refuse!(
+            "AUTOINCREMENT would give the same key to different rows on different nodes. Supply \
+             keys from the client, or use TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16))))"
+        );
+    }
+    if has_words(definition, &["REFERENCES"]) {
+        refuse!(
+            "a foreign key cannot be enforced, since one node may delete a parent while another \
+             adds its child. Remove REFERENCES, and join on the column"
+        );
+    }
+    for action in ["REPLACE", "IGNORE", "FAIL", "ROLLBACK"] {
+        if has_words(definition, &["ON", "CONFLICT", action]) {
+            refuse!(
+                "ON CONFLICT {action} in a table would also act on peers' writes. Remove it, and \
+                 use an upsert or INSERT OR IGNORE in the statements"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a column whose value in existing rows is invalid, or differs from what an insert that
+/// predates the column would store. SQLite would object only on nodes that hold rows.
+pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(), Error> {
+    let probe = || -> rusqlite::Result<(Value, Value)> {
+        let (name, column) = (quote(&table.name), quote(&definition[0].unquoted()));
+        let strict = if table.strict { "STRICT" } else { "" };
+        let conn = Connection::open_in_memory()?;
+        conn.execute_batch(&format!(
+            "CREATE TABLE {name} (_meshrow_row INTEGER PRIMARY KEY) {strict};
+             INSERT INTO {name} VALUES (1);
+             ALTER TABLE {name} ADD COLUMN {};
+             INSERT INTO {name} (_meshrow_row) VALUES (2)",
+            render(definition)
+        ))?;
+        let read = format!("SELECT {column} FROM {name} WHERE _meshrow_row = ?1");
+        let value = |row: i32| conn.query_row(&read, [row], |found| found.get(0));
+        Ok((value(1)?, value(2)?))
+    };
+    match probe() {
+        Ok((old, new)) if old == new => Ok(()),
+        Ok(_) => refuse!(
+            "SQLite would give old and new rows different forms of this default. Write it as a \
+             literal of the column's type"
+        ),
+        Err(error) => refuse!(
+            "the column cannot be added on a node that holds rows ({}). Give it a constant \
+             DEFAULT that meets its constraints, and make no CHECK on other columns",
+            sqlite_message(&error)
+        ),
+    }
+}
+
+/// Judges the parts of a table that exists in the scratch database.
+pub(crate) struct Judge<'a> {
+    pub conn: &'a Scratch,
+    pub table: &'a Table,
+    /// The same change creates the table, so every write to it is made under these rules.
+    pub fresh: bool,
+}
+
+impl Judge<'_> {
+    /// Refuses uniqueness besides the key's.
+    pub fn keys(&self) -> Result<(), Error> {
+        let unique = r#"SELECT 1 FROM pragma_index_list(?1) WHERE "unique" AND origin <> 'pk'"#;
+        if self.conn.prepare(unique)?.exists([&self.table.name])? {
+            refuse!("{NO_UNIQUE}");
+        }
+        let columns: BTreeSet<_> = self.table.key.iter().map(|part| part.column).collect();
+        if columns.len() < self.table.key.len() {
+            refuse!("the primary key names a column twice. Name it once");
+        }
+        Ok(())
+    }
+
+    /// Refuses a `CHECK` in `definition` that could pass at the origin and fail on a peer.
+    pub fn checks(&self, definition: Tokens) -> Result<(), Error> {
+        for check in clauses(definition, "CHECK") {
+            let uses = self.uses(&[check])?;
+            if !self.written_as_one(&uses)? {
+                refuse!(
+                    "CHECK ({}) spans several columns, and concurrent updates of them can merge \
+                     into a row that fails it. Check each column by itself, or keep the values \
+                     together in one JSON column",
+                    render(check)
+                );
+            }
+            // 0x800 is SQLITE_DETERMINISTIC.
+            let stable = "SELECT 1 FROM pragma_function_list WHERE name = ?1 AND flags & 0x800";
+            for function in &uses.functions {
+                if !self.conn.prepare(stable)?.exists([function])? {
+                    refuse!(
+                        "{function} in a CHECK can give each node a different answer. Check that \
+                         in the client"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a column, and gives the guards that its generated expression needs.
+    pub fn column(&self, definition: Tokens) -> Result<Rewrites, Error> {
+        let name = definition[0].unquoted();
+        check_column_name(&name)?;
+        let (Some(expression), Some(column)) =
+            (clauses(definition, "AS").pop(), self.table.column(&name))
+        else {
+            return Ok(Rewrites::new());
+        };
+        let uses = self.uses(&[expression])?;
+        if self.fresh && self.written_as_one(&uses)? {
+            return Ok(Rewrites::new());
+        }
+        let why = self.why_unproven();
+        if column.not_null || has_words(definition, &["CHECK"]) {
+            refuse!("generated column {name} {why}, so it can have no NOT NULL or CHECK");
+        }
+        if self.table.strict && !always_has_type(column, expression) {
+            refuse!(
+                "generated column {name} {why}, so a value could fail its STRICT type. Declare it \
+                 ANY, or wrap the expression in CAST(… AS {})",
+                column.declared_type
+            );
+        }
+        let documents =
+            self.documents(&[expression], &uses, &format!("generated column {name}"))?;
+        let guard = |(column, at): (_, Token)| (at.offset, expression::guard(column, at.text));
+        Ok(documents.into_iter().map(guard).collect())
+    }
+
+    /// Checks an index, and gives the tests that must come before its own condition.
+    pub fn index(&self, index: &IndexSyntax) -> Result<Vec<String>, Error> {
+        let mut expressions = index.terms.clone();
+        expressions.extend(Some(index.condition).filter(|condition| !condition.is_empty()));
+        let uses = self.uses(&expressions)?;
+        // SQLite takes a lone string in an index for a column's name, and a query would not.
+        let named_by_string = index.terms.iter().any(|term| term[0].text.starts_with('\''));
+        if self.fresh && !named_by_string && self.written_as_one(&uses)? {
+            return Ok(Vec::new());
+        }
+        let (mut tested, _) = split_validity_tests(index.condition);
+        let mut tests = Vec::new();
+        for (column, at) in self.documents(&expressions, &uses, "the index")? {
+            if !tested.iter().any(|name| name.eq_ignore_ascii_case(&column.name)) {
+                tested.push(column.name.clone());
+                tests.push(expression::validity_test(column, at.text));
+            }
+        }
+        Ok(tests)
+    }
+
+    fn why_unproven(&self) -> &'static str {
+        match self.fresh {
+            true => "combines columns that different nodes may write",
+            false => "must accept whatever rows any node already holds",
+        }
+    }
+
+    /// The references to JSON columns that may hold anything.
+    fn documents<'t>(
+        &self,
+        expressions: &[Tokens<'t>],
+        uses: &Uses,
+        subject: &str,
+    ) -> Result<Vec<(&Column, Token<'t>)>, Error> {
+        let mut unchecked = Vec::new();
+        for expression in expressions {
+            let found = expression::documents(self.table, expression, &uses.functions);
+            for at in found.map_err(|reason| {
+                Error::refused(format!(
+                    "{subject} {}, and {reason}. Compute the value in a view, or store it in an \
+                     ordinary column",
+                    self.why_unproven()
+                ))
+            })? {
+                let column = self.table.column(&at.unquoted());
+                if let Some(column) = column.filter(|column| !self.is_checked_json(column)) {
+                    unchecked.push((column, at));
+                }
+            }
+        }
+        Ok(unchecked)
+    }
+
+    /// Whether the table has `CHECK (json_valid(column))`, perhaps after `column IS NULL OR`.
+    fn is_checked_json(&self, column: &Column) -> bool {
+        let tokens = tokenize(&self.table.sql);
+        let Some(syntax) = TableSyntax::parse(&tokens) else { return false };
+        let is_column = |name: &str| name.eq_ignore_ascii_case(&column.name);
+        syntax.definitions().flat_map(|it| clauses(it, "CHECK")).any(|mut check| {
+            if is_column(&check[0].unquoted())
+                && check[0].is_name()
+                && starts_with(&check[1..], &["IS", "NULL", "OR"])
+            {
+                check = &check[4..];
+            }
+            leading_validity_test(check)
+                .is_some_and(|(name, length)| is_column(&name) && length == check.len())
+        })
+    }
+
+    fn uses(&self, expressions: &[Tokens]) -> Result<Uses, Error> {
+        let list: Vec<_> = expressions.iter().map(|it| format!("({})", render(it))).collect();
+        let query = format!("SELECT {} FROM {}", list.join(", "), quote(&self.table.name));
+        self.conn.uses(&query)
+    }
+
+    /// Whether all the values read come from one write, whose origin saw them together: they
+    /// stem from one column, or from the key alone.
+    fn written_as_one(&self, uses: &Uses) -> Result<bool, Error> {
+        let tokens = tokenize(&self.table.sql);
+        let syntax = TableSyntax::of(&tokens)?;
+        let mut pending: Vec<String> = uses.columns.iter().cloned().collect();
+        let (mut seen, mut sources) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(name) = pending.pop() {
+            let Some(column) = self.table.column(&name).filter(|it| seen.insert(it.id)) else {
+                continue;
+            };
+            match syntax.column(&name).and_then(|definition| clauses(definition, "AS").pop()) {
+                Some(expression) => pending.extend(self.uses(&[expression])?.columns),
+                None => drop(sources.insert(Some(column.id).filter(|&id| !self.table.is_key(id)))),
+            }
+        }
+        Ok(sources.len() <= 1)
+    }
+}
+
+/// Splits `json_valid(a) AND json_valid(b) AND (rest)` into the columns tested and the rest.
+pub(crate) fn split_validity_tests<'t>(condition: Tokens<'t>) -> (Vec<String>, Tokens<'t>) {
+    let (mut tested, mut rest) = (Vec::new(), condition);
+    while let Some((name, length)) = leading_validity_test(rest) {
+        tested.push(name);
+        match &rest[length..] {
+            [] => return (tested, &[]),
+            [and, more @ ..] if and.is("AND") => rest = more,
+            _ => return (Vec::new(), condition),
+        }
+    }
+    match starts_with(rest, &["("]) && closing(rest, 0) == Some(rest.len() - 1) {
+        true => (tested, &rest[1..rest.len() - 1]),
+        false if has_words(rest, &["OR"]) => (Vec::new(), condition),
+        false => (tested, rest),
+    }
+}
+
+fn always_has_type(column: &Column, expression: Tokens) -> bool {
+    let last = expression.len() - 1;
+    column.declared_type.eq_ignore_ascii_case("ANY")
+        || starts_with(expression, &["CAST", "("])
+            && closing(expression, 1) == Some(last)
+            && starts_with(&expression[last - 2..], &["AS", &column.declared_type])
+}

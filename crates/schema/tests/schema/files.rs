@@ -1,0 +1,104 @@
+use meshrow_schema::diff;
+
+use crate::Node;
+
+const FILE: &str = "
+CREATE TABLE services (
+    id   TEXT NOT NULL PRIMARY KEY, -- 'svc-' and hex digits
+    app  TEXT NOT NULL,
+    meta TEXT
+);
+CREATE INDEX by_app ON services (app);
+CREATE VIEW apps AS SELECT DISTINCT app FROM services;
+";
+
+/// Applies the plan, checks that nothing is left to do, and gives it with `!` before losses.
+fn converge(node: &Node, file: &str) -> Vec<String> {
+    let plan = diff(&node.catalog(), file).unwrap();
+    node.migrate(&plan.ddl().join(";")).unwrap();
+    assert_eq!(diff(&node.catalog(), file).unwrap().steps, []);
+    let shown = node.catalog().to_string();
+    assert_eq!(diff(&node.catalog(), &shown).unwrap().steps, [], "{shown}");
+    assert_eq!(diff(&Node::with(&shown).catalog(), file).unwrap().steps, [], "{shown}");
+    let line =
+        |it: &meshrow_schema::DiffStep| ["", "!"][usize::from(it.destructive)].to_owned() + &it.sql;
+    plan.steps.iter().map(line).collect()
+}
+
+#[test]
+fn the_same_file_twice_gives_an_empty_plan() {
+    assert_eq!(converge(&Node::with(""), FILE).len(), 3);
+}
+
+#[test]
+fn how_a_file_is_saved_makes_no_difference() {
+    let clean = converge(&Node::with(""), FILE);
+    let saved =
+        format!("\u{feff}/* top */{}", FILE.trim_end_matches([';', '\n']).replace('\n', "\r\n"));
+    assert_eq!(converge(&Node::with(""), &saved), clean);
+    let dumped = format!("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;{FILE}COMMIT;");
+    assert_eq!(converge(&Node::with(""), &dumped), clean);
+}
+
+#[test]
+fn case_quoting_and_column_order_make_no_difference() {
+    let file = r#"create table if not exists "Services" (meta text, [app] text not null, id text,
+        primary key (id)); create index "by_app" on services(`app`);
+        create view apps as select distinct APP from "services""#;
+    assert_eq!(converge(&Node::with(FILE), file), [""; 0]);
+}
+
+#[test]
+fn additions_keep_the_rows() {
+    let node = Node::with(FILE);
+    node.run("INSERT INTO services VALUES ('a', 'web', 'not json')");
+    let file = FILE
+        .replace("app  TEXT", "port INT NOT NULL DEFAULT 80, v AS (meta->>'v'), app TEXT")
+        .replace("services (app)", "services (app, json_extract(meta, '$.x')) WHERE port > 1 OR v");
+    let plan = converge(&node, &file);
+    assert_eq!(plan.len(), 4, "{plan:?}");
+    assert!(plan.iter().all(|step| !step.starts_with('!')));
+    assert_eq!(node.rows("SELECT id, port, v FROM services"), ["a|80|NULL"]);
+}
+
+#[test]
+fn steps_that_lose_values_are_flagged() {
+    let node = Node::with(&format!("{FILE} CREATE TABLE old (id PRIMARY KEY)"));
+    assert_eq!(
+        converge(&node, "CREATE TABLE services (id TEXT PRIMARY KEY, meta TEXT)"),
+        [
+            r#"DROP VIEW "apps""#,
+            r#"DROP INDEX "by_app""#,
+            r#"!DROP TABLE "old""#,
+            r#"!ALTER TABLE "services" DROP COLUMN "app""#
+        ]
+    );
+}
+
+#[test]
+fn a_generated_column_is_redefined_with_all_that_reads_it() {
+    let file = "CREATE TABLE t (id PRIMARY KEY, a, g AS (a + 1), h AS (g * 2));
+        CREATE INDEX i ON t (h); CREATE VIEW v AS SELECT h FROM t";
+    let node = Node::with(file);
+    node.run("INSERT INTO t VALUES (1, 10)");
+    let plan = converge(&node, &file.replace("a + 1", "a + 2"));
+    assert!(plan.iter().all(|step| !step.starts_with('!')));
+    assert_eq!(node.rows("SELECT * FROM v"), ["24"]);
+}
+
+#[test]
+fn a_changed_column_or_key_is_refused_with_advice() {
+    let live = Node::with(FILE).catalog();
+    for (from, to, advice) in [
+        ("meta TEXT", "meta BLOB", "Add a new column"),
+        ("meta TEXT", "meta TEXT DEFAULT 'x'", "Add a new column"),
+        ("meta TEXT", "meta TEXT COLLATE NOCASE", "Add a new column"),
+        ("meta TEXT", "meta TEXT CHECK (meta <> '')", "Add a new column"),
+        ("meta TEXT", "meta TEXT, extra NOT NULL", "DEFAULT"),
+        ("PRIMARY KEY,", "PRIMARY KEY DESC,", "Create a new table"),
+        ("\n);", "\n) STRICT;", "Create a new table"),
+    ] {
+        let error = diff(&live, &FILE.replace(from, to)).unwrap_err().to_string();
+        assert!(error.contains(advice), "{to}: {error}");
+    }
+}

@@ -4,8 +4,10 @@
 pub mod author;
 pub mod control;
 pub mod council;
+pub mod engine;
 pub mod ids;
 pub mod ledger;
 pub mod overlay;
 pub mod rows;
 pub mod txn;
+pub mod wire;

@@ -1,0 +1,130 @@
+//! What the engine does with each message from a peer.
+
+use std::net::SocketAddr;
+
+use super::{Action, Engine, Now, State, surroundings};
+use crate::control::Control;
+use crate::ids::{FleetId, MemberId, Micros, TxnId};
+use crate::overlay;
+use crate::wire::{Envelope, Message, Standing, Summary};
+
+/// How many of the nearest peers are asked whether they could give a snapshot.
+const DONORS_ASKED: usize = 6;
+
+impl Engine {
+    pub(super) fn on_frame(&mut self, now: Now, from: SocketAddr, frame: &[u8]) {
+        let Ok(Envelope { fleet, member, message }) = Envelope::decode(frame) else {
+            return self.out.act(Action::Rejected { from, reason: "it sent a malformed frame" });
+        };
+        if fleet != FleetId::default() && !self.durable.is_empty() && fleet != self.durable.fleet()
+        {
+            return self.out.act(Action::Rejected { from, reason: "it belongs to another fleet" });
+        }
+        if from == self.card.address {
+            return;
+        }
+        let steady = now.steady;
+        self.overlay.heard(steady, from);
+        match message {
+            Message::Overlay(message) => self.on_overlay(now, from, message),
+            Message::Summary { summary, answer } => {
+                if answer {
+                    self.send_summary(from, false);
+                }
+                self.on_summary(now, from, member, summary);
+            }
+            Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
+            Message::Pulled { request, pieces, rest } => {
+                for piece in pieces.iter().filter(|_| self.state != State::Outcast) {
+                    self.inbox.offer(steady, from, piece, false, &mut self.out);
+                }
+                if self.repair.on_pulled(steady, from, request, rest) {
+                    self.look_for_donors(steady, from);
+                }
+            }
+            Message::Join(card) => {
+                if self.is_ready() && !self.durable.is_retired(member) {
+                    self.out.act(Action::Author(Control::Join { member, card }.into()));
+                }
+            }
+            Message::Hold(id) => self.on_hold(steady, from, id),
+            Message::Holding(id) => {
+                if let Some(holder) = self.durable.member(member).filter(|_| member != self.member)
+                {
+                    let elsewhere = holder.card.region != self.card.region;
+                    self.strict.on_holding(id, member, elsewhere, &mut self.out);
+                }
+            }
+            Message::Council(message) => {
+                if self.is_ready() && member != self.member {
+                    self.council.on_message(steady, member, message, &self.durable);
+                }
+            }
+            Message::Host(channel, payload) => {
+                self.out.act(Action::Deliver { from, channel, payload })
+            }
+        }
+    }
+
+    fn on_overlay(&mut self, now: Now, from: SocketAddr, message: overlay::Message) {
+        let Self { overlay, inbox, seen, out, origin, state, .. } = self;
+        overlay.on_message(now.steady, now.wall, from, message, |piece| {
+            let first = if piece.count() == 1 { seen.is_first(piece.id) } else { None };
+            if piece.id.origin == *origin || first == Some(false) {
+                return false;
+            }
+            let kept = *state != State::Outcast && inbox.offer(now.steady, from, piece, true, out);
+            first.unwrap_or(kept)
+        });
+    }
+
+    fn on_summary(&mut self, now: Now, from: SocketAddr, sender: MemberId, summary: Summary) {
+        if self.durable.is_retired(sender) {
+            // It does not know yet. Whatever only it holds stays out of the fleet's history.
+            self.gate.iter_mut().for_each(|gate| gate.forget(from));
+            return;
+        }
+        self.alone &= summary.standing == Standing::Outsider;
+        if let Some(gate) = &mut self.gate {
+            gate.on_summary(now.steady, from, &summary, &self.durable);
+        }
+        let around = surroundings(&self.inbox, &self.nearest, self.state);
+        if self.repair.on_summary(now.steady, from, summary, &around) {
+            self.look_for_donors(now.steady, from);
+        }
+        self.review_state(now);
+    }
+
+    fn on_hold(&mut self, now: Micros, from: SocketAddr, id: TxnId) {
+        if !self.is_ready() {
+            return;
+        }
+        if self.durable.contains(id) {
+            return self.out.send(from, Message::Holding(id));
+        }
+        self.strict.watch(now, id, from);
+        self.repair.hurry(now, id, from);
+    }
+
+    fn look_for_donors(&mut self, now: Micros, ahead: SocketAddr) {
+        self.refresh_nearest(now);
+        let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
+        for peer in near.chain([ahead]).collect::<Vec<_>>() {
+            self.send_summary(peer, true);
+        }
+    }
+
+    pub(super) fn send_summary(&mut self, to: SocketAddr, answer: bool) {
+        let standing = match self.state {
+            State::Ready => Standing::Ready,
+            State::Outcast => Standing::Outsider,
+            _ if self.durable.member(self.member).is_some() => Standing::Starting,
+            _ => Standing::Outsider,
+        };
+        let mut summary = Summary::of(&self.durable, standing);
+        if self.state == State::Outcast {
+            summary.held.clear();
+        }
+        self.out.send(to, Message::Summary { summary, answer });
+    }
+}

@@ -1,0 +1,177 @@
+//! Keeps a starting node from answering until it holds what its peers held when they first spoke.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::ledger::Ledger;
+use crate::wire::{Standing, Summary};
+
+/// An intact member serves alone after this long without word from a running peer.
+const ALONE: Micros = 4 * SECOND;
+/// The same, for one that knows of no other member and has only its seeds to try.
+const ONLY_SEEDS: Micros = SECOND;
+/// After the first running peer answers, others have this long to show that they hold more.
+const SECOND_OPINION: Micros = 300 * MILLI;
+const ENOUGH_OPINIONS: usize = 3;
+/// How long a copied disk waits for the fleet to take its transactions of ended origins.
+const HANDOVER: Micros = 8 * SECOND;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Passage {
+    Waiting,
+    CatchingUp,
+    /// Caught up, but not a member. These running peers hold all that the disk came with.
+    Sponsors(Vec<SocketAddr>),
+    Open {
+        alone: bool,
+    },
+    /// The disk holds transactions that the fleet no longer takes.
+    Outcast,
+}
+
+#[derive(Debug)]
+pub struct Gate {
+    me: MemberId,
+    /// How long it may wait for a peer before it serves alone. An intact member holds all that
+    /// it ever showed. Any other disk must hear from a peer.
+    patience: Option<Micros>,
+    others: usize,
+    /// What a disk that is not a member came with.
+    brought: Vec<(OriginId, u64)>,
+    targets: BTreeMap<SocketAddr, Target>,
+    /// When it started, or last heard from a running peer.
+    quiet_since: Micros,
+    refused_since: Option<Micros>,
+}
+
+#[derive(Debug)]
+struct Target {
+    /// The peer's first summary, less anything that it has since ceased to hold.
+    goal: Summary,
+    latest: Summary,
+    first_at: Micros,
+    latest_at: Micros,
+}
+
+impl Gate {
+    pub fn new(now: Micros, me: MemberId, ledger: &Ledger, has_seeds: bool) -> Self {
+        let others = ledger.members().filter(|(id, _)| *id != me).count();
+        let intact = ledger.member(me).is_some_and(|member| member.started.is_some());
+        let patience = match (others, has_seeds) {
+            (0, false) => 0,
+            (0, true) => ONLY_SEEDS,
+            _ => ALONE,
+        };
+        Self {
+            me,
+            patience: intact.then_some(patience),
+            others,
+            brought: Summary::of(ledger, Standing::Outsider).held,
+            targets: BTreeMap::new(),
+            quiet_since: now,
+            refused_since: None,
+        }
+    }
+
+    /// The peers whose summaries it is working towards.
+    pub fn peers(&self) -> impl Iterator<Item = SocketAddr> {
+        self.targets.keys().copied()
+    }
+
+    pub fn forget(&mut self, peer: SocketAddr) {
+        self.targets.remove(&peer);
+    }
+
+    pub fn on_summary(&mut self, now: Micros, from: SocketAddr, summary: &Summary, held: &Ledger) {
+        if summary.standing == Standing::Outsider {
+            return self.forget(from);
+        }
+        if summary.standing == Standing::Ready {
+            self.quiet_since = now;
+        }
+        let mut own = held.origins().iter().filter(|(_, origin)| origin.member == self.me);
+        if own.any(|(id, origin)| summary.version(*id) > origin.version) {
+            // The disk was rolled back, so it may lack writes that it once acknowledged.
+            self.patience = self.patience.and(Some(Micros::MAX));
+        }
+        let is_full = self.running().count() >= ENOUGH_OPINIONS;
+        match self.targets.get_mut(&from) {
+            Some(target) if target.latest.standing == summary.standing => {
+                for (origin, version) in &mut target.goal.held {
+                    *version = summary.version(*origin).min(*version);
+                }
+                target.goal.decree = target.goal.decree.min(summary.decree);
+                (target.latest, target.latest_at) = (summary.clone(), now);
+            }
+            None if is_full => {}
+            _ => {
+                let (goal, latest) = (summary.clone(), summary.clone());
+                self.targets.insert(from, Target { goal, latest, first_at: now, latest_at: now });
+            }
+        }
+    }
+
+    fn running(&self) -> impl Iterator<Item = (&SocketAddr, &Target)> {
+        self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
+    }
+
+    pub fn passage(&mut self, now: Micros, held: &Ledger) -> Passage {
+        self.targets.retain(|_, target| now < target.latest_at + ALONE);
+        if !self.targets.values().all(|target| target.is_reached(held)) {
+            return Passage::CatchingUp;
+        }
+        let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
+            return self.without_running_peers(now);
+        };
+        let enough = self.running().count() >= ENOUGH_OPINIONS.min(self.others.max(1));
+        if !enough && now < first_at + SECOND_OPINION {
+            return Passage::CatchingUp;
+        }
+        if held.member(self.me).is_some() {
+            return Passage::Open { alone: false };
+        }
+        self.sponsors(now, held)
+    }
+
+    /// No peer answers, or all that do are starting too.
+    fn without_running_peers(&self, now: Micros) -> Passage {
+        let alone = self.targets.is_empty();
+        let all_here = !alone && self.targets.len() >= self.others;
+        let open = self.patience.is_some_and(|patience| {
+            let patience = if alone { patience } else { patience.min(ALONE) };
+            all_here || now - self.quiet_since >= patience
+        });
+        if open { Passage::Open { alone } } else { Passage::Waiting }
+    }
+
+    fn sponsors(&mut self, now: Micros, held: &Ledger) -> Passage {
+        self.brought.retain(|(origin, _)| !held.is_closed(*origin));
+        let lacks = |target: &Target, (origin, version): &(OriginId, u64)| {
+            target.latest.version(*origin) < *version
+        };
+        let sponsors: Vec<_> = self
+            .running()
+            .filter(|(_, target)| !self.brought.iter().any(|brought| lacks(target, brought)))
+            .map(|(peer, _)| *peer)
+            .collect();
+        let refused = self.brought.iter().any(|brought| {
+            held.is_ended(brought.0) && self.running().all(|(_, target)| lacks(target, brought))
+        });
+        self.refused_since = refused.then(|| self.refused_since.unwrap_or(now));
+        if self.refused_since.is_some_and(|since| since + HANDOVER <= now) {
+            return Passage::Outcast;
+        }
+        Passage::Sponsors(sponsors)
+    }
+}
+
+impl Target {
+    fn is_reached(&self, held: &Ledger) -> bool {
+        // The rest of an ended origin comes when a member's report asks for it.
+        let reached = |(origin, version): &(OriginId, u64)| {
+            held.version(*origin) >= *version || held.is_ended(*origin) || held.is_closed(*origin)
+        };
+        held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
+    }
+}

@@ -1,0 +1,264 @@
+//! Puts peers' transactions in an order that can be applied, and hands them to the writer.
+//!
+//! A transaction waits for its origin's previous one and for its dependencies. One of an ended
+//! origin also waits until a running origin depends on it. Otherwise a retired node, or a frame
+//! that was long on its way, could add to an origin after every member had reported on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use super::assembly::Assembly;
+use super::outbox::Outbox;
+use super::{Action, Want};
+use crate::control::Control;
+use crate::ids::{Micros, OriginId, SECOND, TxnId};
+use crate::ledger::{Ledger, Verdict};
+use crate::txn::{Piece, Txn};
+
+/// Pushed transactions wait here up to this many bytes. Repair fetches the ones that are dropped.
+const MAX_PUSHED_BYTES: usize = 12 << 20;
+/// Pulled ones have more room, because they are what the others wait for.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// The most that the writer is given before it commits.
+const MAX_WRITER_BYTES: usize = 4 << 20;
+/// An origin's queue is dropped after this long without progress.
+const STUCK: Micros = 30 * SECOND;
+
+/// About how much memory a transaction takes. A large one's effects are in a file.
+fn weight(txn: &Txn) -> usize {
+    256 + txn.encoded_len().min(MAX_WRITER_BYTES)
+}
+
+#[derive(Debug)]
+pub struct Inbox {
+    /// The writer's ledger as it will be once it has applied all that it was given.
+    admitted: Ledger,
+    queues: BTreeMap<OriginId, Queue>,
+    waiting_bytes: usize,
+    with_writer: VecDeque<(TxnId, usize)>,
+    writer_bytes: usize,
+    assembly: Assembly,
+    /// Something changed that may let a waiting transaction go.
+    stirred: bool,
+}
+
+#[derive(Debug)]
+struct Queue {
+    txns: BTreeMap<u64, Txn>,
+    moved_at: Micros,
+    /// Who sent the latest of them, and so is likely to hold what they wait for.
+    source: Option<SocketAddr>,
+}
+
+/// What waiting transactions of running origins depend on, directly or not: the latest time for
+/// each origin, and who may hold it.
+pub type Needs = BTreeMap<OriginId, (Micros, Option<SocketAddr>)>;
+
+impl Inbox {
+    pub fn new(ledger: Ledger) -> Self {
+        Self {
+            admitted: ledger,
+            queues: BTreeMap::new(),
+            waiting_bytes: 0,
+            with_writer: VecDeque::new(),
+            writer_bytes: 0,
+            assembly: Assembly::default(),
+            stirred: false,
+        }
+    }
+
+    pub fn admitted(&self) -> &Ledger {
+        &self.admitted
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Bytes that wait for other transactions or for the writer.
+    pub fn backlog_bytes(&self) -> usize {
+        self.waiting_bytes + self.writer_bytes
+    }
+
+    /// Whether the writer has all the work that it may be given.
+    pub fn is_writer_busy(&self) -> bool {
+        self.writer_bytes >= MAX_WRITER_BYTES
+    }
+
+    /// Takes a piece, and says whether it was new and is kept.
+    pub fn offer(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        piece: &Piece,
+        pushed: bool,
+        out: &mut Outbox,
+    ) -> bool {
+        let queued = |queue: &Queue| queue.txns.contains_key(&piece.id.version);
+        if self.admitted.contains(piece.id) || self.queues.get(&piece.id.origin).is_some_and(queued)
+        {
+            return false;
+        }
+        if piece.count() > 1 {
+            return self.assembly.add(now, piece, pushed, out);
+        }
+        let is_next = piece.id.version == self.admitted.version(piece.id.origin) + 1;
+        let room = if pushed { MAX_PUSHED_BYTES } else { MAX_WAITING_BYTES };
+        if !is_next && self.waiting_bytes >= room {
+            return false;
+        }
+        match Txn::decode(piece.data.clone()) {
+            Ok(txn) if txn.id() == piece.id => self.enqueue(now, Some(from), txn),
+            _ => {
+                out.act(Action::Rejected { from, reason: "it sent a malformed transaction" });
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn on_assembled(&mut self, now: Micros, id: TxnId, txn: Option<Txn>) {
+        self.assembly.finish(id);
+        if let Some(txn) = txn.filter(|txn| txn.id() == id) {
+            self.enqueue(now, None, txn);
+        }
+    }
+
+    fn enqueue(&mut self, now: Micros, source: Option<SocketAddr>, txn: Txn) {
+        let id = txn.id();
+        let fresh = || Queue { txns: BTreeMap::new(), moved_at: now, source };
+        let queue = self.queues.entry(id.origin).or_insert_with(fresh);
+        queue.source = source.or(queue.source);
+        self.waiting_bytes += weight(&txn);
+        self.waiting_bytes -= queue.txns.insert(id.version, txn).as_ref().map_or(0, weight);
+        self.stirred |= id.version <= self.admitted.version(id.origin) + 1;
+    }
+
+    /// The writer committed these, and `durable` is its ledger after them.
+    pub fn on_committed(&mut self, txns: &[Txn], durable: &Ledger) {
+        for txn in txns {
+            if self.admitted.check(txn) == Verdict::Ready {
+                self.admitted.apply(txn);
+            }
+        }
+        let over = |id: TxnId| durable.contains(id) || durable.is_closed(id.origin);
+        while let Some((_, bytes)) = self.with_writer.pop_front_if(|(id, _)| over(*id)) {
+            self.writer_bytes -= bytes;
+        }
+        self.stirred = true;
+    }
+
+    /// Starts again from the writer's ledger. The writer skips whatever it is given twice.
+    pub fn reset(&mut self, durable: &Ledger) {
+        self.admitted = durable.clone();
+        self.with_writer.clear();
+        self.writer_bytes = 0;
+        self.stirred = true;
+    }
+
+    /// Gives the writer all that is ready, as far as it has room.
+    pub fn release(&mut self, now: Micros, out: &mut Outbox) {
+        while std::mem::take(&mut self.stirred) && !self.queues.is_empty() {
+            let any_ended = self.queues.values().any(|queue| queue.is_ended(&self.admitted));
+            let needs = if any_ended { self.needs() } else { Needs::new() };
+            let mut queues = std::mem::take(&mut self.queues);
+            queues.retain(|_, queue| {
+                self.release_from(now, queue, &needs, out);
+                !queue.txns.is_empty()
+            });
+            self.queues = queues;
+        }
+    }
+
+    fn release_from(&mut self, now: Micros, queue: &mut Queue, needs: &Needs, out: &mut Outbox) {
+        while let Some(head) = queue.txns.first_entry() {
+            let txn = head.get();
+            let verdict = self.admitted.check(txn);
+            let needed = || needs.get(&txn.id().origin).is_some_and(|n| n.0 >= txn.stamp().time);
+            let waits = match verdict {
+                Verdict::Early => true,
+                Verdict::Ready => {
+                    self.is_writer_busy() || is_ended(txn, &self.admitted) && !needed()
+                }
+                Verdict::Held | Verdict::Refused => false,
+            };
+            if waits {
+                return;
+            }
+            let txn = head.remove();
+            self.waiting_bytes -= weight(&txn);
+            queue.moved_at = now;
+            self.stirred = true;
+            if verdict == Verdict::Ready {
+                self.admitted.apply(&txn);
+                self.writer_bytes += weight(&txn);
+                self.with_writer.push_back((txn.id(), weight(&txn)));
+                out.act(Action::Apply(txn));
+            }
+        }
+    }
+
+    pub fn needs(&self) -> Needs {
+        let mut needs = Needs::new();
+        let mut waiting: Vec<_> =
+            self.queues.values().filter(|queue| !queue.is_ended(&self.admitted)).collect();
+        while let Some(queue) = waiting.pop() {
+            let deps = queue.txns.values().next().map_or(&[][..], Txn::deps);
+            for dep in deps.iter().filter(|dep| !self.admitted.satisfies(**dep)) {
+                if !needs.contains_key(&dep.origin) {
+                    waiting.extend(self.queues.get(&dep.origin));
+                }
+                let need = needs.entry(dep.origin).or_insert((0, queue.source));
+                need.0 = need.0.max(dep.time);
+            }
+        }
+        needs
+    }
+
+    /// The origins that hold something up, each with a peer that may have what is missing.
+    pub fn obstacles(&self, needs: &Needs) -> BTreeMap<OriginId, Option<SocketAddr>> {
+        let needed = needs.iter().map(|(origin, need)| (*origin, need.1));
+        needed.chain(self.queues.iter().map(|(origin, queue)| (*origin, queue.source))).collect()
+    }
+
+    /// What is worth pulling of an origin, up to version `until`.
+    pub fn want(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Option<Want> {
+        let after = self.admitted.version(origin);
+        let waiting = self.queues.get(&origin).and_then(|queue| queue.txns.keys().next());
+        let until = waiting.map_or(until, |first| until.min(first - 1));
+        let wanted = after < until
+            && !self.admitted.is_closed(origin)
+            && (needs.contains_key(&origin) || !self.admitted.is_ended(origin))
+            && !self.assembly.is_coming(now, TxnId { origin, version: after + 1 });
+        wanted.then_some(Want { origin, after, until })
+    }
+
+    /// Where to resume the first wanted transaction, if some of it is staged.
+    pub fn resume(&self, want: &Want) -> Option<(TxnId, u32)> {
+        let id = TxnId { origin: want.origin, version: want.after + 1 };
+        Some((id, self.assembly.first_missing(id)?))
+    }
+
+    pub fn expire(&mut self, now: Micros, out: &mut Outbox) {
+        self.assembly.expire(now, &self.admitted, out);
+        if self.is_writer_busy() {
+            return;
+        }
+        for (_, queue) in self.queues.extract_if(.., |_, queue| queue.moved_at + STUCK < now) {
+            self.waiting_bytes -= queue.txns.values().map(weight).sum::<usize>();
+        }
+    }
+}
+
+impl Queue {
+    fn is_ended(&self, ledger: &Ledger) -> bool {
+        self.txns.values().next().is_some_and(|txn| is_ended(txn, ledger))
+    }
+}
+
+fn is_ended(txn: &Txn, ledger: &Ledger) -> bool {
+    match txn.control() {
+        Some(Control::Start { member, .. }) => ledger.is_superseded(*member, txn.stamp()),
+        _ => ledger.is_ended(txn.id().origin),
+    }
+}

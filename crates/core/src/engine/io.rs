@@ -1,0 +1,232 @@
+//! What passes between an [`Engine`](super::Engine) and its host.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::author::Draft;
+use crate::control::{Card, Decree};
+use crate::council::{Refusal, Vote};
+use crate::ids::{MemberId, Micros, OriginId, TxnId};
+use crate::ledger::Ledger;
+use crate::overlay::Peer;
+use crate::txn::{Piece, Txn};
+
+/// What an engine starts from.
+#[derive(Clone, Debug)]
+pub struct Boot {
+    /// The data directory's id. An empty, copied or replaced directory must have a new one.
+    pub member: MemberId,
+    /// A fresh random id, shared with the writer's `Author`.
+    pub origin: OriginId,
+    pub card: Card,
+    /// The writer's ledger after recovery.
+    pub ledger: Ledger,
+    pub vote: Option<Vote>,
+    pub seeds: Vec<SocketAddr>,
+    /// Retire members that are down for this long. It can strand their writes.
+    pub retire_after: Option<Micros>,
+    /// Seeds the engine's random choices.
+    pub seed: u64,
+}
+
+/// The host's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Never goes back. All deadlines and timeouts are on this clock.
+    pub steady: Micros,
+    /// The machine's own idea of the time since the Unix epoch, uncorrected.
+    pub wall: Micros,
+}
+
+/// Which of the two connections to a peer carries a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Live,
+    Bulk,
+}
+
+/// A conversation between hosts, which the engine carries without looking at it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Snapshot transfer.
+    Transfer,
+    /// Comparing and mending contents.
+    Audit,
+    /// Questions on behalf of an operator, such as `verify`.
+    Operator,
+}
+
+/// Versions `after + 1` to `until` of one origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub origin: OriginId,
+    pub after: u64,
+    pub until: u64,
+}
+
+/// What the log has for an [`Action::Serve`].
+#[derive(Clone, Debug)]
+pub enum Found {
+    Txns {
+        /// In the log's order, up to the budget but at least one.
+        txns: Vec<Txn>,
+        /// About how many more wanted bytes the log has.
+        remaining_bytes: u64,
+        /// About how large a snapshot of this node is, uncompressed.
+        snapshot_bytes: u64,
+    },
+    /// The log no longer has, or never had, the first wanted version of some origin.
+    Gone,
+}
+
+/// Whether a node may answer clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Not a member yet, or an intact member that is still asking its peers: no peer has answered.
+    Waiting,
+    /// Fetching what its peers held when they answered.
+    CatchingUp,
+    /// Caught up, and waiting for a sponsor to record it as a member.
+    Joining,
+    /// Answers reads and takes writes.
+    Ready,
+    /// Retired or closed out. It needs a snapshot to start again as a new member.
+    Outcast,
+}
+
+/// What the host tells the engine.
+#[derive(Debug)]
+pub enum Event {
+    Frame {
+        from: SocketAddr,
+        frame: Bytes,
+    },
+    /// A connection to the peer failed or broke.
+    Unreachable(SocketAddr),
+    /// The seed addresses resolved differently.
+    Seeds(Vec<SocketAddr>),
+    /// The writer synced and committed these, its own included, in this order. It must report
+    /// every transaction that it applies to its ledger.
+    Committed(Vec<Txn>),
+    /// A snapshot was merged, and this is the writer's ledger now. It must keep its place among
+    /// the `Committed` events. After `Install::Replace` the host starts a new engine instead.
+    Installed(Box<Ledger>),
+    /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
+    SnapshotFailed,
+    /// The answer to an [`Action::Serve`].
+    Served {
+        request: u64,
+        found: Found,
+    },
+    /// The answer to an [`Action::Assemble`]: `None` if staging failed or it did not decode.
+    Assembled {
+        id: TxnId,
+        txn: Option<Txn>,
+    },
+    /// The vote of an [`Action::SaveVote`] is synced.
+    VoteSaved,
+    /// Find two other members that have synced a transaction; answered by [`Action::Confirmed`].
+    Confirm {
+        request: u64,
+        txn: TxnId,
+        other_region: bool,
+        timeout: Micros,
+    },
+    /// Get a decree agreed; answered by [`Action::Decided`]. `request` must be below 2^63.
+    Propose {
+        request: u64,
+        decree: Decree,
+        timeout: Micros,
+    },
+    /// Like `Propose`, but without a majority: see `Council::force`.
+    Force {
+        request: u64,
+        decree: Decree,
+        timeout: Micros,
+    },
+    /// Send bytes to a peer's host, where they come out as [`Action::Deliver`].
+    Carry {
+        to: SocketAddr,
+        lane: Lane,
+        channel: Channel,
+        payload: Bytes,
+    },
+}
+
+/// What the engine asks of the host. `Apply` and `Author` must reach the writer in this order.
+#[derive(Debug)]
+pub enum Action {
+    Send {
+        to: SocketAddr,
+        lane: Lane,
+        frame: Bytes,
+    },
+    /// Log and apply a peer's transaction, if the writer's ledger finds it ready. The engine
+    /// bounds the bytes that it has asked for and not yet seen committed.
+    Apply(Txn),
+    /// Write a control transaction, if `Author::control` gives one.
+    Author(Draft),
+    /// Read transactions from the log. This node holds all that are wanted.
+    Serve {
+        request: u64,
+        wants: Vec<Want>,
+        budget_bytes: usize,
+    },
+    /// Keep one piece of a large transaction. It need not be synced.
+    Stage(Piece),
+    /// Every piece is staged: hand back the whole, and forget it.
+    Assemble(TxnId),
+    /// Forget the staged pieces.
+    Discard(TxnId),
+    /// Sync the vote, then send [`Event::VoteSaved`].
+    SaveVote(Vote),
+    /// Fetch and install a snapshot from one of the donors, nearest first. Pass `outcast` to
+    /// `Ledger::plan_install`. One is outstanding at a time.
+    Snapshot {
+        donors: Vec<SocketAddr>,
+        outcast: bool,
+    },
+    /// The state changed. It starts as `Waiting`.
+    State(State),
+    /// Add this many microseconds to the wall clock before giving it to the `Author`.
+    CorrectClock(i64),
+    /// `holders` other members have synced it, and `confirmed` says whether that was enough.
+    Confirmed {
+        request: u64,
+        confirmed: bool,
+        holders: usize,
+    },
+    /// On success the decree has this number and is committed on this node.
+    Decided {
+        request: u64,
+        result: Result<u64, Refusal>,
+    },
+    Deliver {
+        from: SocketAddr,
+        channel: Channel,
+        payload: Bytes,
+    },
+    /// A frame was dropped, for a reason that an operator should see.
+    Rejected {
+        from: SocketAddr,
+        reason: &'static str,
+    },
+}
+
+/// How a node is doing, beyond what its ledger says.
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub state: State,
+    /// It answers although no peer has been heard since it started.
+    pub alone: bool,
+    /// Transactions that peers lately showed and this node lacks.
+    pub behind: u64,
+    /// Bytes of peers' transactions that are here and not yet committed.
+    pub backlog_bytes: usize,
+    pub snapshot_running: bool,
+    /// Members that pruning waits for, with the time of each one's newest transaction.
+    pub holding_back: Vec<(MemberId, Micros)>,
+    pub peers: Vec<Peer>,
+}

@@ -1,0 +1,162 @@
+//! The engine's way from starting to answering, and what it does at intervals.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use super::gate::Passage;
+use super::{Action, CHORE, Engine, Now, State};
+use crate::control::Control;
+use crate::ids::{MILLI, Micros, SECOND};
+use crate::wire::Message;
+
+/// How often a running node swaps summaries with one neighbour.
+const EXCHANGE: Micros = 700 * MILLI;
+/// How often a starting node asks several peers.
+const ASK: Micros = 300 * MILLI;
+const CHORES: Micros = 500 * MILLI;
+const STARTING_CHORES: Micros = 50 * MILLI;
+const CHORE_TIMEOUT: Micros = 5 * SECOND;
+/// How long a request to be recorded or started is given before it is repeated.
+const ENTRY_RETRY: Micros = SECOND;
+/// A wall clock that is further than this from its peers' median is corrected.
+const CLOCK_TOLERANCE: u64 = 500 * MILLI;
+
+#[derive(Debug, Default)]
+pub struct Timers {
+    exchange_at: Micros,
+    chores_at: Micros,
+    join_at: Micros,
+    start_at: Micros,
+}
+
+impl Timers {
+    pub fn deadline(&self) -> Micros {
+        self.exchange_at.min(self.chores_at)
+    }
+
+    pub fn exchange_now(&mut self) {
+        self.exchange_at = 0;
+    }
+}
+
+impl Engine {
+    pub(super) fn tick_lifecycle(&mut self, now: Now) {
+        let steady = now.steady;
+        if self.timers.chores_at <= steady {
+            self.inbox.expire(steady, &mut self.out);
+            self.review_state(now);
+            if self.is_ready() {
+                self.do_chores(steady);
+            }
+            self.timers.chores_at = steady + if self.is_ready() { CHORES } else { STARTING_CHORES };
+        }
+        if self.timers.exchange_at <= steady {
+            let period = if self.is_ready() { EXCHANGE } else { ASK };
+            self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
+            for peer in self.exchange_partners(steady) {
+                self.send_summary(peer, true);
+            }
+        }
+    }
+
+    fn exchange_partners(&mut self, now: Micros) -> BTreeSet<SocketAddr> {
+        let mut partners = BTreeSet::from_iter(self.rng.choice(self.overlay.neighbours()));
+        if self.is_ready() && !partners.is_empty() {
+            return partners;
+        }
+        // Liveness is not known yet, so try a little of everything.
+        self.refresh_nearest(now);
+        let members: Vec<_> = self.durable.members().map(|(_, m)| m.card.address).collect();
+        partners.extend(self.rng.choice(members));
+        partners.extend(self.rng.choice(&self.seeds));
+        partners.extend(self.nearest.iter().take(2));
+        partners.extend(self.gate.iter().flat_map(|gate| gate.peers()));
+        partners.remove(&self.card.address);
+        partners
+    }
+
+    fn do_chores(&mut self, now: Micros) {
+        self.correct_clock();
+        if let Some(report) = self.upkeep.report(now, self.inbox.admitted()) {
+            self.out.act(Action::Author(report));
+        }
+        let is_alive = |peer| self.overlay.is_alive(peer);
+        if self.council.is_idle()
+            && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
+        {
+            self.council.propose(now, CHORE, decree, CHORE_TIMEOUT);
+        }
+    }
+
+    /// Keeps a wild wall clock out of new stamps.
+    fn correct_clock(&mut self) {
+        let Some(ahead) = self.overlay.clock_offset() else { return };
+        let wanted =
+            if ahead.unsigned_abs() > CLOCK_TOLERANCE { ahead.saturating_neg() } else { 0 };
+        if wanted.abs_diff(self.clock_correction) > CLOCK_TOLERANCE / 4 {
+            self.clock_correction = wanted;
+            self.out.act(Action::CorrectClock(wanted));
+        }
+    }
+
+    /// Works out whether the node may answer, and takes the next step towards it.
+    pub(super) fn review_state(&mut self, now: Now) {
+        let ledger = &self.durable;
+        let outcast = self.state == State::Outcast
+            || ledger.is_closed_out()
+            || ledger.is_retired(self.member)
+            || ledger.is_ended(self.origin)
+            || ledger.is_closed(self.origin);
+        let state = if outcast {
+            State::Outcast
+        } else if ledger.origins().contains_key(&self.origin) {
+            State::Ready
+        } else {
+            self.approach(now.steady)
+        };
+        if state != self.state {
+            self.state = state;
+            self.out.act(Action::State(state));
+            if matches!(state, State::Ready | State::Outcast) {
+                self.gate = None;
+                self.timers.exchange_now();
+            }
+        }
+    }
+
+    fn approach(&mut self, now: Micros) -> State {
+        let Some(gate) = &mut self.gate else { return self.state };
+        match gate.passage(now, &self.durable) {
+            Passage::Waiting => State::Waiting,
+            Passage::CatchingUp => State::CatchingUp,
+            Passage::Outcast => State::Outcast,
+            Passage::Sponsors(sponsors) => {
+                if self.timers.join_at <= now
+                    && let Some(sponsor) = self.rng.choice(sponsors)
+                {
+                    self.timers.join_at = now + ENTRY_RETRY;
+                    self.out.send(sponsor, Message::Join(self.card.clone()));
+                }
+                State::Joining
+            }
+            Passage::Open { alone } => {
+                if self.timers.start_at <= now {
+                    self.timers.start_at = now + ENTRY_RETRY;
+                    self.start_origin(alone);
+                }
+                self.state
+            }
+        }
+    }
+
+    fn start_origin(&mut self, alone: bool) {
+        self.alone = alone && self.durable.members().nth(1).is_some();
+        // A member votes only once it has started, so one that never has can have lost no vote.
+        if self.durable.member(self.member).is_some_and(|me| me.started.is_none()) {
+            self.council.mark_new_member();
+        }
+        self.correct_clock();
+        let start = Control::Start { member: self.member, card: self.card.clone() };
+        self.out.act(Action::Author(start.into()));
+    }
+}

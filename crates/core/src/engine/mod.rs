@@ -1,0 +1,339 @@
+//! One node's part in replication, as a state machine.
+//!
+//! The host gives an [`Engine`] each [`Event`], calls [`Engine::tick`] when [`Engine::deadline`]
+//! comes, and after either carries out every [`Action`] that [`Engine::poll`] returns. Beside it
+//! runs a writer, which owns the log, the tables, an `Author` and a ledger of its own.
+
+mod assembly;
+mod frames;
+mod gate;
+mod inbox;
+mod io;
+mod lifecycle;
+mod outbox;
+mod repair;
+mod seen;
+mod serve;
+mod strict;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use self::gate::Gate;
+use self::inbox::Inbox;
+pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, State, Status, Want};
+use self::outbox::Outbox;
+use self::repair::{Repair, Surroundings};
+use self::seen::Seen;
+use self::serve::Server;
+pub use self::strict::STRICT_COPIES;
+use self::strict::Strict;
+use self::upkeep::Upkeep;
+pub use self::upkeep::report_period;
+use crate::control::{Card, Control, Decree};
+use crate::council::{self, Council, Refusal};
+use crate::ids::{MemberId, Micros, OriginId, SECOND};
+use crate::ledger::Ledger;
+use crate::overlay::Overlay;
+use crate::txn::Txn;
+use crate::wire::Message;
+
+/// A longer transaction is not pushed. Peers pull it, each from the nearest node that has it.
+const MAX_PUSHED_TXN_BYTES: usize = 1 << 20;
+/// The council request of the engine's own proposals.
+const CHORE: u64 = 1 << 63;
+/// How long the order of peers by distance is kept.
+const NEAREST_LIFE: Micros = SECOND;
+
+pub struct Engine {
+    member: MemberId,
+    origin: OriginId,
+    card: Card,
+    seeds: Vec<SocketAddr>,
+    /// What the writer has synced and committed.
+    durable: Ledger,
+    state: State,
+    alone: bool,
+    /// Present until the node first answers.
+    gate: Option<Gate>,
+    overlay: Overlay,
+    seen: Seen,
+    inbox: Inbox,
+    repair: Repair,
+    server: Server,
+    strict: Strict,
+    council: Council,
+    upkeep: Upkeep,
+    timers: lifecycle::Timers,
+    /// Live peers, nearest first.
+    nearest: Vec<SocketAddr>,
+    /// The members among them, and whether each is in another region.
+    circle: Vec<(SocketAddr, bool)>,
+    nearest_until: Micros,
+    clock_correction: i64,
+    rng: fastrand::Rng,
+    out: Outbox,
+}
+
+impl Engine {
+    pub fn new(boot: Boot, now: Now) -> Self {
+        let Boot { member, origin, card, ledger, vote, seeds, retire_after, seed } = boot;
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let has_seeds = seeds.iter().any(|seed| *seed != card.address);
+        let mut engine = Self {
+            member,
+            origin,
+            state: State::Waiting,
+            alone: false,
+            gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
+            overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
+            seen: Seen::default(),
+            inbox: Inbox::new(ledger.clone()),
+            repair: Repair::new(rng.fork()),
+            server: Server::default(),
+            strict: Strict::default(),
+            council: Council::new(member, vote, rng.u64(..), &ledger),
+            upkeep: Upkeep::new(member, retire_after, rng.fork()),
+            timers: lifecycle::Timers::default(),
+            nearest: Vec::new(),
+            circle: Vec::new(),
+            nearest_until: 0,
+            clock_correction: 0,
+            out: Outbox::new(ledger.fleet(), member),
+            seeds: Vec::new(),
+            durable: ledger,
+            card,
+            rng,
+        };
+        engine.set_seeds(seeds);
+        engine.on_members_changed();
+        engine
+    }
+
+    /// What this node has synced and committed.
+    pub fn ledger(&self) -> &Ledger {
+        &self.durable
+    }
+
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    /// Bytes of peers' transactions that are here and not yet committed.
+    pub fn backlog_bytes(&self) -> usize {
+        self.inbox.backlog_bytes()
+    }
+
+    /// Whether peers' transactions arrive faster than the writer takes them.
+    pub fn is_overloaded(&self) -> bool {
+        self.inbox.is_writer_busy() && !self.inbox.is_empty()
+    }
+
+    /// It takes time in proportion to the fleet.
+    pub fn status(&self) -> Status {
+        Status {
+            state: self.state,
+            alone: self.alone,
+            behind: self.repair.behind(&self.inbox),
+            backlog_bytes: self.backlog_bytes(),
+            snapshot_running: self.repair.is_snapshot_running(),
+            holding_back: self.durable.holding_back(3 * report_period(&self.durable)),
+            peers: self.overlay.peers(),
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, event: Event) {
+        let steady = now.steady;
+        match event {
+            Event::Frame { from, frame } => self.on_frame(now, from, &frame),
+            Event::Unreachable(peer) => {
+                self.overlay.on_unreachable(steady, peer);
+                self.repair.on_unreachable(peer);
+                self.nearest_until = 0;
+            }
+            Event::Seeds(seeds) => self.set_seeds(seeds),
+            Event::Committed(txns) => self.on_committed(now, &txns),
+            Event::Installed(ledger) => {
+                self.durable = *ledger;
+                self.inbox.reset(&self.durable);
+                self.repair.on_snapshot_ended(steady);
+                self.on_members_changed();
+                self.on_progress(now);
+                self.timers.exchange_now();
+            }
+            Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
+            Event::Served { request, found } => {
+                self.server.on_served(request, found, &mut self.out)
+            }
+            Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn),
+            Event::VoteSaved => self.council.on_vote_saved(),
+            Event::Confirm { request, txn, other_region, timeout } => {
+                self.strict.confirm(request, txn, other_region, steady.saturating_add(timeout));
+                self.tick_strict(steady);
+            }
+            Event::Propose { request, .. } | Event::Force { request, .. } if !self.is_ready() => {
+                self.out.act(Action::Decided { request, result: Err(Refusal::Busy) });
+            }
+            Event::Propose { request, decree, timeout } => {
+                self.council.propose(steady, request, decree, timeout);
+            }
+            Event::Force { request, decree, timeout } => {
+                self.council.force(steady, request, decree, timeout);
+            }
+            Event::Carry { to, lane, channel, payload } => {
+                self.out.send_on(lane, to, Message::Host(channel, payload));
+            }
+        }
+        self.settle(steady);
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        let steady = now.steady;
+        let due = |deadline: Option<Micros>| deadline.is_some_and(|at| at <= steady);
+        if self.overlay.deadline() <= steady {
+            self.overlay.tick(steady, now.wall);
+        }
+        self.tick_lifecycle(now);
+        if due(self.repair.deadline()) {
+            self.refresh_nearest(steady);
+            let around = surroundings(&self.inbox, &self.nearest, self.state);
+            self.repair.tick(steady, &around, &mut self.out);
+        }
+        if due(self.strict.deadline()) {
+            self.tick_strict(steady);
+        }
+        if due(self.council_deadline()) {
+            self.council.tick(steady, &self.durable);
+        }
+        self.settle(steady);
+    }
+
+    /// When to call [`Engine::tick`], on the steady clock. It may be in the past.
+    pub fn deadline(&self) -> Micros {
+        let optional = [self.repair.deadline(), self.strict.deadline(), self.council_deadline()];
+        let fixed = self.overlay.deadline().min(self.timers.deadline());
+        optional.into_iter().flatten().fold(fixed, Micros::min)
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.out.poll()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.state == State::Ready
+    }
+
+    /// A node that is not ready takes no part in decrees, but its earlier requests must still end.
+    fn council_deadline(&self) -> Option<Micros> {
+        self.council.deadline().filter(|_| self.is_ready() || !self.council.is_idle())
+    }
+
+    fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
+        seeds.retain(|seed| *seed != self.card.address);
+        self.overlay.set_seeds(seeds.clone());
+        self.seeds = seeds;
+    }
+
+    fn tick_strict(&mut self, now: Micros) {
+        self.refresh_nearest(now);
+        self.strict.tick(now, &self.circle, &mut self.out);
+    }
+
+    fn refresh_nearest(&mut self, now: Micros) {
+        if now < self.nearest_until {
+            return;
+        }
+        self.nearest = self.overlay.nearest();
+        // A node that knows few peers is starting or cut off, and learns of more at any moment.
+        self.nearest_until = if self.nearest.len() < 8 { now } else { now + NEAREST_LIFE };
+        let cards = self.durable.members().map(|(_, member)| &member.card);
+        let elsewhere: BTreeMap<_, _> =
+            cards.map(|card| (card.address, card.region != self.card.region)).collect();
+        let member = |peer: &SocketAddr| Some((*peer, *elsewhere.get(peer)?));
+        self.circle = self.nearest.iter().filter_map(member).collect();
+    }
+
+    fn on_committed(&mut self, now: Now, txns: &[Txn]) {
+        let (mut members_changed, mut sponsored) = (false, Vec::new());
+        for txn in txns {
+            let own = txn.id().origin == self.origin;
+            let decree = self.durable.apply(txn);
+            members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)));
+            match txn.control() {
+                Some(Control::Join { card, .. }) if own => sponsored.push(card.address),
+                Some(Control::Found { .. } | Control::Join { .. } | Control::Start { .. }) => {
+                    members_changed = true;
+                }
+                _ => {}
+            }
+            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES {
+                txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));
+            } else if own {
+                self.timers.exchange_now();
+            }
+        }
+        self.inbox.on_committed(txns, &self.durable);
+        if members_changed || !sponsored.is_empty() {
+            self.on_members_changed();
+        }
+        for newcomer in sponsored {
+            self.send_summary(newcomer, false);
+        }
+        if self.is_ready() && txns.iter().all(|txn| txn.control().is_none()) {
+            self.strict.tell(now.steady, &self.durable, &mut self.out);
+        } else {
+            self.on_progress(now);
+        }
+    }
+
+    /// The ledger moved in a way that may matter beyond its rows.
+    fn on_progress(&mut self, now: Now) {
+        self.review_state(now);
+        if self.is_ready() {
+            self.strict.tell(now.steady, &self.durable, &mut self.out);
+            self.council.tick(now.steady, &self.durable);
+        }
+    }
+
+    fn on_members_changed(&mut self) {
+        let cards = self.durable.members().map(|(_, member)| &member.card);
+        self.overlay.set_roster(cards.map(|card| (card.address, card.region.clone())).collect());
+        self.seen.forget_closed(&self.durable);
+        self.out.fleet = self.durable.fleet();
+        self.nearest_until = 0;
+    }
+
+    /// Collects what the parts want done after any event.
+    fn settle(&mut self, now: Micros) {
+        for (to, message) in self.overlay.take_outgoing() {
+            let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Live };
+            self.out.send_on(lane, to, Message::Overlay(message));
+        }
+        self.inbox.release(now, &mut self.out);
+        if !self.inbox.is_empty() {
+            self.repair.watch(now);
+        }
+        while let Some(output) = self.council.poll() {
+            match output {
+                council::Output::Send(to, message) => {
+                    if let Some(member) = self.durable.member(to) {
+                        self.out.send(member.card.address, Message::Council(message));
+                    }
+                }
+                council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
+                council::Output::Publish { number, decree } => {
+                    self.out.act(Action::Author(Control::Decree { number, decree }.into()));
+                }
+                council::Output::Done { request: CHORE, .. } => {}
+                council::Output::Done { request, result } => {
+                    self.out.act(Action::Decided { request, result });
+                }
+            }
+        }
+    }
+}
+
+fn surroundings<'a>(inbox: &'a Inbox, nearest: &'a [SocketAddr], state: State) -> Surroundings<'a> {
+    Surroundings { inbox, nearest, ready: state == State::Ready, outcast: state == State::Outcast }
+}

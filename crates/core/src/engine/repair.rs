@@ -1,0 +1,353 @@
+//! Fetches what push did not bring: by pulling from peers' logs, or by asking for a snapshot.
+//!
+//! Two things start a pull. A peer's summary shows transactions that still have not arrived a
+//! moment later, or a transaction in the inbox keeps waiting for another. Each origin is in at
+//! most one pull at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use super::inbox::{Inbox, Needs};
+use super::outbox::Outbox;
+use super::serve::MAX_PULL_BYTES;
+use super::{Action, Want};
+use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::wire::{Message, Pull, Rest, Standing, Summary};
+
+/// What a summary shows may still be on its way by push for this long.
+const SUMMARY_GRACE: Micros = 250 * MILLI;
+/// So may what a waiting transaction lacks.
+const GAP_GRACE: Micros = 100 * MILLI;
+const MAX_GAP_BACKOFF: Micros = 2 * SECOND;
+/// How often the inbox is looked at while something waits there.
+const SCAN: Micros = 25 * MILLI;
+const MAX_VIEWS: usize = 16;
+const VIEW_LIFE: Micros = 5 * SECOND;
+const FIRST_BUDGET: u32 = 256 << 10;
+/// A pull is given up after this long, plus a microsecond for each byte of its budget.
+const PULL_PATIENCE: Micros = 600 * MILLI;
+/// When one log lacks something, other peers have this long to supply it before a snapshot.
+const GONE_GRACE: Micros = SECOND;
+/// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
+const DONOR_GRACE: Micros = 50 * MILLI;
+const SNAPSHOT_RETRY: Micros = SECOND;
+/// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
+const SHORT_GAP: u64 = 64;
+
+/// What repair must know of the rest of the engine.
+pub struct Surroundings<'a> {
+    pub inbox: &'a Inbox,
+    /// Live peers, nearest first.
+    pub nearest: &'a [SocketAddr],
+    /// Whether the node answers clients.
+    pub ready: bool,
+    pub outcast: bool,
+}
+
+#[derive(Debug)]
+pub struct Repair {
+    views: BTreeMap<SocketAddr, View>,
+    gaps: BTreeMap<OriginId, Gap>,
+    /// Transactions that a strict write waits on, each with its origin's node.
+    urgent: Vec<(TxnId, SocketAddr)>,
+    pulls: BTreeMap<u64, Outstanding>,
+    budget: u32,
+    snapshot: Snapshot,
+    scan_at: Option<Micros>,
+    rng: fastrand::Rng,
+}
+
+/// A peer's recent summary.
+#[derive(Debug)]
+struct View {
+    summary: Summary,
+    seen_at: Micros,
+    pull_at: Option<Micros>,
+}
+
+#[derive(Debug)]
+struct Gap {
+    after: u64,
+    pull_at: Micros,
+    tries: u32,
+}
+
+#[derive(Debug)]
+struct Outstanding {
+    peer: SocketAddr,
+    wants: Vec<Want>,
+    expires: Micros,
+}
+
+#[derive(Debug)]
+enum Snapshot {
+    /// None is asked for before this time.
+    Unneeded(Micros),
+    /// Unless all of `unless` make progress first.
+    Due {
+        at: Micros,
+        ahead: SocketAddr,
+        unless: Vec<Want>,
+    },
+    Running,
+}
+
+impl Repair {
+    pub fn new(rng: fastrand::Rng) -> Self {
+        Self {
+            views: BTreeMap::new(),
+            gaps: BTreeMap::new(),
+            urgent: Vec::new(),
+            pulls: BTreeMap::new(),
+            budget: FIRST_BUDGET,
+            snapshot: Snapshot::Unneeded(0),
+            scan_at: None,
+            rng,
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.scan_at
+    }
+
+    pub fn is_snapshot_running(&self) -> bool {
+        matches!(self.snapshot, Snapshot::Running)
+    }
+
+    /// The most transactions that any peer lately showed and this node still lacks.
+    pub fn behind(&self, inbox: &Inbox) -> u64 {
+        self.views.values().map(|view| view.summary.lacked_by(inbox.admitted())).max().unwrap_or(0)
+    }
+
+    fn scan_by(&mut self, at: Micros) {
+        self.scan_at = Some(self.scan_at.map_or(at, |planned| planned.min(at)));
+    }
+
+    /// Something waits in the inbox.
+    pub fn watch(&mut self, now: Micros) {
+        self.scan_by(now + SCAN);
+    }
+
+    /// Pulls a transaction from `holder` without the usual grace.
+    pub fn hurry(&mut self, now: Micros, id: TxnId, holder: SocketAddr) {
+        self.urgent.push((id, holder));
+        self.scan_by(now);
+    }
+
+    /// Returns true if this starts the search for a snapshot's donor.
+    pub fn on_summary(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        summary: Summary,
+        around: &Surroundings,
+    ) -> bool {
+        // Origins that the peer has closed are not in its summary, and their log may be gone.
+        let sealed_off = summary.prune_point > around.inbox.admitted().heard();
+        let needs_snapshot = summary.standing == Standing::Ready && (around.outcast || sealed_off);
+        let grace = if around.ready { SUMMARY_GRACE } else { 0 };
+        // A steady flow of summaries must not put off the pull for ever.
+        let planned = self.views.get(&from).and_then(|view| view.pull_at);
+        let pull_at = (!sealed_off).then(|| planned.unwrap_or(now + grace));
+        self.views.insert(from, View { summary, seen_at: now, pull_at });
+        if self.views.len() > MAX_VIEWS {
+            let oldest = self.views.iter().min_by_key(|(_, view)| view.seen_at);
+            if let Some(peer) = oldest.map(|(peer, _)| *peer) {
+                self.views.remove(&peer);
+            }
+        }
+        self.scan_by(now + grace);
+        needs_snapshot && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
+    }
+
+    /// Returns true if this starts the search for a snapshot's donor.
+    pub fn on_pulled(&mut self, now: Micros, from: SocketAddr, request: u64, rest: Rest) -> bool {
+        let Some(pull) = self.pulls.remove(&request).filter(|pull| pull.peer == from) else {
+            return false;
+        };
+        self.scan_by(now);
+        match rest {
+            Rest::Nothing => false,
+            Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, pull.wants),
+            Rest::More | Rest::TooMuch => {
+                self.budget = MAX_PULL_BYTES.min(self.budget * 4);
+                if let Some(view) = self.views.get_mut(&from) {
+                    (view.seen_at, view.pull_at) = (now, Some(now));
+                }
+                for want in &pull.wants {
+                    self.gaps
+                        .entry(want.origin)
+                        .and_modify(|gap| (gap.pull_at, gap.tries) = (now, 0));
+                }
+                rest == Rest::TooMuch && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
+            }
+        }
+    }
+
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        self.views.remove(&peer);
+        self.pulls.retain(|_, pull| pull.peer != peer);
+    }
+
+    pub fn on_snapshot_ended(&mut self, now: Micros) {
+        self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
+        self.budget = FIRST_BUDGET;
+        self.pulls.clear();
+        self.gaps.clear();
+        self.scan_by(now);
+    }
+
+    fn plan_snapshot(
+        &mut self,
+        now: Micros,
+        grace: Micros,
+        ahead: SocketAddr,
+        unless: Vec<Want>,
+    ) -> bool {
+        let at = now + grace;
+        let sooner = match self.snapshot {
+            Snapshot::Unneeded(until) => until <= now,
+            Snapshot::Due { at: planned, .. } => at < planned,
+            Snapshot::Running => false,
+        };
+        if sooner {
+            self.snapshot = Snapshot::Due { at, ahead, unless };
+            self.scan_by(at);
+        }
+        sooner
+    }
+
+    pub fn tick(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
+        self.scan_at = None;
+        self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
+        if self.pulls.extract_if(.., |_, pull| pull.expires <= now).count() > 0 {
+            self.budget = FIRST_BUDGET;
+        }
+        self.start_snapshot(now, around, out);
+
+        let paused = around.outcast || (self.is_snapshot_running() && !around.ready);
+        if paused {
+            self.views.values_mut().for_each(|view| view.pull_at = None);
+        } else if !around.inbox.is_writer_busy() {
+            let needs = around.inbox.needs();
+            for (id, holder) in std::mem::take(&mut self.urgent) {
+                let want = around.inbox.want(now, id.origin, id.version, &needs);
+                self.pull(now, holder, want, around.inbox, out);
+            }
+            self.pull_from_views(now, around, &needs, out);
+            self.pull_gaps(now, around, &needs, out);
+        }
+        self.urgent.clear();
+
+        let snapshot = if let Snapshot::Due { at, .. } = self.snapshot { Some(at) } else { None };
+        let views = self.views.values().filter_map(|view| view.pull_at);
+        let pulls = self.pulls.values().map(|pull| pull.expires);
+        let next = views.chain(pulls).chain(snapshot).min();
+        self.scan_at = next.map(|at| if at <= now { now + SCAN } else { at });
+    }
+
+    fn pull_from_views(
+        &mut self,
+        now: Micros,
+        around: &Surroundings,
+        needs: &Needs,
+        out: &mut Outbox,
+    ) {
+        let due = self.views.iter().filter(|(_, view)| view.pull_at.is_some_and(|at| at <= now));
+        let due = by_distance(due.map(|(peer, _)| *peer).collect(), around.nearest);
+        for peer in due {
+            let Some(view) = self.views.get_mut(&peer) else { continue };
+            view.pull_at = None;
+            let want = |(origin, until): &(_, _)| around.inbox.want(now, *origin, *until, needs);
+            let wants: Vec<_> = view.summary.held.iter().filter_map(want).collect();
+            self.pull(now, peer, wants, around.inbox, out);
+        }
+    }
+
+    fn pull_gaps(&mut self, now: Micros, around: &Surroundings, needs: &Needs, out: &mut Outbox) {
+        let obstacles = around.inbox.obstacles(needs);
+        self.gaps.retain(|origin, _| obstacles.contains_key(origin));
+        // The few nearest peers, in turn with the one that sent the waiting transaction.
+        let near = self.rng.choice(around.nearest.iter().take(8)).copied();
+        let mut asks = BTreeMap::<SocketAddr, Vec<Want>>::new();
+        for (origin, source) in obstacles {
+            let Some(want) = around.inbox.want(now, origin, u64::MAX, needs) else { continue };
+            let fresh = || Gap { after: want.after, pull_at: now + GAP_GRACE, tries: 0 };
+            let gap = self.gaps.entry(origin).or_insert_with(fresh);
+            if gap.after != want.after {
+                *gap = fresh();
+            }
+            let peer = if gap.tries.is_multiple_of(2) { source.or(near) } else { near.or(source) };
+            if let Some(peer) = peer.filter(|_| gap.pull_at <= now) {
+                gap.tries += 1;
+                gap.pull_at = now + MAX_GAP_BACKOFF.min(GAP_GRACE << (gap.tries / 2).min(8));
+                asks.entry(peer).or_default().push(want);
+            }
+        }
+        for (peer, wants) in asks {
+            self.pull(now, peer, wants, around.inbox, out);
+        }
+    }
+
+    fn pull(
+        &mut self,
+        now: Micros,
+        peer: SocketAddr,
+        wants: impl IntoIterator<Item = Want>,
+        inbox: &Inbox,
+        out: &mut Outbox,
+    ) {
+        let asked: BTreeSet<_> =
+            self.pulls.values().flat_map(|pull| &pull.wants).map(|want| want.origin).collect();
+        let longest = if self.is_snapshot_running() { SHORT_GAP } else { u64::MAX };
+        let free =
+            |want: &Want| !asked.contains(&want.origin) && want.until - want.after <= longest;
+        let wants: Vec<_> = wants.into_iter().filter(free).collect();
+        if wants.is_empty() {
+            return;
+        }
+        // Only one pull at a time is large, so that the answers fit in the inbox.
+        let budget_bytes = if self.pulls.is_empty() { self.budget } else { FIRST_BUDGET };
+        let resume = wants.iter().filter_map(|want| inbox.resume(want)).collect();
+        let request = self.rng.u64(..1 << 28);
+        out.send(peer, Message::Pull(Pull { request, wants: wants.clone(), resume, budget_bytes }));
+        let expires = now + PULL_PATIENCE + Micros::from(budget_bytes);
+        self.pulls.insert(request, Outstanding { peer, wants, expires });
+    }
+
+    fn start_snapshot(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
+        let Snapshot::Due { at, ahead, unless } = &self.snapshot else { return };
+        if now < *at {
+            return;
+        }
+        let ledger = around.inbox.admitted();
+        let stuck: Vec<_> = unless.iter().filter(|w| ledger.version(w.origin) == w.after).collect();
+        if !unless.is_empty() && stuck.is_empty() {
+            self.snapshot = Snapshot::Unneeded(now);
+            return;
+        }
+        // A donor is as far ahead as the peer that showed the need, give or take live changes.
+        let model = self.views.get(ahead).map(|view| &view.summary);
+        let enough = model.map_or(u64::MAX, |summary| summary.lacked_by(ledger) / 10 * 9);
+        let sealed = model.is_some_and(|summary| summary.prune_point > ledger.heard());
+        let suits = |summary: &Summary| {
+            summary.standing == Standing::Ready
+                && summary.prune_point >= ledger.prune_point()
+                && (!sealed || summary.prune_point > ledger.heard())
+                && summary.lacked_by(ledger) >= enough
+                && stuck.iter().all(|want| summary.version(want.origin) > want.after)
+        };
+        let others =
+            self.views.iter().filter(|(peer, view)| *peer != ahead && suits(&view.summary));
+        let donors = others.map(|(peer, _)| *peer).chain([*ahead]).collect();
+        let donors = by_distance(donors, around.nearest);
+        out.act(Action::Snapshot { donors, outcast: around.outcast });
+        self.snapshot = Snapshot::Running;
+    }
+}
+
+fn by_distance(mut peers: Vec<SocketAddr>, nearest: &[SocketAddr]) -> Vec<SocketAddr> {
+    let rank = |peer: &SocketAddr| nearest.iter().position(|near| near == peer);
+    peers.sort_by_cached_key(|peer| rank(peer).unwrap_or(usize::MAX));
+    peers
+}

@@ -1,0 +1,68 @@
+//! Answers peers' pulls from the log.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::outbox::Outbox;
+use super::{Action, Found, Lane, Want};
+use crate::ledger::Ledger;
+use crate::txn::PIECE_BYTES;
+use crate::wire::{Message, Pull, Rest};
+
+/// The most that one answer carries.
+pub const MAX_PULL_BYTES: u32 = 4 << 20;
+/// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
+const MAX_SERVING: usize = 128;
+/// A node applies a log's bytes about this many times slower than it installs a snapshot's.
+const REPLAY_SLOWDOWN: u64 = 14;
+/// What a node replays in the time that it takes to arrange any snapshot.
+const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
+
+#[derive(Debug, Default)]
+pub struct Server {
+    serving: BTreeMap<u64, (SocketAddr, Pull)>,
+    requests: u64,
+}
+
+impl Server {
+    pub fn on_pull(&mut self, from: SocketAddr, mut pull: Pull, held: &Ledger, out: &mut Outbox) {
+        let clip = |want: Want| Want { until: want.until.min(held.version(want.origin)), ..want };
+        let wants: Vec<_> =
+            pull.wants.drain(..).map(clip).filter(|want| want.after < want.until).collect();
+        if wants.is_empty() || self.serving.len() >= MAX_SERVING {
+            let (request, pieces) = (pull.request, Vec::new());
+            return out.send(from, Message::Pulled { request, pieces, rest: Rest::Nothing });
+        }
+        self.requests += 1;
+        pull.budget_bytes = pull.budget_bytes.clamp(1, MAX_PULL_BYTES);
+        let budget_bytes = pull.budget_bytes as usize;
+        self.serving.insert(self.requests, (from, pull));
+        out.act(Action::Serve { request: self.requests, wants, budget_bytes });
+    }
+
+    pub fn on_served(&mut self, request: u64, found: Found, out: &mut Outbox) {
+        let Some((to, pull)) = self.serving.remove(&request) else { return };
+        let request = pull.request;
+        let Found::Txns { txns, remaining_bytes, snapshot_bytes } = found else {
+            return out.send(to, Message::Pulled { request, pieces: Vec::new(), rest: Rest::Gone });
+        };
+        let first = |id| pull.resume.iter().find(|resume| resume.0 == id).map_or(0, |r| r.1);
+        let mut all = txns.iter().flat_map(|txn| txn.pieces(first(txn.id())));
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        while bytes < pull.budget_bytes as usize
+            && let Some(piece) = all.next()
+        {
+            bytes += piece.data.len();
+            pieces.push(piece);
+        }
+        let rest = if remaining_bytes > SNAPSHOT_OVERHEAD_BYTES + snapshot_bytes / REPLAY_SLOWDOWN {
+            Rest::TooMuch
+        } else if remaining_bytes > 0 || all.next().is_some() {
+            Rest::More
+        } else {
+            Rest::Nothing
+        };
+        let lane = if bytes > PIECE_BYTES { Lane::Bulk } else { Lane::Live };
+        out.send_on(lane, to, Message::Pulled { request, pieces, rest });
+    }
+}

@@ -1,0 +1,127 @@
+//! A running member's chores: reporting, and proposing the decrees that nobody has to ask for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use crate::author::Draft;
+use crate::control::{Card, Control, Decree};
+use crate::council::{Candidate, Presence, desired_voters};
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ledger::Ledger;
+
+/// A voter that has been down for this long gives its seat to a member that is up.
+const VOTER_GONE: Micros = 60 * SECOND;
+/// Transactions of an ended origin spread only once a report vouches for them.
+const CLAIM_WITHIN: Micros = 500 * MILLI;
+
+/// How often members report while something awaits a seal. A marker goes about four periods
+/// after its delete. Up to 900 members, the fleet's reports stay near twenty a second.
+pub fn report_period(ledger: &Ledger) -> Micros {
+    (ledger.members().count() as Micros * 50 * MILLI).clamp(3 * SECOND, 45 * SECOND)
+}
+
+#[derive(Debug)]
+pub struct Upkeep {
+    me: MemberId,
+    retire_after: Option<Micros>,
+    report_at: Micros,
+    seal_at: Micros,
+    down_since: BTreeMap<MemberId, Micros>,
+    rng: fastrand::Rng,
+}
+
+impl Upkeep {
+    pub fn new(me: MemberId, retire_after: Option<Micros>, rng: fastrand::Rng) -> Self {
+        let down_since = BTreeMap::new();
+        Self { me, retire_after, report_at: Micros::MAX, seal_at: 0, down_since, rng }
+    }
+
+    /// This member's next report, if one is due. `ledger` must be all that the writer will have
+    /// applied when it gets the draft.
+    pub fn report(&mut self, now: Micros, ledger: &Ledger) -> Option<Draft> {
+        let period = report_period(ledger);
+        if !ledger.awaits_seal() {
+            self.report_at = Micros::MAX;
+            return None;
+        }
+        let deps = ledger.unclaimed();
+        // The first report comes at a random moment, so that members do not report together.
+        // So does a claim, since one member's usually serves for all.
+        if !deps.is_empty() {
+            self.report_at = self.report_at.min(now + self.rng.u64(..CLAIM_WITHIN + period / 8));
+        } else if self.report_at > now + period {
+            self.report_at = now + self.rng.u64(..period);
+        }
+        if now < self.report_at {
+            return None;
+        }
+        self.report_at = now + period;
+        Some(Draft { control: Control::Report(ledger.report()), deps })
+    }
+
+    /// The decree that this member should propose now, if any.
+    pub fn decree(
+        &mut self,
+        now: Micros,
+        card: &Card,
+        ledger: &Ledger,
+        is_alive: impl Fn(SocketAddr) -> bool,
+    ) -> Option<Decree> {
+        let replaced = ledger.members().find(|(id, member)| {
+            *id != self.me && member.card.name == card.name && member.card.address == card.address
+        });
+        if let Some((id, _)) = replaced {
+            return ledger.retirement(id, self.me);
+        }
+        if !ledger.voters().contains(&self.me) {
+            self.down_since.clear();
+            return None;
+        }
+        let down = ledger.members().filter(|(id, member)| {
+            // Whoever answers at this node's address is this node, not an earlier member.
+            let elsewhere = member.card.address != card.address && is_alive(member.card.address);
+            *id != self.me && !(member.started.is_some() && elsewhere)
+        });
+        let since = |id| self.down_since.get(&id).copied().unwrap_or(now);
+        self.down_since = down.map(|(id, _)| (id, since(id))).collect();
+
+        // Any voter may propose. Leaving it to the first that is up only avoids duels.
+        let first_up = ledger.voters().iter().find(|voter| !self.down_since.contains_key(voter));
+        if first_up != Some(&self.me) {
+            return None;
+        }
+        self.overdue_retirement(now, ledger)
+            .or_else(|| self.better_voters(now, ledger))
+            .or_else(|| self.seal(now, ledger))
+    }
+
+    fn overdue_retirement(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+        let limit = self.retire_after?;
+        let (id, _) = self.down_since.iter().find(|(_, since)| **since + limit <= now)?;
+        ledger.retirement(*id, self.me)
+    }
+
+    fn better_voters(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+        let presence = |id| match self.down_since.get(&id) {
+            None => Presence::Up,
+            Some(since) if now < since + VOTER_GONE => Presence::Away,
+            Some(_) => Presence::Gone,
+        };
+        let members: Vec<_> = ledger
+            .members()
+            .map(|(id, m)| Candidate { id, region: &m.card.region, presence: presence(id) })
+            .collect();
+        let current: BTreeSet<_> = ledger.voters().iter().copied().collect();
+        let desired = desired_voters(&current, &members);
+        (desired != current).then(|| Decree::Voters(desired.into_iter().collect()))
+    }
+
+    fn seal(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+        if now < self.seal_at || !ledger.awaits_seal() {
+            return None;
+        }
+        let seal = ledger.next_seal()?;
+        self.seal_at = now + report_period(ledger);
+        Some(Decree::Seal(seal))
+    }
+}

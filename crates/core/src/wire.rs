@@ -1,0 +1,114 @@
+//! What peers say to each other. The transport's handshake carries the version of this format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::control::Card;
+use crate::engine::{Channel, Want};
+use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
+use crate::ledger::Ledger;
+use crate::txn::Piece;
+use crate::{council, overlay};
+
+/// One frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    /// Zero from a node that has no fleet yet.
+    pub fleet: FleetId,
+    pub member: MemberId,
+    pub message: Message,
+}
+
+impl Envelope {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a message always encodes").into()
+    }
+
+    pub fn decode(frame: &[u8]) -> Result<Self, postcard::Error> {
+        postcard::from_bytes(frame)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Overlay(overlay::Message),
+    /// With `answer`, the receiver sends its own back.
+    Summary {
+        summary: Summary,
+        answer: bool,
+    },
+    Pull(Pull),
+    Pulled {
+        request: u64,
+        pieces: Vec<Piece>,
+        rest: Rest,
+    },
+    /// Asks a sponsor to record the sender as a member.
+    Join(Card),
+    /// Asks for `Holding` once the receiver has synced this transaction.
+    Hold(TxnId),
+    Holding(TxnId),
+    Council(council::Message),
+    Host(Channel, Bytes),
+}
+
+/// How far a summary's sender can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Not a member.
+    Outsider,
+    /// A member that has not caught up since it started.
+    Starting,
+    Ready,
+}
+
+/// All that a node has synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub standing: Standing,
+    pub decree: u64,
+    /// It stands for the closed origins, which `held` leaves out.
+    pub prune_point: Micros,
+    /// The highest version of each origin that is not closed, in the order of their ids.
+    pub held: Vec<(OriginId, u64)>,
+}
+
+impl Summary {
+    pub fn of(ledger: &Ledger, standing: Standing) -> Self {
+        let held = ledger.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
+        Self { standing, decree: ledger.decree_number(), prune_point: ledger.prune_point(), held }
+    }
+
+    pub fn version(&self, origin: OriginId) -> u64 {
+        let found = self.held.binary_search_by_key(&origin, |(origin, _)| *origin);
+        found.map_or(0, |index| self.held[index].1)
+    }
+
+    /// How many of the sender's transactions a ledger lacks.
+    pub fn lacked_by(&self, ledger: &Ledger) -> u64 {
+        let lacked = |(origin, version): &(_, u64)| version.saturating_sub(ledger.version(*origin));
+        self.held.iter().map(lacked).fold(0, u64::saturating_add)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub request: u64,
+    pub wants: Vec<Want>,
+    /// Large transactions that are partly here, each with its first missing piece.
+    pub resume: Vec<(TxnId, u32)>,
+    pub budget_bytes: u32,
+}
+
+/// What follows the pieces that answer a pull.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rest {
+    /// The sender has nothing more of what was wanted.
+    Nothing,
+    /// More, which is best pulled.
+    More,
+    /// So much that a snapshot is cheaper.
+    TooMuch,
+    /// The sender holds what was wanted, but its log does not.
+    Gone,
+}

@@ -5,7 +5,7 @@ use std::fmt;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, syntax};
+use crate::{Error, plan, syntax};
 
 const FORMAT: u32 = 1;
 
@@ -107,6 +107,11 @@ impl Catalog {
             )));
         }
         serde_json::from_str(&json).map_err(|error| Error::Format(error.to_string()))
+    }
+
+    /// The schema that `ddl` builds from nothing. Its ids and version are not a live fleet's.
+    pub fn from_ddl<S: AsRef<str>>(ddl: &[S]) -> Result<Self, Error> {
+        plan::rehearse(&Self::default(), ddl).map(|(_, catalog)| catalog)
     }
 
     pub(crate) fn store(&self, conn: &Connection) -> Result<(), Error> {

@@ -5,7 +5,6 @@ use serde::Serialize;
 use crate::error::refuse;
 use crate::expression::leading_guard;
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
-use crate::plan::rehearse;
 use crate::rules::split_validity_tests;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses};
 use crate::{Catalog, Column, Error, Index, Table, View, plan, quote};
@@ -41,7 +40,7 @@ impl Diff {
 /// Compares `file`, the whole schema that is wanted, with `live`. Case, quoting, comments and the
 /// order of columns make no difference. What the file lacks is dropped.
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
-    let (_, wanted) = rehearse(&Catalog::default(), &[without_wrapping(file)])?;
+    let wanted = Catalog::from_ddl(&[without_wrapping(file)])?;
     let mut edits = Vec::new();
     for table in &live.tables {
         if let Some(new) = wanted.table(&table.name) {

@@ -22,7 +22,6 @@ const TOTAL: &[&str] = &[
     "ifnull",
     "iif",
     "instr",
-    "json_valid",
     "length",
     "likelihood",
     "likely",
@@ -45,7 +44,7 @@ const TOTAL: &[&str] = &[
     "upper",
 ];
 /// Functions that are total for some constant arguments, which [`documents`] checks.
-const CONDITIONAL: &[&str] = &["->", "->>", "glob", "like", "replace"];
+const CONDITIONAL: &[&str] = &["->", "->>", "glob", "json_valid", "like", "replace"];
 /// Functions of a document and paths.
 const LOOKUPS: &[&str] = &["json_array_length", "json_extract", "json_type", "jsonb_extract"];
 /// Far below the length at which SQLite calls a pattern too complex.
@@ -72,6 +71,7 @@ pub(crate) fn documents<'t>(
         let document = match (called.as_deref(), arguments) {
             (Some(name), Some(arguments)) if LOOKUPS.contains(&name) => lookup(name, &arguments)?,
             (Some("replace"), Some(arguments)) => check_replace(&arguments).map(|()| None)?,
+            (Some("json_valid"), Some(arguments)) => check_flags(&arguments).map(|()| None)?,
             (Some("like" | "glob"), Some(_)) => refuse!("a pattern must be a plain string"),
             _ if token.is_any(&["LIKE", "GLOB"]) => {
                 check_pattern(&expression[at + 1..]).map(|()| None)?
@@ -158,10 +158,21 @@ fn arrow<'t>(before: Tokens<'t>, after: Tokens<'t>) -> Result<Option<Token<'t>>,
     });
     let start = guarded.unwrap_or(before.len().saturating_sub(1));
     // These bind at least as tightly as the arrow, so its operand is more than the column.
-    if before[..start].last().is_some_and(|it| it.is_any(&["||", "->", "->>", ".", "COLLATE"])) {
+    let previous = before[..start].iter().rfind(|sign| !sign.is_any(&["-", "+", "~"]));
+    if previous.is_some_and(|it| it.is_any(&["||", "->", "->>", ".", "COLLATE"])) {
         refuse!("-> and ->> can raise an error unless their left side is a plain column");
     }
     Ok(before.last().copied().filter(|_| guarded.is_none()))
+}
+
+fn check_flags(arguments: &[Tokens]) -> Result<(), Error> {
+    match arguments {
+        [_] => Ok(()),
+        [_, [flags]] if matches!(flags.text.parse(), Ok(1..=15)) => Ok(()),
+        _ => {
+            refuse!("json_valid() can raise an error unless its flags are a constant from 1 to 15")
+        }
+    }
 }
 
 fn check_replace(arguments: &[Tokens]) -> Result<(), Error> {

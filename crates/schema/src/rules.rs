@@ -79,7 +79,8 @@ pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(
         Ok((value(1)?, value(2)?))
     };
     match probe() {
-        Ok((old, new)) if old == new => Ok(()),
+        // As text, so that 0.0 and -0.0 differ.
+        Ok((old, new)) if format!("{old:?}") == format!("{new:?}") => Ok(()),
         Ok(_) => refuse!(
             "SQLite would give old and new rows different forms of this default. Write it as a \
              literal of the column's type"

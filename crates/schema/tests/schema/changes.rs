@@ -107,8 +107,24 @@ fn newer_formats_are_refused() {
 fn a_late_insert_gets_the_default_that_old_rows_show() {
     let mut accepted = 0;
     for kind in ["", "TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB"] {
-        for default in ["1", "1.50", "1e3", "-0.0", "'007'", "TRUE", "x'00'", "0x10", "(-1)", "''"]
-        {
+        for default in [
+            "1",
+            "1.50",
+            "1e3",
+            "-0.0",
+            "'007'",
+            "TRUE",
+            "x'00'",
+            "0x10",
+            "(-1)",
+            "0x100000000",
+            "1_000",
+            "9223372036854775808",
+            "(CAST(1.5 AS TEXT))",
+            "(-'a')",
+            "(CAST('1.0' AS NUMERIC))",
+            "''",
+        ] {
             let node = Node::with("CREATE TABLE t (id PRIMARY KEY)");
             node.run("INSERT INTO t VALUES ('early')");
             if node.migrate(&format!("ALTER TABLE t ADD a {kind} DEFAULT {default}")).is_ok() {

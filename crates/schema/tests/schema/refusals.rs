@@ -59,7 +59,7 @@ fn what_would_depend_on_a_nodes_rows_is_refused() {
         ("ALTER TABLE t ADD c DEFAULT 0 CHECK (c > 0)", "holds rows"),
         ("ALTER TABLE t ADD c CHECK (a > 0)", "holds rows"),
         ("ALTER TABLE s ADD c INT DEFAULT 'text'", "holds rows"),
-        ("ALTER TABLE t ADD c TEXT DEFAULT 1.50", "different forms"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT 9223372036854775808", "different forms"),
         ("ALTER TABLE t ADD c AS (a) STORED", "VIRTUAL"),
         ("ALTER TABLE t ADD c AS (a) NOT NULL", "NOT NULL"),
         ("ALTER TABLE t ADD c AS (a) CHECK (c > 0)", "CHECK"),

@@ -1,1 +1,194 @@
+use bytes::Bytes;
 
+use super::*;
+use crate::author::{Author, Draft};
+use crate::control::Seal;
+
+/// A member whose transactions the test passes around by hand.
+#[derive(Clone)]
+struct Node {
+    id: MemberId,
+    author: Author,
+    ledger: Ledger,
+    log: Vec<Txn>,
+}
+
+fn card(id: MemberId) -> Card {
+    let address = ([127, 0, 0, 1], id.0 as u16).into();
+    Card { name: format!("n{}", id.0), region: String::new(), address, http: String::new() }
+}
+
+impl Node {
+    fn empty(id: u64) -> Self {
+        let author = Author::new(OriginId(id * 100));
+        Self { id: MemberId(id), author, ledger: Ledger::default(), log: Vec::new() }
+    }
+
+    fn commit(&mut self, txn: Txn) -> Txn {
+        assert_eq!(self.ledger.check(&txn), Verdict::Ready);
+        self.ledger.apply(&txn);
+        self.log.push(txn.clone());
+        txn
+    }
+
+    fn control(&mut self, draft: impl Into<Draft>) -> Txn {
+        let txn = self.author.control(&self.ledger, 0, draft.into()).unwrap();
+        self.commit(txn)
+    }
+
+    fn write(&mut self, inserts: &[Stamp]) -> Txn {
+        let stamp = self.author.next_stamp(&self.ledger, 0).unwrap();
+        let txn = self.author.rows(&self.ledger, stamp, inserts, Bytes::from_static(b"rows"));
+        self.commit(txn)
+    }
+
+    fn start(&mut self) {
+        self.control(Control::Start { member: self.id, card: card(self.id) });
+    }
+
+    fn restart(&mut self, origin: u64) {
+        self.author = Author::new(OriginId(origin));
+        self.start();
+    }
+
+    fn decree(&mut self, decree: Decree) {
+        assert!(self.ledger.allows(&decree));
+        self.control(Control::Decree { number: self.ledger.decree_number() + 1, decree });
+    }
+
+    fn learn(&mut self, log: &[Txn]) {
+        for txn in log {
+            if self.ledger.check(txn) == Verdict::Ready {
+                self.commit(txn.clone());
+            }
+        }
+    }
+}
+
+fn fleet<const N: usize>() -> [Node; N] {
+    let mut nodes: [Node; N] = std::array::from_fn(|index| Node::empty(index as u64 + 1));
+    let first = nodes[0].id;
+    let found = nodes[0].author.clone().found(1, FleetId(9), first, card(first));
+    nodes[0].commit(found);
+    for index in 1..N {
+        let member = nodes[index].id;
+        nodes[0].control(Control::Join { member, card: card(member) });
+        let log = nodes[0].log.clone();
+        nodes[index].learn(&log);
+        nodes[index].start();
+    }
+    share(&mut nodes);
+    nodes
+}
+
+fn share(nodes: &mut [Node]) {
+    let all: Vec<_> = nodes.iter().flat_map(|node| node.log.clone()).collect();
+    nodes.iter_mut().for_each(|node| node.learn(&all));
+}
+
+fn report(nodes: &mut [Node], rounds: usize) {
+    for _ in 0..rounds {
+        for node in nodes.iter_mut() {
+            let control = Control::Report(node.ledger.report());
+            node.control(Draft { control, deps: node.ledger.unclaimed() });
+        }
+        share(nodes);
+    }
+}
+
+fn seal(nodes: &mut [Node]) -> Seal {
+    report(nodes, 3);
+    let seal = nodes[0].ledger.next_seal().unwrap();
+    nodes[0].decree(Decree::Seal(seal.clone()));
+    share(nodes);
+    seal
+}
+
+fn retire(nodes: &mut [Node], member: MemberId) {
+    let decree = nodes[0].ledger.retirement(member, nodes[0].id).unwrap();
+    nodes[0].decree(decree);
+    share(nodes);
+}
+
+#[test]
+fn a_transaction_waits_for_its_origins_last_one_and_for_the_inserts_it_updates() {
+    let [mut a, mut b, mut c] = fleet();
+    let (insert, second) = (a.write(&[]), a.write(&[]));
+    b.learn(&a.log);
+    let update = b.write(&[insert.stamp()]);
+    assert_eq!([&second, &update].map(|txn| c.ledger.check(txn)), [Verdict::Early; 2]);
+    c.commit(insert.clone());
+    assert_eq!([&second, &update].map(|txn| c.ledger.check(txn)), [Verdict::Ready; 2]);
+    assert_eq!(c.ledger.check(&insert), Verdict::Held);
+    assert!(b.write(&[insert.stamp()]).deps().is_empty(), "the origin's order implies it");
+}
+
+#[test]
+fn a_seal_takes_three_rounds_of_reports_and_then_reports_stop() {
+    let mut nodes = fleet::<3>();
+    let write = nodes[1].write(&[]);
+    share(&mut nodes);
+    report(&mut nodes, 2);
+    assert!(nodes[0].ledger.next_seal().is_none_or(|seal| seal.point < write.stamp().time));
+    assert!(seal(&mut nodes).point > write.stamp().time);
+    assert!(nodes.iter().all(|node| node.ledger == nodes[0].ledger && !node.ledger.awaits_seal()));
+}
+
+#[test]
+fn an_absent_member_holds_the_seal_back_until_it_is_retired() {
+    let [a, b, away] = fleet();
+    let mut nodes = [a, b];
+    nodes[0].write(&[]);
+    report(&mut nodes, 5);
+    assert_eq!(nodes[0].ledger.next_seal(), None);
+    assert_eq!(nodes[0].ledger.holding_back(3)[0].0, away.id);
+    retire(&mut nodes, away.id);
+    seal(&mut nodes);
+    assert_eq!((nodes[1].ledger.origins().len(), nodes[1].ledger.members().count()), (2, 2));
+}
+
+#[test]
+fn a_restart_closes_the_last_origin_and_its_writes_stay_held() {
+    let mut nodes = fleet::<2>();
+    let write = nodes[1].write(&[]);
+    nodes[1].restart(201);
+    share(&mut nodes);
+    assert_eq!(seal(&mut nodes).ends, [write.stamp()]);
+    let ledger = &nodes[0].ledger;
+    assert!(ledger.is_closed(write.id().origin) && ledger.holds(write.stamp()));
+    assert_eq!(ledger.check(&write), Verdict::Held);
+}
+
+#[test]
+fn a_retired_members_write_survives_if_any_member_holds_it_and_is_left_out_otherwise() {
+    let [a, mut b, mut gone] = fleet();
+    let spread = gone.write(&[]);
+    b.learn(&gone.log);
+    let unsent = gone.write(&[]);
+    let mut nodes = [a, b];
+    retire(&mut nodes, gone.id);
+    assert_eq!(seal(&mut nodes).ends, [spread.stamp()]);
+
+    let fleet = &nodes[0].ledger;
+    assert!(fleet.holds(spread.stamp()) && !fleet.holds(unsent.stamp()));
+    assert_eq!(fleet.check(&unsent), Verdict::Refused);
+    assert_eq!(gone.ledger.plan_install(fleet, gone.id, false), Install::Replace);
+    assert!(matches!(fleet.plan_install(&gone.ledger, nodes[0].id, false), Install::Refuse(_)));
+    gone.learn(&nodes[0].log);
+    assert!(gone.ledger.is_closed_out());
+}
+
+#[test]
+fn merging_two_halves_gives_the_ledger_of_applying_both() {
+    let mut nodes = fleet::<3>();
+    nodes[0].write(&[]);
+    nodes[0].decree(Decree::Schema { base: 0, change: Bytes::new() });
+    nodes[1].write(&[]);
+    nodes[1].restart(201);
+    report(&mut nodes[1..], 1);
+    let (left, right) = (nodes[0].ledger.clone(), nodes[1].ledger.clone());
+    share(&mut nodes);
+    let both = Install::Merge(Box::new(nodes[0].ledger.clone()));
+    assert_eq!(left.plan_install(&right, nodes[0].id, false), both);
+    assert_eq!(right.plan_install(&left, nodes[1].id, false), both);
+}

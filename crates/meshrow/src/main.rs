@@ -1,5 +1,6 @@
 //! The `meshrow` command. Each subcommand lives in a module with an `Args` type and a `run`.
 
+mod fleet;
 mod node;
 
 use std::process::ExitCode;
@@ -17,11 +18,14 @@ struct Cli {
 enum Command {
     /// Run a node
     Node(node::Args),
+    /// Run a stand-in fleet on this machine, and break it
+    Fleet(fleet::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(args) => node::run(args),
+        Command::Fleet(args) => fleet::run(args),
     }
 }
 

@@ -1,0 +1,53 @@
+//! `fleet.json`: how other programs find the nodes. It exists only while the fleet is up.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, Files};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub region: String,
+    /// A URL such as `http://127.0.0.1:7480`.
+    pub http: String,
+    pub dir: PathBuf,
+    /// `None` while the node is stopped.
+    pub pid: Option<u32>,
+    pub state: NodeState,
+    pub peer: SocketAddr,
+    pub log: PathBuf,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Running,
+    Paused,
+    Stopped,
+}
+
+impl Manifest {
+    /// Reads the manifest of the fleet in `dir`.
+    pub fn read(dir: impl AsRef<Path>) -> Result<Manifest> {
+        let path = Files::new(dir.as_ref())?.manifest();
+        let text = files::read_if_present(&path)?.with_context(|| {
+            format!("{} does not exist; `meshrow fleet up` writes it", path.display())
+        })?;
+        serde_json::from_str(&text).with_context(|| format!("{} is not valid", path.display()))
+    }
+
+    pub(crate) fn write(&self, files: &Files) -> Result<()> {
+        files::replace(&files.manifest(), &(serde_json::to_string_pretty(self)? + "\n"))
+    }
+}

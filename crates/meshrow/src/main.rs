@@ -1,7 +1,17 @@
 //! The `meshrow` command. Each subcommand lives in a module with an `Args` type and a `run`.
 
+mod completions;
+mod exec;
 mod fleet;
+mod member;
 mod node;
+mod output;
+mod query;
+mod schema;
+mod status;
+mod stranded;
+mod target;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -20,12 +30,36 @@ enum Command {
     Node(node::Args),
     /// Run a stand-in fleet on this machine, and break it
     Fleet(fleet::Args),
+    /// Run a read-only statement and print its rows
+    Query(query::Args),
+    /// Run statements as one transaction, or DDL as one schema change
+    Exec(exec::Args),
+    /// Show the schema, or make it match a file
+    Schema(schema::Args),
+    /// Show a node's state
+    Status(status::Args),
+    /// Scan every node's contents and name any that differ
+    Verify(verify::Args),
+    /// List or retire the fleet's members
+    Member(member::Args),
+    /// List, replay or discard writes that the fleet closed out
+    Stranded(stranded::Args),
+    /// Print a completion script for a shell
+    Completions(completions::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(args) => node::run(args),
         Command::Fleet(args) => fleet::run(args),
+        Command::Query(args) => query::run(args),
+        Command::Exec(args) => exec::run(args),
+        Command::Schema(args) => schema::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Member(args) => member::run(args),
+        Command::Stranded(args) => stranded::run(args),
+        Command::Completions(args) => completions::run(args),
     }
 }
 

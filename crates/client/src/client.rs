@@ -1,0 +1,232 @@
+use std::time::Duration;
+
+use meshrow_api::{
+    ApiError, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
+    SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, WriteReply,
+};
+use reqwest::{RequestBuilder, Response, Url, header};
+use serde::de::DeserializeOwned;
+
+use crate::lines::Lines;
+use crate::{Error, Rows};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long to wait for what a node answers from memory, and beyond the node's own time limit.
+const PROMPT: Duration = Duration::from_secs(15);
+/// How long to wait for work whose time limit the node chooses.
+const SLOW: Duration = Duration::from_secs(15 * 60);
+
+/// A handle on one node. Clones share its connections. It never retries by itself.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    base: Url,
+}
+
+/// How a query runs.
+#[derive(Clone, Debug, Default)]
+pub struct QueryOptions {
+    /// Wait until the node holds the write that returned this token.
+    pub after: Option<String>,
+    /// In place of the node's time limit.
+    pub timeout: Option<Duration>,
+}
+
+/// How a transaction runs.
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    /// Whether the reply waits for two other peers to save the write. `None` leaves it to the node.
+    pub strict: Option<bool>,
+    /// In strict mode, one of those peers must be in another region.
+    pub other_region: bool,
+    /// A repeat with the same key on the same node gets the first reply, and writes nothing.
+    pub idempotency_key: Option<String>,
+    /// In place of the node's time limit.
+    pub timeout: Option<Duration>,
+}
+
+impl QueryOptions {
+    /// Options to read a write that was made on any node.
+    pub fn after(token: impl Into<String>) -> Self {
+        Self { after: Some(token.into()), ..Self::default() }
+    }
+}
+
+impl WriteOptions {
+    /// Options for a write that survives the loss of its node.
+    pub fn strict() -> Self {
+        Self { strict: Some(true), ..Self::default() }
+    }
+}
+
+impl Client {
+    /// A client of the node at `url`, or at `HOST:PORT`. It connects at the first call.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        let whole = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
+        let base = Url::parse(&whole).ok().filter(|base| base.scheme() == "http");
+        let base = base.ok_or_else(|| Error::Url(url.to_owned()))?;
+        // A node is near its clients, and a proxy meant for the internet could not reach it.
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build();
+        Ok(Self { http: http.map_err(|error| Error::transport(&base, &error))?, base })
+    }
+
+    /// Runs one read-only statement.
+    pub async fn query(&self, statement: impl Into<Statement>) -> Result<Rows, Error> {
+        self.query_with(statement, &QueryOptions::default()).await
+    }
+
+    /// [`query`](Self::query), with a token or a time limit.
+    pub async fn query_with(
+        &self,
+        statement: impl Into<Statement>,
+        options: &QueryOptions,
+    ) -> Result<Rows, Error> {
+        let settings = [("after", options.after.clone()), timeout_setting(options.timeout)];
+        let request = self.http.post(self.url(&["queries"], &settings)).json(&statement.into());
+        let patience = patience(options.timeout);
+        Rows::start(Lines::new(self.send(request, patience).await?, patience)).await
+    }
+
+    /// Runs statements as one transaction.
+    pub async fn execute(&self, statements: &[Statement]) -> Result<WriteReply, Error> {
+        self.execute_with(statements, &WriteOptions::default()).await
+    }
+
+    /// [`execute`](Self::execute), in strict mode, with an idempotency key or with a time limit.
+    pub async fn execute_with(
+        &self,
+        statements: &[Statement],
+        options: &WriteOptions,
+    ) -> Result<WriteReply, Error> {
+        let settings = [
+            ("strict", options.strict.map(|strict| strict.to_string())),
+            flag("other_region", options.other_region),
+            timeout_setting(options.timeout),
+        ];
+        let mut request = self.http.post(self.url(&["transactions"], &settings)).json(statements);
+        if let Some(key) = &options.idempotency_key {
+            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
+        }
+        self.call(request, patience(options.timeout)).await
+    }
+
+    /// Applies DDL to the whole fleet, as one change.
+    pub async fn migrate(&self, ddl: &[impl AsRef<str>]) -> Result<MigrationReply, Error> {
+        let ddl: Vec<&str> = ddl.iter().map(AsRef::as_ref).collect();
+        self.call(self.http.post(self.url(&["migrations"], &[])).json(&ddl), SLOW).await
+    }
+
+    /// The live schema.
+    pub async fn schema(&self) -> Result<SchemaReply, Error> {
+        self.get("schema", PROMPT).await
+    }
+
+    /// Succeeds once the node answers queries.
+    pub async fn health(&self) -> Result<Health, Error> {
+        self.get("health", PROMPT).await
+    }
+
+    /// The node's state, peers and counters.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("status", PROMPT).await
+    }
+
+    /// Scans this node's contents.
+    pub async fn digest(&self) -> Result<Digest, Error> {
+        self.get("digest", SLOW).await
+    }
+
+    /// Scans and compares every member's contents.
+    pub async fn verify(&self) -> Result<Verify, Error> {
+        self.get("verify", SLOW).await
+    }
+
+    /// The fleet's members, as this node knows them.
+    pub async fn members(&self) -> Result<Members, Error> {
+        self.get("members", PROMPT).await
+    }
+
+    /// Retires a member, by name or id. `force` is for when most voters are gone for good.
+    pub async fn retire(&self, member: &str, force: bool) -> Result<Retired, Error> {
+        let url = self.url(&["members", member, "retire"], &[flag("force", force)]);
+        self.call(self.http.post(url), SLOW).await
+    }
+
+    /// The writes that this node held and the fleet closed out.
+    pub async fn stranded(&self) -> Result<Stranded, Error> {
+        self.get("stranded", SLOW).await
+    }
+
+    /// Writes the stranded transactions again, as new ones.
+    pub async fn replay_stranded(&self) -> Result<StrandedOutcome, Error> {
+        self.call(self.http.post(self.url(&["stranded", "replay"], &[])), SLOW).await
+    }
+
+    /// Forgets the stranded transactions for good.
+    pub async fn discard_stranded(&self) -> Result<StrandedOutcome, Error> {
+        self.call(self.http.post(self.url(&["stranded", "discard"], &[])), SLOW).await
+    }
+
+    fn url(&self, path: &[&str], settings: &[(&str, Option<String>)]) -> Url {
+        let mut url = self.base.clone();
+        if let Ok(mut segments) = url.path_segments_mut() {
+            segments.pop_if_empty().push("v1").extend(path);
+        }
+        for (name, value) in settings {
+            if let Some(value) = value {
+                url.query_pairs_mut().append_pair(name, value);
+            }
+        }
+        url
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T, Error> {
+        self.call(self.http.get(self.url(&[path], &[])), patience).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        patience: Duration,
+    ) -> Result<T, Error> {
+        let response = self.send(request.timeout(patience), patience).await?;
+        let body = response.bytes().await.map_err(|error| Error::transport(&self.base, &error))?;
+        serde_json::from_slice(&body).map_err(|error| Error::reply(&self.base, error))
+    }
+
+    /// Gives the response if its status is a success.
+    async fn send(&self, request: RequestBuilder, patience: Duration) -> Result<Response, Error> {
+        let transport = |error| Error::transport(&self.base, &error);
+        let exchange = async {
+            let response = request.send().await.map_err(transport)?;
+            let status = response.status();
+            if status.is_success() {
+                return Ok(response);
+            }
+            let retry_after = response.headers().get(header::RETRY_AFTER);
+            let retry_after = retry_after.and_then(|it| it.to_str().ok()?.parse().ok());
+            match serde_json::from_slice::<ApiError>(&response.bytes().await.map_err(transport)?) {
+                Ok(error) => {
+                    Err(Error::Node { error, retry_after: retry_after.map(Duration::from_secs) })
+                }
+                Err(_) => Err(Error::reply(&self.base, format!("HTTP status {status}"))),
+            }
+        };
+        let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
+        tokio::time::timeout(patience, exchange).await.unwrap_or_else(|_| Err(silence()))
+    }
+}
+
+fn flag(name: &str, set: bool) -> (&str, Option<String>) {
+    (name, set.then(|| "true".to_owned()))
+}
+
+fn timeout_setting(timeout: Option<Duration>) -> (&'static str, Option<String>) {
+    ("timeout", timeout.map(|timeout| timeout.as_secs_f64().to_string()))
+}
+
+/// A node's limit applies to each of two phases: running, and waiting for a token or for peers.
+fn patience(timeout: Option<Duration>) -> Duration {
+    let limit = timeout.filter(|timeout| !timeout.is_zero());
+    limit.map_or(SLOW, |limit| limit.saturating_mul(2).saturating_add(PROMPT))
+}

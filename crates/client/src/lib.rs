@@ -1,0 +1,30 @@
+//! An async client for a Meshrow node.
+//!
+//! ```no_run
+//! use meshrow_client::{Client, QueryOptions, Statement};
+//!
+//! # async fn example() -> Result<(), meshrow_client::Error> {
+//! let (here, there) = (Client::new("127.0.0.1:7480")?, Client::new("127.0.0.1:7483")?);
+//! here.migrate(&["CREATE TABLE IF NOT EXISTS notes (id TEXT PRIMARY KEY, body TEXT)"]).await?;
+//! let insert = Statement::new("INSERT INTO notes VALUES (?, ?)", ["a".into(), "hello".into()]);
+//! let written = here.execute(&[insert]).await?;
+//!
+//! let options = QueryOptions::after(written.token);
+//! let mut rows = there.query_with("SELECT body FROM notes", &options).await?;
+//! while let Some(row) = rows.next().await? {
+//!     println!("{}", row[0]);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod lines;
+mod rows;
+
+pub use client::{Client, QueryOptions, WriteOptions};
+pub use error::Error;
+pub use meshrow_api as api;
+pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
+pub use rows::Rows;

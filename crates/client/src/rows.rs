@@ -1,0 +1,57 @@
+use meshrow_api::{QueryEvent, Value};
+
+use crate::Error;
+use crate::lines::Lines;
+
+/// A query's result, read from the node as it is asked for.
+#[derive(Debug)]
+pub struct Rows {
+    lines: Lines,
+    columns: Vec<String>,
+    seconds: Option<f64>,
+}
+
+impl Rows {
+    pub(crate) async fn start(mut lines: Lines) -> Result<Self, Error> {
+        match lines.next().await? {
+            QueryEvent::Columns(columns) => Ok(Self { lines, columns, seconds: None }),
+            QueryEvent::Error(error) => Err(Error::Query(error)),
+            _ => Err(Error::reply(lines.url(), "a result must start with its columns")),
+        }
+    }
+
+    pub fn columns(&self) -> &[String] {
+        &self.columns
+    }
+
+    /// The next row. `None` means that the result is complete: one cut short gives an error.
+    pub async fn next(&mut self) -> Result<Option<Vec<Value>>, Error> {
+        if self.seconds.is_some() {
+            return Ok(None);
+        }
+        match self.lines.next().await? {
+            QueryEvent::Row(_, cells) => Ok(Some(cells)),
+            QueryEvent::EndOfQuery { time, .. } => {
+                self.seconds = Some(time);
+                self.lines.finish().await;
+                Ok(None)
+            }
+            QueryEvent::Error(error) => Err(Error::Query(error)),
+            _ => Err(Error::reply(self.lines.url(), "a result must hold only rows")),
+        }
+    }
+
+    /// All the rows that are left.
+    pub async fn collect(mut self) -> Result<Vec<Vec<Value>>, Error> {
+        let mut rows = Vec::new();
+        while let Some(row) = self.next().await? {
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    /// How long the query took on the node, once its last row has been read.
+    pub fn seconds(&self) -> Option<f64> {
+        self.seconds
+    }
+}

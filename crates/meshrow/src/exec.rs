@@ -1,0 +1,128 @@
+//! `meshrow exec`
+
+use std::path::PathBuf;
+
+use anyhow::{anyhow, bail, ensure};
+use meshrow_client::{Code, Error, WriteOptions, WriteReply};
+use meshrow_schema::lexer::{self, Token, tokenize};
+
+use crate::output::{Format, Printer, count, print_json};
+use crate::target::{StatementFlags, Target, read_text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Statements to run as one transaction, or DDL to run as one schema change
+    #[arg(required_unless_present = "file")]
+    sql: Vec<String>,
+    /// Read the statements from a file, or - for standard input
+    #[arg(long, conflicts_with = "sql")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    flags: StatementFlags,
+    /// Wait until two other peers have saved the write
+    #[arg(long)]
+    strict: bool,
+    /// Strict, with one of those peers in another region
+    #[arg(long)]
+    other_region: bool,
+    /// Make it safe to run this command again on the same node
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// How to print the outcome; json gives the node's whole reply, with the token
+    #[arg(long, short, value_enum, default_value_t)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let texts = match &args.file {
+        Some(path) => vec![read_text(path)?],
+        None if args.sql == ["-"] => vec![read_text("-".as_ref())?],
+        None => args.sql.clone(),
+    };
+    let script = Script::split(&texts);
+    ensure!(!script.statements.is_empty(), "there is no statement to run");
+    if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {
+        bail!("parameters need exactly one statement, and a schema change takes none");
+    }
+    let options = WriteOptions {
+        strict: (args.strict || args.other_region).then_some(true),
+        other_region: args.other_region,
+        idempotency_key: args.idempotency_key.clone(),
+        timeout: args.flags.timeout,
+    };
+    args.target.run(async |client| {
+        let reply = if script.has_ddl {
+            client.migrate(&script.statements).await
+        } else {
+            let bound: Vec<_> = script.statements.iter().map(|sql| args.flags.bind(sql)).collect();
+            client.execute_with(&bound, &options).await
+        };
+        report(reply.map_err(explain)?, script.has_ddl, args.format)
+    })
+}
+
+struct Script<'a> {
+    statements: Vec<&'a str>,
+    has_ddl: bool,
+}
+
+impl<'a> Script<'a> {
+    fn split(texts: &'a [String]) -> Self {
+        let mut pieces: Vec<(Token, &str)> = Vec::new();
+        for text in texts {
+            pieces.extend(lexer::statements(&tokenize(text)).map(|tokens| {
+                (tokens[0], &text[tokens[0].offset..tokens[tokens.len() - 1].end()])
+            }));
+        }
+        // The whole script is one transaction anyway.
+        let inner = match &pieces[..] {
+            [(first, _), inner @ .., (last, _)]
+                if first.is("BEGIN") && last.is_any(&["COMMIT", "END"]) =>
+            {
+                inner
+            }
+            all => all,
+        };
+        Self {
+            statements: inner.iter().map(|(_, sql)| *sql).collect(),
+            has_ddl: inner.iter().any(|(verb, _)| verb.is_any(&["CREATE", "ALTER", "DROP"])),
+        }
+    }
+}
+
+/// Says whether the write is there, where the node's words may not.
+fn explain(error: Error) -> anyhow::Error {
+    match &error {
+        Error::Node { error: refusal, .. } if refusal.code == Code::Unconfirmed => {
+            anyhow!("{error}\ntoken {}", refusal.token.as_deref().unwrap_or_default())
+        }
+        _ if error.may_have_committed() => {
+            anyhow!("{error}\nIt may have been committed all the same. Check before you repeat it")
+        }
+        _ => error.into(),
+    }
+}
+
+fn report(reply: WriteReply, is_ddl: bool, format: Format) -> anyhow::Result<()> {
+    if format == Format::Json {
+        return print_json(&reply);
+    }
+    let changed = count(reply.results.iter().map(|result| result.rows_affected).sum(), "row");
+    let mut returned_rows = false;
+    for result in reply.results {
+        if let Some(rows) = result.rows {
+            Printer::stdout(format, &result.columns)?.finish(rows)?;
+            returned_rows = true;
+        }
+    }
+    let outcome = if is_ddl { "schema change done".to_owned() } else { changed + " changed" };
+    let summary = format!("{outcome}, token {}", reply.token);
+    // Rows that a program may read stay alone on standard output.
+    match returned_rows || format == Format::Csv {
+        true => eprintln!("{summary}"),
+        false => println!("{summary}"),
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! `meshrow member`
+
+use meshrow_client::Value;
+use meshrow_client::api::Member;
+
+use crate::output::{Format, Printer, ago, print_json};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    /// Print the node's reply as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// List the fleet's members
+    List,
+    /// Remove a member that is gone for good, so that delete markers can be pruned
+    Retire {
+        /// Its name or id
+        member: String,
+        /// Go ahead without a majority; only when most voters are gone for good
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.target.run(async |client| match args.verb {
+        Verb::List => {
+            let list = client.members().await?;
+            if args.json {
+                return print_json(&list);
+            }
+            let header = ["name", "region", "address", "id", "last report", "state"];
+            let printer = Printer::stdout(Format::Table, &header)?;
+            Ok(printer.finish(list.members.into_iter().map(row))?)
+        }
+        Verb::Retire { member, force } => {
+            let retired = client.retire(&member, force).await?;
+            if args.json {
+                return print_json(&retired);
+            }
+            println!("retired {} ({})", retired.name, retired.id);
+            Ok(())
+        }
+    })
+}
+
+fn row(member: Member) -> Vec<Value> {
+    let mut state = vec![if member.alive { "up" } else { "silent" }];
+    state.extend(member.voter.then_some("voter"));
+    state.extend(member.holds_pruning.then_some("holds pruning back"));
+    let Member { name, region, address, id, last_report, .. } = member;
+    [name, region, address, id, ago(last_report), state.join(", ")].map(Value::Text).into()
+}

@@ -1,0 +1,243 @@
+//! Prints rows as a table, JSON or CSV, in bounded memory.
+
+use std::io::{self, BufWriter, StdoutLock, Write};
+use std::time::{Duration, SystemTime};
+
+use meshrow_client::Value;
+use unicode_width::UnicodeWidthStr;
+
+/// A table's columns are sized for this many rows, and the rest are printed as they come.
+const MEASURED_ROWS: usize = 1000;
+/// A wider cell pushes the rest of its own line to the right, and no other.
+const MAX_COLUMN_WIDTH: usize = 80;
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    /// Aligned columns
+    #[default]
+    Table,
+    /// An array with an object for each row
+    Json,
+    /// With a header; NULL is an empty field, and empty text is ""
+    Csv,
+}
+
+/// Prints one result.
+pub struct Printer<W: Write = BufWriter<StdoutLock<'static>>> {
+    out: W,
+    format: Format,
+    columns: Vec<String>,
+    count: usize,
+    held: Vec<Vec<Value>>,
+    widths: Vec<usize>,
+}
+
+impl Printer {
+    pub fn stdout(format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
+        Self::new(BufWriter::new(io::stdout().lock()), format, columns)
+    }
+}
+
+impl<W: Write> Printer<W> {
+    fn new(out: W, format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
+        let columns = columns.iter().map(|name| name.as_ref().to_owned()).collect();
+        let mut printer =
+            Self { out, format, columns, count: 0, held: Vec::new(), widths: Vec::new() };
+        match format {
+            Format::Table => {}
+            Format::Json => printer.number_repeated_names(),
+            Format::Csv => printer.csv_line(&printer.header())?,
+        }
+        Ok(printer)
+    }
+
+    pub fn row(&mut self, cells: Vec<Value>) -> io::Result<()> {
+        self.count += 1;
+        match self.format {
+            Format::Csv => self.csv_line(&cells),
+            Format::Json => self.json_object(&cells),
+            Format::Table if self.count > MEASURED_ROWS => self.table_line(&cells),
+            Format::Table => {
+                self.held.push(cells);
+                if self.count == MEASURED_ROWS { self.release_table() } else { Ok(()) }
+            }
+        }
+    }
+
+    /// Prints `rows` and ends the result.
+    pub fn finish(mut self, rows: impl IntoIterator<Item = Vec<Value>>) -> io::Result<()> {
+        rows.into_iter().try_for_each(|cells| self.row(cells))?;
+        match self.format {
+            Format::Table if self.count < MEASURED_ROWS => self.release_table()?,
+            Format::Json => writeln!(self.out, "{}]", if self.count == 0 { "[" } else { "" })?,
+            _ => {}
+        }
+        self.out.flush()
+    }
+
+    fn header(&self) -> Vec<Value> {
+        self.columns.iter().map(|name| name.as_str().into()).collect()
+    }
+
+    fn release_table(&mut self) -> io::Result<()> {
+        let (header, rows) = (self.header(), std::mem::take(&mut self.held));
+        let width = |at: usize| {
+            let cells = rows.iter().chain([&header]).filter_map(|row| row.get(at));
+            cells.map(|cell| printable(cell).width()).max().unwrap_or(0).min(MAX_COLUMN_WIDTH)
+        };
+        self.widths = (0..header.len()).map(width).collect();
+        let rule = self.widths.iter().map(|&width| "-".repeat(width).into()).collect();
+        [header, rule].iter().chain(&rows).try_for_each(|cells| self.table_line(cells))
+    }
+
+    fn table_line(&mut self, cells: &[Value]) -> io::Result<()> {
+        for (at, (cell, width)) in cells.iter().zip(&self.widths).enumerate() {
+            let text = printable(cell);
+            let padding = " ".repeat(width.saturating_sub(text.width()));
+            let separator = if at == 0 { "" } else { "  " };
+            match cell {
+                Value::Integer(_) | Value::Real(_) => {
+                    write!(self.out, "{separator}{padding}{text}")
+                }
+                _ if at + 1 == cells.len() => write!(self.out, "{separator}{text}"),
+                _ => write!(self.out, "{separator}{text}{padding}"),
+            }?;
+        }
+        writeln!(self.out)
+    }
+
+    fn csv_line(&mut self, cells: &[Value]) -> io::Result<()> {
+        let field = |cell: &Value| match cell {
+            Value::Null => String::new(),
+            Value::Text(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+                format!("\"{}\"", text.replace('"', "\"\""))
+            }
+            other => other.to_string(),
+        };
+        writeln!(self.out, "{}", cells.iter().map(field).collect::<Vec<_>>().join(","))
+    }
+
+    fn json_object(&mut self, cells: &[Value]) -> io::Result<()> {
+        self.out.write_all(if self.count == 1 { b"[{" } else { b",\n{" })?;
+        for (at, (name, cell)) in self.columns.iter().zip(cells).enumerate() {
+            self.out.write_all(if at == 0 { b"" } else { b"," })?;
+            serde_json::to_writer(&mut self.out, name)?;
+            self.out.write_all(b":")?;
+            serde_json::to_writer(&mut self.out, cell)?;
+        }
+        self.out.write_all(b"}")
+    }
+
+    /// JSON readers keep only one of two equal keys, so a second `id` becomes `id:1`.
+    fn number_repeated_names(&mut self) {
+        for at in 0..self.columns.len() {
+            let name = self.columns[at].clone();
+            let mut number = 0;
+            while self.columns[..at].contains(&self.columns[at]) {
+                number += 1;
+                self.columns[at] = format!("{name}:{number}");
+            }
+        }
+    }
+}
+
+/// A cell on one line, with nothing in it that a terminal would obey.
+pub fn printable(cell: &Value) -> String {
+    let escape = |it: char| match it.is_control() {
+        true => it.escape_default().to_string(),
+        false => it.to_string(),
+    };
+    let text = cell.to_string();
+    if text.contains(char::is_control) { text.chars().map(escape).collect() } else { text }
+}
+
+/// Prints a reply for programs.
+pub fn print_json(reply: &impl serde::Serialize) -> anyhow::Result<()> {
+    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(reply)?)?)
+}
+
+/// "1 row" or "2 rows".
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// A span of time in its largest whole unit.
+pub fn span(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        7200..172_800 => format!("{} h", seconds / 3600),
+        _ => format!("{} days", seconds / 86_400),
+    }
+}
+
+/// How long ago a time was, given in microseconds since the Unix epoch.
+pub fn ago(micros: u64) -> String {
+    if micros == 0 {
+        return "never".to_owned();
+    }
+    let then = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
+    format!("{} ago", span(then.elapsed().unwrap_or_default().as_secs()))
+}
+
+/// A number of bytes in decimal units.
+pub fn size(bytes: u64) -> String {
+    match bytes {
+        ..1_000 => format!("{bytes} B"),
+        1_000..1_000_000 => format!("{:.1} kB", bytes as f64 / 1e3),
+        1_000_000..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn print(format: Format, rows: Vec<Vec<Value>>) -> String {
+        let mut out = Vec::new();
+        Printer::new(&mut out, format, &["id", "id"]).unwrap().finish(rows).unwrap();
+        String::from_utf8(out).unwrap()
+    }
+
+    fn awkward() -> Vec<Vec<Value>> {
+        vec![
+            vec!["漢字".into(), Value::Null],
+            vec!["".into(), vec![0, 255].into()],
+            vec![1.0.into(), "a,\"b\"\n\x1b".into()],
+        ]
+    }
+
+    #[test]
+    fn a_table_aligns_wide_characters_and_escapes_control_characters() {
+        let lines = [
+            "id    id",
+            "----  -------------",
+            "漢字  NULL",
+            "      x'00ff'",
+            r#" 1.0  a,"b"\n\u{1b}"#,
+        ];
+        assert_eq!(print(Format::Table, awkward()).lines().collect::<Vec<_>>(), lines);
+    }
+
+    #[test]
+    fn csv_tells_null_from_empty_text() {
+        let expected = "id,id\n漢字,\n\"\",x'00ff'\n1.0,\"a,\"\"b\"\"\n\x1b\"\n";
+        assert_eq!(print(Format::Csv, awkward()), expected);
+    }
+
+    #[test]
+    fn json_keeps_columns_that_share_a_name() {
+        let json: serde_json::Value = print(Format::Json, awkward()).parse().unwrap();
+        assert_eq!(json[1], serde_json::json!({"id": "", "id:1": [0, 255]}));
+        assert_eq!(print(Format::Json, Vec::new()), "[]\n");
+    }
+
+    #[test]
+    fn every_row_of_a_long_table_is_printed_once() {
+        for rows in [0, MEASURED_ROWS - 1, MEASURED_ROWS, MEASURED_ROWS + 1] {
+            let table = print(Format::Table, vec![vec![1.into(), 2.into()]; rows]);
+            assert_eq!(table.lines().count(), rows + 2);
+        }
+    }
+}

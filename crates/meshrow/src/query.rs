@@ -1,0 +1,35 @@
+//! `meshrow query`
+
+use meshrow_client::QueryOptions;
+
+use crate::output::{Format, Printer};
+use crate::target::{StatementFlags, Target, read_text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// One read-only statement, or - for standard input
+    sql: String,
+    #[command(flatten)]
+    flags: StatementFlags,
+    /// First wait until this node holds the write that printed this token
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
+    /// How to print the rows
+    #[arg(long, short, value_enum, default_value_t)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let sql = if args.sql == "-" { read_text("-".as_ref())? } else { args.sql };
+    let options = QueryOptions { after: args.after, timeout: args.flags.timeout };
+    args.target.run(async |client| {
+        let mut rows = client.query_with(args.flags.bind(&sql), &options).await?;
+        let mut printer = Printer::stdout(args.format, rows.columns())?;
+        while let Some(row) = rows.next().await? {
+            printer.row(row)?;
+        }
+        Ok(printer.finish([])?)
+    })
+}

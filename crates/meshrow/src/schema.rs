@@ -1,0 +1,78 @@
+//! `meshrow schema`
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use meshrow_client::Client;
+use meshrow_schema::{Catalog, diff};
+
+use crate::output::count;
+use crate::target::{Target, read_text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Make the fleet's schema match a file, and show the plan
+    Apply(Apply),
+    /// Print the live schema as a file
+    Show,
+}
+
+#[derive(clap::Args)]
+struct Apply {
+    /// The whole schema as CREATE statements, or - for standard input
+    file: PathBuf,
+    /// Show the plan and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Allow steps that drop a table or a column, with its values
+    #[arg(long)]
+    allow_destructive: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.target.run(async |client| match args.verb {
+        Verb::Apply(flags) => apply(&client, flags).await,
+        Verb::Show => Ok(write!(std::io::stdout(), "{}", live_schema(&client).await?)?),
+    })
+}
+
+async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
+    Catalog::from_ddl(&client.schema().await?.statements).context("cannot read the live schema")
+}
+
+async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
+    let file = read_text(&flags.file)?;
+    let plan = diff(&live_schema(client).await?, &file);
+    let plan = plan.with_context(|| flags.file.display().to_string())?;
+    if plan.steps.is_empty() {
+        println!("-- The schema already matches {}.", flags.file.display());
+        return Ok(());
+    }
+    for step in &plan.steps {
+        println!("{};{}", step.sql, if step.destructive { "  -- DESTRUCTIVE" } else { "" });
+    }
+    for note in &plan.notes {
+        println!("-- Note: {note}.");
+    }
+    if flags.dry_run {
+        println!("-- Dry run: nothing was changed.");
+        return Ok(());
+    }
+    ensure!(
+        flags.allow_destructive || plan.steps.iter().all(|step| !step.destructive),
+        "nothing was changed, since the plan drops stored values. Pass --allow-destructive to go \
+         ahead. To rename, first run `meshrow exec 'ALTER TABLE … RENAME …'`"
+    );
+    let reply = client.migrate(&plan.ddl()).await?;
+    println!("-- Applied {}, token {}", count(plan.steps.len() as u64, "step"), reply.token);
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! `meshrow status`
+
+use std::io::Write;
+
+use meshrow_client::api::Status;
+
+use crate::output::{ago, count, print_json, printable, size, span};
+use crate::target::Target;
+
+/// More names than this would hide the rest of the page.
+const MAX_NAMES: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the node's whole reply as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.target.run(async |client| {
+        let status = client.status().await?;
+        if args.json {
+            return print_json(&status);
+        }
+        for (label, text) in describe(&status) {
+            writeln!(std::io::stdout(), "{label:<9} {}", printable(&text.into()))?;
+        }
+        Ok(())
+    })
+}
+
+fn describe(status: &Status) -> Vec<(&'static str, String)> {
+    let Status { name, region, counters, peers, .. } = status;
+    let place = if region.is_empty() { String::new() } else { format!(" in {region}") };
+    let reason = status.reason.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+    let silent: Vec<_> = peers.iter().filter(|it| !it.alive).map(|it| it.name.clone()).collect();
+    let (version, uptime) = (&status.version, span(status.uptime_seconds as u64));
+    let (received, sent) = (size(counters.peer_bytes_in), size(counters.peer_bytes_out));
+    let held_by = names("; held back by", &status.pruning_held_by);
+    let mut lines = vec![
+        ("node", format!("{name}{place}, version {version}, pid {}, up {uptime}", status.pid)),
+        ("state", format!("{}{reason}", status.state.name())),
+        ("database", format!("{} ({})", status.db_path, size(counters.db_bytes))),
+        ("member", format!("{} of fleet {}", status.member, status.fleet)),
+        ("peers", format!("{} up{}", peers.len() - silent.len(), names("; silent:", &silent))),
+        ("backlog", count(status.backlog, "transaction")),
+        ("markers", format!("{}, pruned to {}{held_by}", status.markers, ago(status.prune_point))),
+        ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),
+        ("memory", size(counters.rss_anon_bytes)),
+    ];
+    if status.stranded > 0 {
+        let stranded = count(status.stranded, "transaction");
+        lines.push(("stranded", format!("{stranded}; see `meshrow stranded list`")));
+    }
+    lines
+}
+
+fn names(label: &str, names: &[String]) -> String {
+    match names.len() {
+        0 => String::new(),
+        1..=MAX_NAMES => format!("{label} {}", names.join(", ")),
+        all => format!("{label} {} and {} more", names[..MAX_NAMES].join(", "), all - MAX_NAMES),
+    }
+}

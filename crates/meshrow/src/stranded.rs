@@ -1,0 +1,56 @@
+//! `meshrow stranded`
+
+use meshrow_client::Value;
+use meshrow_client::api::{Stranded, StrandedTransaction};
+
+use crate::output::{Format, Printer, ago, count, print_json, size};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+    /// Print the node's reply as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// List the writes that this node held when it was retired, and the fleet lacks
+    List,
+    /// Write them again as new transactions, which win over what was written since
+    Replay,
+    /// Forget them for good
+    Discard,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.target.run(async |client| {
+        let (done, outcome) = match args.verb {
+            Verb::List => return list(client.stranded().await?, args.json),
+            Verb::Replay => ("replayed", client.replay_stranded().await?),
+            Verb::Discard => ("discarded", client.discard_stranded().await?),
+        };
+        if args.json {
+            return print_json(&outcome);
+        }
+        println!("{done} {}", count(outcome.transactions, "transaction"));
+        Ok(())
+    })
+}
+
+fn list(stranded: Stranded, json: bool) -> anyhow::Result<()> {
+    if json {
+        return print_json(&stranded);
+    }
+    if stranded.transactions.is_empty() {
+        println!("no stranded transactions");
+        return Ok(());
+    }
+    let row = |it: StrandedTransaction| [it.token, ago(it.time), size(it.bytes)].map(Value::Text);
+    let printer = Printer::stdout(Format::Table, &["token", "written", "size"])?;
+    Ok(printer.finish(stranded.transactions.into_iter().map(row).map(Vec::from))?)
+}

@@ -1,0 +1,76 @@
+//! What the subcommands that talk to a node share: finding it, and the flags of a statement.
+
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use meshrow_client::api::DEFAULT_URL;
+use meshrow_client::{Client, Params, Statement};
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The node to talk to
+    #[arg(long, env = "MESHROW_URL", default_value = DEFAULT_URL, global = true)]
+    url: String,
+}
+
+impl Target {
+    /// Runs `work` with a client of the node.
+    pub fn run(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let Err(error) = runtime.block_on(work(Client::new(&self.url)?)) else { return Ok(()) };
+        // A reader such as `head` has seen enough.
+        let cause = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+        if cause == Some(std::io::ErrorKind::BrokenPipe) {
+            return Ok(());
+        }
+        if let Some(meshrow_client::Error::Unreachable { .. }) = error.downcast_ref() {
+            anyhow::bail!("{error}\nStart one with `meshrow node`, or name one with --url");
+        }
+        Err(error)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct StatementFlags {
+    /// Bind text to the next `?`; a column's type converts it as usual
+    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+    param: Vec<String>,
+    /// Bind typed values: a JSON array for `?`, or an object for `:name`
+    #[arg(long, value_name = "JSON", conflicts_with = "param", value_parser = parse_params)]
+    params: Option<Params>,
+    /// Give up after this many seconds
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub timeout: Option<Duration>,
+}
+
+impl StatementFlags {
+    pub fn has_params(&self) -> bool {
+        self.params.is_some() || !self.param.is_empty()
+    }
+
+    pub fn bind(&self, sql: &str) -> Statement {
+        let texts = || Params::Positional(self.param.iter().map(|it| it.as_str().into()).collect());
+        Statement { sql: sql.to_owned(), params: self.params.clone().unwrap_or_else(texts) }
+    }
+}
+
+/// The text of a file, or of standard input for `-`.
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    let mut text = String::new();
+    let read = match path.to_str() {
+        Some("-") => std::io::stdin().read_to_string(&mut text),
+        _ => std::fs::File::open(path).and_then(|mut file| file.read_to_string(&mut text)),
+    };
+    read.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text)
+}
+
+fn parse_params(json: &str) -> Result<Params, serde_json::Error> {
+    serde_json::from_str(json)
+}
+
+fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}

@@ -1,0 +1,67 @@
+//! `meshrow verify`
+
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use meshrow_client::api::{VerifiedNode, Verify};
+
+use crate::output::{Format, Printer, count, print_json};
+use crate::target::Target;
+
+const PAUSE_BETWEEN_SCANS: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Scan again for up to this long while nodes differ or do not answer
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+    /// Print every node's row counts and hashes as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    args.target.run(async |client| {
+        let mut verdict = client.verify().await?;
+        while !verdict.identical && Instant::now() < deadline {
+            tokio::time::sleep(PAUSE_BETWEEN_SCANS).await;
+            verdict = client.verify().await?;
+        }
+        let printed = if args.json { print_json(&verdict) } else { print(&verdict) };
+        // The verdict decides the exit code even if nobody read the output.
+        ensure!(
+            verdict.identical,
+            "{} of {} differ or did not answer. Nodes also differ while writes are on their way: \
+             pause writes, and use --wait",
+            verdict.nodes.iter().filter_map(fault).count(),
+            count(verdict.nodes.len() as u64, "node")
+        );
+        printed
+    })
+}
+
+fn fault(node: &VerifiedNode) -> Option<String> {
+    if node.digest.is_none() {
+        return Some(format!("did not answer: {}", node.error.as_deref().unwrap_or("no reply")));
+    }
+    (!node.differs.is_empty()).then(|| format!("differs in {}", node.differs.join(", ")))
+}
+
+fn print(verdict: &Verify) -> anyhow::Result<()> {
+    if !verdict.identical {
+        let row = |node: &VerifiedNode| Some(vec![node.name.as_str().into(), fault(node)?.into()]);
+        let printer = Printer::stdout(Format::Table, &["node", "problem"])?;
+        return Ok(printer.finish(verdict.nodes.iter().filter_map(row))?);
+    }
+    let digest = verdict.nodes.iter().find_map(|node| node.digest.clone()).unwrap_or_default();
+    println!(
+        "identical on {}: {}, {}",
+        count(verdict.nodes.len() as u64, "node"),
+        count(digest.tables.len() as u64, "table"),
+        count(digest.tables.values().map(|table| table.rows).sum(), "row")
+    );
+    Ok(())
+}

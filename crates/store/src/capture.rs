@@ -1,0 +1,244 @@
+//! Turns what clients' statements do into row effects.
+//!
+//! Temporary triggers pass each changed row to one SQL function. They cannot tell which columns an
+//! update assigned, so that comes from the statement's [`Facts`].
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_api::Code;
+use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
+use meshrow_schema::quote;
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::types::{Null, ValueRef};
+
+use crate::layout::Layout;
+use crate::sandbox::Facts;
+use crate::{Error, Limits, Result, Spool};
+
+const FUNCTION: &str = "_meshrow_capture";
+/// A function takes fewer arguments than a table has columns, so a wide row takes several calls.
+const VALUES_PER_CALL: usize = 120;
+const EVENTS: [(Op, &str); 3] =
+    [(Op::Insert, "INSERT"), (Op::Update, "UPDATE"), (Op::Delete, "DELETE")];
+
+#[derive(Default)]
+struct State {
+    layouts: HashMap<TableId, Arc<Layout>>,
+    recorder: Option<Recorder>,
+}
+
+pub(crate) struct Capture(Arc<Mutex<State>>);
+
+/// The effects of the transaction that is running.
+struct Recorder {
+    limits: Limits,
+    out: Spool,
+    writer: EffectWriter,
+    rows: u64,
+    facts: Facts,
+    /// For each column of the running statement's table, whether the statement assigns it.
+    assigned: Vec<bool>,
+    /// The arguments so far of the row being passed.
+    values: Vec<Value>,
+    /// The key of the row that `REPLACE` has just removed to make room.
+    replaced: Option<Vec<Value>>,
+    failure: Option<Error>,
+}
+
+impl Capture {
+    pub fn install(conn: &mut Connection) -> Result<Self> {
+        let state = Arc::new(Mutex::new(State::default()));
+        let shared = state.clone();
+        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
+        conn.create_scalar_function(FUNCTION, -1, flags, move |call| shared.lock().take(call))?;
+        // Without this, REPLACE removes a row unseen.
+        conn.pragma_update(None, "recursive_triggers", true)?;
+        Ok(Self(state))
+    }
+
+    /// Removes the triggers, which would stand in the way of a schema change.
+    pub fn detach(&self, conn: &Connection) -> Result<()> {
+        let mut list =
+            conn.prepare("SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'")?;
+        let names: Vec<String> = list.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        for name in names {
+            conn.execute_batch(&format!("DROP TRIGGER IF EXISTS temp.{}", quote(&name)))?;
+        }
+        Ok(())
+    }
+
+    pub fn attach(&self, conn: &Connection, layouts: &[Arc<Layout>], prefix: &str) -> Result<()> {
+        for layout in layouts {
+            for event in 0..EVENTS.len() {
+                conn.execute_batch(&trigger(layout, event, prefix))?;
+            }
+        }
+        self.0.lock().layouts = layouts.iter().map(|layout| (layout.id, layout.clone())).collect();
+        Ok(())
+    }
+
+    pub fn start(&self, limits: Limits, spool_dir: Arc<Path>) {
+        self.0.lock().recorder = Some(Recorder {
+            limits,
+            out: Spool::new(spool_dir),
+            writer: EffectWriter::default(),
+            rows: 0,
+            facts: Facts::default(),
+            assigned: Vec::new(),
+            values: Vec::new(),
+            replaced: None,
+            failure: None,
+        });
+    }
+
+    pub fn start_statement(&self, facts: &Facts) {
+        if let Some(recorder) = &mut self.0.lock().recorder {
+            recorder.facts.inserts = facts.inserts;
+            recorder.facts.assigns.clone_from(&facts.assigns);
+            recorder.assigned.clear();
+        }
+    }
+
+    /// Why capture stopped the statement, if it did.
+    pub fn failure(&self) -> Option<Error> {
+        self.0.lock().recorder.as_mut()?.failure.take()
+    }
+
+    /// The encoded effects, and how many they are.
+    pub fn finish(&self) -> Result<(Bytes, u64)> {
+        let Some(recorder) = self.0.lock().recorder.take() else { return Ok(Default::default()) };
+        Ok((recorder.out.finish()?, recorder.rows))
+    }
+}
+
+/// Passes the new row's columns, if there is one, and then the old row's key, if there is one.
+fn trigger(layout: &Layout, event: usize, prefix: &str) -> String {
+    let ((op, verb), id) = (EVENTS[event], layout.id);
+    let new = layout.columns.iter().filter(|_| op != Op::Delete);
+    let old = layout.key_columns().filter(|_| op != Op::Insert);
+    let values: Vec<_> = (new.map(|column| format!("NEW.{}", quote(&column.name))))
+        .chain(old.map(|column| format!("OLD.{}", quote(&column.name))))
+        .collect();
+    let call =
+        |values: &[String]| format!("SELECT {FUNCTION}({id}, {event}, {});", values.join(","));
+    let calls: String = values.chunks(VALUES_PER_CALL).map(call).collect();
+    let table = quote(&layout.name);
+    format!(
+        "CREATE TEMP TRIGGER {prefix}_{id}_{verb} AFTER {verb} ON main.{table} BEGIN {calls} END"
+    )
+}
+
+impl State {
+    fn take(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
+        let stop = || rusqlite::Error::UserFunctionError("the change was not captured".into());
+        let layout = self.layouts.get(&call.get(0)?).ok_or_else(stop)?;
+        let (op, _) = *EVENTS.get(usize::from(call.get::<u8>(1)?)).ok_or_else(stop)?;
+        let recorder = self.recorder.as_mut().ok_or_else(stop)?;
+        let values = (2..call.len()).map(|index| call.get_raw(index));
+        recorder.take(layout, op, values).map(|()| Null).map_err(|error| {
+            recorder.failure = Some(error);
+            stop()
+        })
+    }
+}
+
+impl Recorder {
+    fn take<'a>(
+        &mut self,
+        layout: &Layout,
+        op: Op,
+        values: impl Iterator<Item = ValueRef<'a>>,
+    ) -> Result<()> {
+        if op == Op::Update && self.assigned.is_empty() {
+            let assigned = layout.columns.iter().map(|c| self.facts.assigns.contains(&c.name));
+            self.assigned.extend(assigned);
+        }
+        // An update that may change the key may need the whole row. Others skip what they left.
+        let whole = op != Op::Update || layout.key.iter().any(|part| self.assigned[part.position]);
+        for value in values {
+            let at = self.values.len();
+            let needed =
+                whole || layout.columns.get(at).is_none_or(|c| c.in_key || self.assigned[at]);
+            self.values.push(if needed { owned(value) } else { Value::Null });
+        }
+        let new = if op == Op::Delete { 0 } else { layout.columns.len() };
+        let old = if op == Op::Insert { 0 } else { layout.key.len() };
+        if self.values.len() < new + old {
+            return Ok(());
+        }
+        let old_key = self.values.split_off(new);
+        let row = std::mem::take(&mut self.values);
+        match op {
+            Op::Insert => match self.replaced.take() {
+                Some(old_key) => self.update(layout, old_key, row, true),
+                None => self.insert(layout, row),
+            },
+            Op::Update => self.update(layout, old_key, row, false),
+            Op::Delete if self.facts.inserts => {
+                self.replaced = Some(old_key);
+                Ok(())
+            }
+            Op::Delete => self.emit(layout, Op::Delete, old_key, Vec::new()),
+        }
+    }
+
+    fn insert(&mut self, layout: &Layout, row: Vec<Value>) -> Result<()> {
+        let key = layout.key_of(&row);
+        let cells = layout.columns.iter().zip(row).filter(|(column, _)| !column.in_key);
+        self.emit(layout, Op::Insert, key, cells.map(|(c, value)| (c.id, value)).collect())
+    }
+
+    fn update(
+        &mut self,
+        layout: &Layout,
+        old: Vec<Value>,
+        row: Vec<Value>,
+        all: bool,
+    ) -> Result<()> {
+        let key = layout.key_of(&row);
+        if key != old && !layout.same_key(&key, &old) {
+            self.emit(layout, Op::Delete, old, Vec::new())?;
+            return self.insert(layout, row);
+        }
+        let respelt = |at| {
+            let mut parts = layout.key.iter().zip(key.iter().zip(&old));
+            parts.any(|(part, (new, old))| part.position == at && new != old)
+        };
+        let cells = layout.columns.iter().zip(row).enumerate();
+        let cells: Vec<Cell> = cells
+            .filter(|(at, (c, _))| if c.in_key { respelt(*at) } else { all || self.assigned[*at] })
+            .map(|(_, (column, value))| (column.id, value))
+            .collect();
+        if cells.is_empty() { Ok(()) } else { self.emit(layout, Op::Update, key, cells) }
+    }
+
+    fn emit(&mut self, layout: &Layout, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Result<()> {
+        let effect = Effect { table: layout.id, op, key, cells };
+        self.out.append(|out| self.writer.write(effect, out))?;
+        self.rows += 1;
+        let limit = if self.rows > self.limits.rows {
+            format!("{} rows", self.limits.rows)
+        } else if self.out.len() > self.limits.bytes {
+            format!("{} MiB", self.limits.bytes >> 20)
+        } else {
+            return Ok(());
+        };
+        let message = format!("the transaction changes more than {limit}: split it up");
+        Err(Error::client(Code::TooLarge, message))
+    }
+}
+
+fn owned(value: ValueRef<'_>) -> Value {
+    match value {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(number) => Value::Integer(number),
+        ValueRef::Real(number) => Value::Real(number),
+        ValueRef::Text(bytes) => Value::Text(bytes.to_vec()),
+        ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
+    }
+}

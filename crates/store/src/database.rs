@@ -1,0 +1,339 @@
+//! The writer's side of the file: batches of local and peers' transactions.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use meshrow_api::{Code, Statement, StatementResult};
+use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::rows::{Effect, Value};
+use meshrow_schema::{Catalog, Change};
+use rusqlite::Connection;
+
+use crate::capture::Capture;
+use crate::checkpoint::{Checkpointer, wal_path};
+use crate::layout::Layout;
+use crate::prepared::Prepared;
+use crate::replica::Replica;
+use crate::sandbox::Sandbox;
+use crate::versions::Versions;
+use crate::{Collected, Error, Limits, Result, file};
+
+const MARKERS: &str = "markers";
+
+/// What a client's transaction did.
+#[derive(Debug, Default)]
+pub struct Local {
+    pub results: Vec<StatementResult>,
+    /// Its encoded effects. Empty if it changed nothing.
+    pub rows: Bytes,
+    pub row_count: u64,
+    /// The inserts of the rows that it updated: of each origin's, only the last.
+    pub deps: Vec<Stamp>,
+}
+
+/// Work that the open batch has done.
+///
+/// SQLite abandons the whole transaction when a write is interrupted or says `OR ROLLBACK`. One
+/// client must not cost the others their place in the batch, so these steps are then done again.
+enum Step {
+    Rows(Stamp, Bytes),
+    Schema(Change),
+    Sql(&'static str, Vec<Value>),
+    /// Effects from another file, too many to keep.
+    Unrepeatable,
+}
+
+/// The one connection that writes. All changes happen between `begin` and `commit`.
+pub struct Database {
+    // These hold statements, so they come before the connection and are dropped first.
+    replica: Replica,
+    sandbox: Sandbox,
+    statements: HashMap<&'static str, Prepared>,
+    checkpointer: Checkpointer,
+    conn: Connection,
+    capture: Capture,
+    catalog: Arc<Catalog>,
+    path: PathBuf,
+    dir: Arc<Path>,
+    batch: Vec<Step>,
+    saved_markers: u64,
+}
+
+impl Database {
+    /// Opens the file at `path`, or creates it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut conn = file::open(path)?;
+        let mut database = Self {
+            sandbox: Sandbox::install(&mut conn, true)?,
+            capture: Capture::install(&mut conn)?,
+            checkpointer: Checkpointer::start(&mut conn, path)?,
+            replica: Replica::new(Versions::open(&conn, 0)?),
+            statements: HashMap::new(),
+            conn,
+            catalog: Arc::default(),
+            path: path.to_owned(),
+            dir: path.parent().unwrap_or(Path::new(".")).into(),
+            batch: Vec::new(),
+            saved_markers: 0,
+        };
+        database.reload()?;
+        Ok(database)
+    }
+
+    /// Reads the schema and the counts again. Call it after replacing the file's pages.
+    pub fn reload(&mut self) -> Result<()> {
+        self.reload_versions()?;
+        let catalog = Catalog::load(&self.conn).map_err(|e| Error::from(e).blame_storage())?;
+        self.capture.detach(&self.conn)?;
+        self.adopt(catalog)
+    }
+
+    fn reload_versions(&mut self) -> Result<()> {
+        let saved = self.meta(MARKERS)?.and_then(|bytes| bytes.try_into().ok());
+        self.saved_markers = saved.map_or(0, u64::from_le_bytes);
+        self.replica.versions = Versions::open(&self.conn, self.saved_markers)?;
+        Ok(())
+    }
+
+    fn adopt(&mut self, catalog: Catalog) -> Result<()> {
+        let layouts = catalog.tables.iter().map(|table| Layout::of(table).map(Arc::new));
+        let layouts = layouts.collect::<Result<Vec<_>>>()?;
+        self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
+        self.replica.set_layouts(&layouts);
+        self.sandbox.forget();
+        self.catalog = Arc::new(catalog);
+        Ok(())
+    }
+
+    pub fn begin(&mut self) -> Result<()> {
+        self.checkpointer.tend(&self.conn)?;
+        self.own("BEGIN IMMEDIATE", &[]).map(drop)
+    }
+
+    /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
+    pub fn commit(&mut self) -> Result<()> {
+        let markers = self.markers();
+        if markers != self.saved_markers {
+            self.put_meta(MARKERS, &markers.to_le_bytes())?;
+        }
+        self.own("COMMIT", &[])?;
+        self.saved_markers = markers;
+        self.batch.clear();
+        Ok(())
+    }
+
+    pub fn rollback(&mut self) -> Result<()> {
+        self.batch.clear();
+        self.abandon()
+    }
+
+    /// Makes everything committed so far survive a power cut.
+    pub fn make_durable(&mut self) -> Result<()> {
+        // What has left the WAL was synced by its checkpoint. SQLite keeps no lock on this file.
+        Ok(File::open(wal_path(&self.path))?.sync_data()?)
+    }
+
+    /// Runs a client's statements as one transaction. `stamp` must be later than all that the
+    /// database holds.
+    pub fn run_local(
+        &mut self,
+        statements: &[Statement],
+        stamp: Stamp,
+        limits: &Limits,
+    ) -> Result<Local> {
+        self.own("SAVEPOINT client", &[])?;
+        self.capture.start(*limits, self.dir.clone());
+        let results = self.run_statements(statements, limits);
+        let captured = self.capture.finish();
+        let results = match results {
+            Err(Error::Client(error)) if !self.conn.is_autocommit() => {
+                self.own("ROLLBACK TO client", &[])?;
+                self.own("RELEASE client", &[])?;
+                return Err(Error::Client(error));
+            }
+            Err(error) => return Err(self.undo(error)),
+            Ok(results) => results,
+        };
+        self.own("RELEASE client", &[])?;
+        let (rows, row_count) = captured?;
+        let deps = self.replica.record(stamp, &rows).map_err(|error| match error {
+            Error::Unappliable(reason) => self.undo(Error::client(Code::Internal, reason)),
+            error => self.undo(error),
+        })?;
+        self.batch.push(Step::Rows(stamp, rows.clone()));
+        Ok(Local { results, rows, row_count, deps })
+    }
+
+    fn run_statements(
+        &mut self,
+        statements: &[Statement],
+        limits: &Limits,
+    ) -> Result<Vec<StatementResult>> {
+        let mut visit = self.sandbox.enter(&self.conn, Instant::now() + limits.run_time, None)?;
+        let mut sink = Collected::with_limit(limits.result_bytes);
+        let run = |(index, statement)| {
+            let started = Instant::now();
+            let rows_affected = visit
+                .run(statement, |facts| self.capture.start_statement(facts), &mut sink)
+                .map_err(|error| self.capture.failure().unwrap_or(error).in_statement(index))?;
+            let columns = std::mem::take(&mut sink.columns);
+            let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
+            let time = started.elapsed().as_secs_f64();
+            Ok(StatementResult { rows_affected, time, columns, rows })
+        };
+        statements.iter().enumerate().map(run).collect()
+    }
+
+    /// Merges a peer's transaction, and gives the number of its row changes.
+    ///
+    /// Transactions may come in any order. One may come again, unless it is at or below a point
+    /// that has been pruned.
+    pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
+        let applied = self.replica.apply(&self.conn, stamp, rows);
+        let count = applied.map_err(|error| self.undo(error.blame_peer()))?;
+        self.batch.push(Step::Rows(stamp, rows.clone()));
+        Ok(count)
+    }
+
+    /// Carries out an encoded [`Change`]. Gives `false`, having done nothing, if the schema is not
+    /// the one that the change was planned for.
+    pub fn apply_schema(&mut self, change: &[u8]) -> Result<bool> {
+        let change = Change::decode(change)?;
+        if change.base != self.catalog.version {
+            return Ok(false);
+        }
+        self.change_schema(&change).map_err(|error| self.undo(error))?;
+        self.batch.push(Step::Schema(change));
+        Ok(true)
+    }
+
+    fn change_schema(&mut self, change: &Change) -> Result<()> {
+        self.capture.detach(&self.conn)?;
+        let catalog = meshrow_schema::apply(&self.conn, change)?;
+        self.adopt(catalog)
+    }
+
+    /// Runs the caller's own SQL on its own `_meshrow_` table, as part of the batch, and gives the
+    /// number of rows changed.
+    pub fn execute(&mut self, sql: &'static str, values: Vec<Value>) -> Result<u64> {
+        let changed = self.own(sql, &values)?;
+        self.batch.push(Step::Sql(sql, values));
+        Ok(changed)
+    }
+
+    pub fn meta(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        file::read_meta(&self.conn, key)
+    }
+
+    /// Keeps `value` in the file, in step with the rows of the batch.
+    pub fn put_meta(&mut self, key: &str, value: &[u8]) -> Result<()> {
+        self.execute(file::PUT_META, vec![key.into(), Value::Blob(value.to_vec())]).map(drop)
+    }
+
+    /// Whether [`prune_step`](Self::prune_step) has work to do.
+    pub fn needs_pruning(&self, point: Micros) -> bool {
+        self.replica.versions.needs_pruning(point)
+    }
+
+    /// Forgets some of the versions and markers that have nothing newer than `point`, looking at
+    /// about `budget` of them. Says whether there is more to do.
+    ///
+    /// The database must hold every transaction at or below `point`, and never get one again.
+    pub fn prune_step(&mut self, point: Micros, budget: usize) -> Result<bool> {
+        if self.needs_pruning(point) {
+            self.replica.versions.prune(point, budget).map_err(Error::blame_storage)?;
+        }
+        Ok(self.needs_pruning(point))
+    }
+
+    /// Gives effects that stand for the unpruned transactions that are `wanted`, less what has
+    /// since been overwritten. With [`apply_effect`](Self::apply_effect) this merges two files.
+    pub fn for_each_remembered(
+        &mut self,
+        wanted: impl FnMut(Stamp) -> bool,
+        visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+    ) -> Result<()> {
+        self.replica.for_each_remembered(&self.conn, wanted, visit)
+    }
+
+    /// Merges one effect. Any later failure loses the whole batch.
+    pub fn apply_effect(&mut self, stamp: Stamp, effect: &Effect) -> Result<()> {
+        if !matches!(self.batch.last(), Some(Step::Unrepeatable)) {
+            self.batch.push(Step::Unrepeatable);
+        }
+        self.replica.merge(&self.conn, stamp, effect).map_err(Error::blame_storage)
+    }
+
+    /// The delete markers kept.
+    pub fn markers(&self) -> u64 {
+        self.replica.versions.markers
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// How long a read that is held open on the file has made the write-ahead log grow.
+    pub fn wal_held_for(&self) -> Option<Duration> {
+        self.checkpointer.held_for()
+    }
+
+    /// For reads, and for work between batches. Writes through it are neither captured nor redone.
+    pub fn connection(&self) -> &Connection {
+        &self.conn
+    }
+
+    /// For copying a snapshot's pages in, between batches. Then call [`reload`](Self::reload).
+    pub fn connection_mut(&mut self) -> &mut Connection {
+        &mut self.conn
+    }
+
+    fn own(&mut self, sql: &'static str, values: &[Value]) -> Result<u64> {
+        let prepared = match self.statements.entry(sql) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Prepared::new(&self.conn, sql)?),
+        };
+        prepared.execute(values.iter().map(Value::as_ref)).map_err(Error::blame_storage)
+    }
+
+    /// Returns to the last commit. The triggers roll back with the schema.
+    fn abandon(&mut self) -> Result<()> {
+        if !self.conn.is_autocommit() {
+            self.own("ROLLBACK", &[])?;
+        }
+        if Catalog::load(&self.conn).is_ok_and(|catalog| catalog.version == self.catalog.version) {
+            self.reload_versions()
+        } else {
+            self.reload()
+        }
+    }
+
+    /// Removes all trace of the work that failed with `error`, keeping the rest of the batch.
+    fn undo(&mut self, error: Error) -> Error {
+        match error {
+            Error::Storage(_) => error,
+            _ => self.redo().map_or_else(Error::blame_storage, |()| error),
+        }
+    }
+
+    fn redo(&mut self) -> Result<()> {
+        self.abandon()?;
+        self.own("BEGIN IMMEDIATE", &[])?;
+        let batch = std::mem::take(&mut self.batch);
+        for step in &batch {
+            match step {
+                Step::Rows(stamp, rows) => _ = self.replica.apply(&self.conn, *stamp, rows)?,
+                Step::Schema(change) => self.change_schema(change)?,
+                Step::Sql(sql, values) => _ = self.own(sql, values)?,
+                Step::Unrepeatable => return Err(Error::Storage("a merge was cut short".into())),
+            }
+        }
+        self.batch = batch;
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! Hashes of a node's contents, for finding nodes that differ.
+
+use std::collections::BTreeMap;
+
+use meshrow_api::{Digest, TableDigest};
+use meshrow_schema::quote;
+use rusqlite::Connection;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Result;
+use crate::prepared::Prepared;
+
+const USERS_OWN: &str = r"FROM sqlite_schema
+    WHERE tbl_name NOT LIKE '\_meshrow\_%' ESCAPE '\' AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
+
+/// Scans every user table. Call it inside a transaction to see them all at one moment.
+pub fn digest(conn: &Connection) -> Result<Digest> {
+    let mut list = conn.prepare(&format!("SELECT name {USERS_OWN} AND type = 'table'"))?;
+    let mut tables = BTreeMap::new();
+    for name in list.query_map([], |row| row.get::<_, String>(0))? {
+        let name = name?;
+        let table = scan(conn, &format!("SELECT * FROM main.{}", quote(&name)))?;
+        tables.insert(name, table);
+    }
+    let schema = scan(conn, &format!("SELECT type, name, sql {USERS_OWN}"))?.hash;
+    Ok(Digest { schema, tables })
+}
+
+/// The sum of the rows' hashes, so that their order does not matter.
+fn scan(conn: &Connection, sql: &str) -> Result<TableDigest> {
+    let mut select = Prepared::new(conn, sql)?;
+    let mut run = select.run([])?;
+    let (mut rows, mut sum, mut row) = (0, 0u128, Vec::new());
+    while run.step()? {
+        row.clear();
+        for index in 0..run.column_count() {
+            let (kind, bits, bytes) = run.get(index).identity();
+            row.push(kind);
+            row.extend_from_slice(&(bits | bytes.len() as u64).to_le_bytes());
+            row.extend_from_slice(bytes);
+        }
+        sum = sum.wrapping_add(xxh3_128(&row));
+        rows += 1;
+    }
+    Ok(TableDigest { rows, hash: format!("{sum:032x}") })
+}

@@ -1,0 +1,113 @@
+//! Failures, sorted by whose fault they are.
+
+use std::fmt::Display;
+
+use meshrow_api::{ApiError, Code};
+use meshrow_core::rows::DecodeError;
+use rusqlite::ffi;
+
+use crate::limits::MAX_ROW_BYTES;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A client's statement was refused. It left no trace, and the batch goes on.
+    #[error(transparent)]
+    Client(ApiError),
+    /// A peer's transaction cannot be applied. It left no trace, and the batch goes on.
+    #[error("cannot apply the transaction: {0}")]
+    Unappliable(String),
+    /// The disk or the file failed. The batch is lost, and the database must be opened again.
+    #[error("storage failed: {0}")]
+    Storage(String),
+}
+
+impl Error {
+    pub(crate) fn client(code: Code, message: impl Display) -> Self {
+        Self::Client(ApiError::new(code, message))
+    }
+
+    /// Sorts one of SQLite's result codes, taking the SQL to be a client's.
+    pub(crate) fn sqlite(code: i32, message: String) -> Self {
+        match code & 0xff {
+            ffi::SQLITE_CONSTRAINT | ffi::SQLITE_MISMATCH => {
+                Self::client(Code::Constraint, message)
+            }
+            ffi::SQLITE_ERROR | ffi::SQLITE_RANGE => Self::client(Code::BadSql, message),
+            ffi::SQLITE_AUTH => Self::client(Code::Forbidden, message),
+            ffi::SQLITE_INTERRUPT => Self::client(Code::Timeout, message),
+            ffi::SQLITE_NOMEM => Self::client(Code::TooLarge, message),
+            ffi::SQLITE_TOOBIG => Self::client(
+                Code::TooLarge,
+                format!("a value or row is over the limit of {} MiB", MAX_ROW_BYTES >> 20),
+            ),
+            _ => Self::Storage(message),
+        }
+    }
+
+    /// Names the client's statement that failed.
+    pub(crate) fn in_statement(mut self, index: usize) -> Self {
+        if let Self::Client(error) = &mut self {
+            error.statement = Some(index);
+        }
+        self
+    }
+
+    /// For SQL that ran on a peer's behalf.
+    pub(crate) fn blame_peer(self) -> Self {
+        match self {
+            Self::Client(error) => Self::Unappliable(error.error),
+            other => other,
+        }
+    }
+
+    /// For the store's own SQL, which fails only when the file does.
+    pub(crate) fn blame_storage(self) -> Self {
+        match self {
+            Self::Storage(_) => self,
+            other => Self::Storage(other.to_string()),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<meshrow_schema::Error> for Error {
+    fn from(error: meshrow_schema::Error) -> Self {
+        match &error {
+            meshrow_schema::Error::Sqlite(cause) => {
+                let code =
+                    cause.sqlite_error().map_or(ffi::SQLITE_ERROR, |e| e.extended_code.get());
+                Self::sqlite(code, error.to_string()).blame_peer()
+            }
+            _ => Self::Unappliable(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for Error {
+    fn from(error: DecodeError) -> Self {
+        Self::Unappliable(error.to_string())
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Client(error) => error,
+            Error::Unappliable(_) => Self::new(Code::Internal, error),
+            Error::Storage(_) => Self::new(Code::NotReady, error),
+        }
+    }
+}

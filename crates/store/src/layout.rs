@@ -1,0 +1,69 @@
+//! A table as effects see it: its stored columns and its key.
+
+use meshrow_core::rows::{ColumnId, TableId, Value};
+
+use crate::key::{self, Collation};
+use crate::{Error, Result};
+
+pub(crate) struct Layout {
+    pub id: TableId,
+    pub name: String,
+    /// In order of id. Each node computes generated columns itself, so they are left out.
+    pub columns: Vec<Column>,
+    pub key: Vec<KeyPart>,
+}
+
+pub(crate) struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub in_key: bool,
+}
+
+pub(crate) struct KeyPart {
+    /// In `Layout::columns`.
+    pub position: usize,
+    pub collation: Collation,
+}
+
+impl Layout {
+    pub fn of(table: &meshrow_schema::Table) -> Result<Self> {
+        let stored = table.columns.iter().filter(|column| column.generated.is_none());
+        let columns =
+            stored.map(|c| Column { id: c.id, name: c.name.clone(), in_key: table.is_key(c.id) });
+        let (name, columns) = (table.name.clone(), columns.collect());
+        let mut layout = Self { id: table.id, name, columns, key: Vec::new() };
+        let part = |part: &meshrow_schema::KeyPart| {
+            let collation = Collation::named(&part.collation)?;
+            Some(KeyPart { position: layout.position(part.column)?, collation })
+        };
+        layout.key = (table.key.iter().map(part).collect::<Option<_>>())
+            .ok_or_else(|| Error::Storage(format!("the key of {} is unreadable", table.name)))?;
+        Ok(layout)
+    }
+
+    /// Where a column is in `columns`, unless it was dropped.
+    pub fn position(&self, column: ColumnId) -> Option<usize> {
+        self.columns.binary_search_by_key(&column, |column| column.id).ok()
+    }
+
+    pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
+        self.key.iter().map(|part| &self.columns[part.position])
+    }
+
+    /// The key of a row that has a value for each of `columns`.
+    pub fn key_of(&self, row: &[Value]) -> Vec<Value> {
+        self.key.iter().map(|part| row[part.position].clone()).collect()
+    }
+
+    pub fn encode_key(&self, key: &[Value], out: &mut Vec<u8>) {
+        key::encode(self.id, key.iter().zip(self.key.iter().map(|part| part.collation)), out);
+    }
+
+    /// Whether SQLite takes the two for one key.
+    pub fn same_key(&self, a: &[Value], b: &[Value]) -> bool {
+        let (mut left, mut right) = (Vec::new(), Vec::new());
+        self.encode_key(a, &mut left);
+        self.encode_key(b, &mut right);
+        left == right
+    }
+}

@@ -1,0 +1,36 @@
+//! A node's SQLite file.
+//!
+//! One thread owns the [`Database`]. It runs clients' SQL in a sandbox and captures the row
+//! effects, merges peers' effects by the rule in [`meshrow_core::rows`], and keeps the versions and
+//! delete markers that the rule needs. Any thread may query through [`Readers`].
+//!
+//! Never open and close the file with `std::fs` in the same process: closing any descriptor drops
+//! all of SQLite's locks on it.
+
+mod capture;
+mod checkpoint;
+mod database;
+mod digest;
+mod error;
+mod file;
+mod key;
+mod layout;
+mod limits;
+mod policy;
+mod prepared;
+mod readers;
+mod replica;
+mod results;
+mod sandbox;
+mod spool;
+mod table;
+mod versions;
+
+pub use database::{Database, Local};
+pub use digest::digest;
+pub use error::{Error, Result};
+pub use file::read_meta;
+pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
+pub use readers::Readers;
+pub use results::{Collected, Column, RowSink};
+pub use spool::Spool;

@@ -1,0 +1,32 @@
+//! How much one client may ask for. `docs/sql.md` states these.
+
+use std::time::Duration;
+
+/// The SQL text of one statement. Parsing takes many times this much memory.
+pub const MAX_STATEMENT_BYTES: usize = 8 << 20;
+/// One value, and one row as it is written.
+pub const MAX_ROW_BYTES: usize = 64 << 20;
+
+/// Limits on one transaction.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For all of its statements together. The node applies nothing else meanwhile.
+    pub run_time: Duration,
+    /// Row changes. A changed key counts twice.
+    pub rows: u64,
+    /// Its encoded effects.
+    pub bytes: usize,
+    /// The memory that its `RETURNING` and `SELECT` rows take.
+    pub result_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            run_time: Duration::from_secs(30),
+            rows: 2_000_000,
+            bytes: 256 << 20,
+            result_bytes: 64 << 20,
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What clients' SQL may do.
+
+use meshrow_schema::is_reserved;
+use rusqlite::hooks::{AuthAction, AuthContext};
+
+const SCHEMA_CHANGE: &str = "schema changes need the fleet's agreement: \
+    send them to /v1/migrations, or use `meshrow schema apply`";
+const TRANSACTION_CONTROL: &str = "each request is one transaction: \
+    leave out BEGIN, COMMIT, ROLLBACK, SAVEPOINT and RELEASE";
+const OTHER_FILES: &str = "ATTACH and DETACH are not allowed: SQL cannot reach other files";
+const STATISTICS: &str = "ANALYZE is not allowed: \
+    statistics would let nodes plan a query differently, and so order its rows differently";
+
+/// Pragmas that only describe the schema or the SQL dialect.
+const PRAGMAS: &[&str] = &[
+    "collation_list",
+    "foreign_key_list",
+    "function_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+];
+
+/// Built-in tables that show the node's pages, statements or triggers.
+const LOCAL_TABLES: &[&str] = &["dbstat", "sqlite_temp_master", "sqlite_temp_schema"];
+
+fn among(names: &[&str], name: &str) -> bool {
+    names.iter().any(|known| known.eq_ignore_ascii_case(name))
+}
+
+/// Why a client may not do this, if so.
+pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
+    use AuthAction::*;
+    match context.action {
+        Select | Recursive => None,
+        // Every schema change starts by asking for these, and is refused by name just after.
+        Insert { table_name } | Delete { table_name } if table_name.starts_with("sqlite_") => None,
+        Read { table_name, .. }
+        | Insert { table_name }
+        | Update { table_name, .. }
+        | Delete { table_name } => (is_reserved(table_name) || among(LOCAL_TABLES, table_name))
+            .then(|| format!("{table_name} is internal to the node: SQL cannot reach it")),
+        Function { function_name: name } => (is_reserved(name)
+            || among(&["load_extension", "fts3_tokenizer"], name))
+        .then(|| format!("{name}() is not allowed: SQL cannot load or call native code")),
+        Pragma { pragma_name, .. } => (!among(PRAGMAS, pragma_name)).then(|| {
+            format!("PRAGMA {pragma_name} is not allowed; these are: {}", PRAGMAS.join(", "))
+        }),
+        Transaction { .. } | Savepoint { .. } => Some(TRANSACTION_CONTROL.into()),
+        Attach { .. } | Detach { .. } => Some(OTHER_FILES.into()),
+        Analyze { .. } => Some(STATISTICS.into()),
+        _ => Some(SCHEMA_CHANGE.into()),
+    }
+}
+
+/// Why a statement is refused for its first word. SQLite does not ask about `VACUUM`, nor about
+/// statements that would do nothing, such as `DROP TABLE IF EXISTS` of a missing table.
+pub(crate) fn keyword_refusal(sql: &str, writing: bool) -> Option<&'static str> {
+    let word = skip_trivia(sql).split(|c: char| !c.is_ascii_alphabetic()).next()?;
+    Some(match word.to_ascii_uppercase().as_str() {
+        "CREATE" | "DROP" | "ALTER" => SCHEMA_CHANGE,
+        "ATTACH" | "DETACH" => OTHER_FILES,
+        "ANALYZE" => STATISTICS,
+        "VACUUM" => "VACUUM is not allowed: the node looks after its own file",
+        "REINDEX" => "REINDEX is not allowed: the node looks after its own indexes",
+        "EXPLAIN" if writing => "EXPLAIN runs as a query: send it to /v1/queries",
+        _ => return None,
+    })
+}
+
+/// Skips blanks, comments, semicolons and byte order marks.
+pub(crate) fn skip_trivia(mut sql: &str) -> &str {
+    loop {
+        sql = sql.trim_start_matches(|c: char| c.is_ascii_whitespace() || ";\u{feff}".contains(c));
+        let end = match sql.get(..2) {
+            Some("--") => "\n",
+            Some("/*") => "*/",
+            _ => return sql,
+        };
+        sql = sql[2..].split_once(end).map_or("", |(_, rest)| rest);
+    }
+}

@@ -1,0 +1,108 @@
+//! A pool of connections for queries.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Digest, Statement};
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags};
+
+use crate::checkpoint::wal_path;
+use crate::sandbox::{Interrupt, Sandbox};
+use crate::{Result, RowSink, Spool, digest};
+
+/// Connections kept open between queries. Each has 2 MB of page cache.
+const IDLE_READERS: usize = 16;
+/// An open read keeps the write-ahead log from starting over. A query is stopped once the log has
+/// grown by this much under it.
+const MAX_WAL_GROWTH: u64 = 1 << 30;
+
+struct Reader {
+    sandbox: Sandbox,
+    conn: Connection,
+}
+
+struct Pool {
+    path: PathBuf,
+    dir: Arc<Path>,
+    idle: Mutex<Vec<Reader>>,
+}
+
+/// Runs queries on the calling thread. They never wait for the writer or for each other.
+#[derive(Clone)]
+pub struct Readers(Arc<Pool>);
+
+impl Readers {
+    /// Connections open as they are needed, so the file need not exist yet.
+    pub fn open(path: &Path) -> Self {
+        let dir = path.parent().unwrap_or(Path::new(".")).into();
+        Self(Arc::new(Pool { path: path.to_owned(), dir, idle: Mutex::default() }))
+    }
+
+    /// Runs a client's read-only statement, until it ends, `deadline` passes or `cancel` is set.
+    pub fn query(
+        &self,
+        statement: &Statement,
+        deadline: Instant,
+        cancel: Option<Arc<AtomicBool>>,
+        sink: &mut dyn RowSink,
+    ) -> Result<(), ApiError> {
+        let interrupt = self.interrupt(cancel);
+        self.borrow(|Reader { sandbox, conn }| {
+            sandbox.enter(conn, deadline, Some(interrupt))?.run(statement, |_| {}, sink).map(drop)
+        })
+        .map_err(ApiError::from)
+    }
+
+    /// Lends a connection, outside the sandbox, on which all reads see one moment.
+    pub fn with<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        self.borrow(|reader| read(&*reader.conn.transaction()?))
+    }
+
+    pub fn digest(&self) -> Result<Digest> {
+        self.with(digest)
+    }
+
+    /// An empty spool that overflows beside the database.
+    pub fn spool(&self) -> Spool {
+        Spool::new(self.0.dir.clone())
+    }
+
+    fn borrow<T>(&self, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
+        let idle = self.0.idle.lock().pop();
+        let mut reader = idle.map_or_else(|| Reader::open(&self.0.path), Ok)?;
+        let result = read(&mut reader);
+        let mut idle = self.0.idle.lock();
+        if idle.len() < IDLE_READERS && reader.conn.is_autocommit() {
+            idle.push(reader);
+        }
+        result
+    }
+
+    fn interrupt(&self, cancel: Option<Arc<AtomicBool>>) -> Interrupt {
+        let (pool, mut last_look, mut first_len) = (self.0.clone(), None, None);
+        Box::new(move || {
+            if cancel.as_ref().is_some_and(|cancel| cancel.load(Ordering::Relaxed)) {
+                return Some(ApiError::new(Code::Timeout, "the query was cancelled"));
+            }
+            if last_look.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(1) {
+                return None;
+            }
+            last_look = None;
+            let len = std::fs::metadata(wal_path(&pool.path)).ok()?.len();
+            let message = "the query was stopped, because it held back 1 GiB of newer writes";
+            (len > *first_len.get_or_insert(len) + MAX_WAL_GROWTH)
+                .then(|| ApiError::new(Code::Timeout, message))
+        })
+    }
+}
+
+impl Reader {
+    fn open(path: &Path) -> Result<Self> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let mut conn = Connection::open_with_flags(path, flags)?;
+        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn })
+    }
+}

@@ -1,0 +1,136 @@
+//! The merge rule, run against the user tables and their versions.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use meshrow_core::ids::Stamp;
+use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Write};
+use rusqlite::Connection;
+
+use crate::layout::Layout;
+use crate::table::Table;
+use crate::versions::Versions;
+use crate::{Error, Result, key};
+
+pub(crate) struct Replica {
+    tables: HashMap<TableId, Table>,
+    pub versions: Versions,
+    key: Vec<u8>,
+}
+
+impl Replica {
+    pub fn new(versions: Versions) -> Self {
+        Self { tables: HashMap::new(), versions, key: Vec::new() }
+    }
+
+    pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {
+        self.tables =
+            layouts.iter().map(|layout| (layout.id, Table::new(layout.clone()))).collect();
+    }
+
+    /// Merges a peer's transaction, and gives the number of its effects.
+    pub fn apply(&mut self, conn: &Connection, stamp: Stamp, rows: &[u8]) -> Result<u64> {
+        let (mut effects, mut count) = (EffectReader::new(rows), 0);
+        while let Some(effect) = effects.read()? {
+            self.merge(conn, stamp, effect)?;
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    pub fn merge(&mut self, conn: &Connection, stamp: Stamp, effect: &Effect) -> Result<()> {
+        // A late write to a dropped table is skipped alike everywhere.
+        let Some(table) = self.tables.get_mut(&effect.table) else { return Ok(()) };
+        if effect.key.len() != table.layout.key.len() {
+            return Err(Error::Unappliable(format!("a key does not fit {}", table.layout.name)));
+        }
+        table.layout.encode_key(&effect.key, &mut self.key);
+        let known = self.versions.get(&self.key)?;
+        let was_marker = known.as_ref().is_some_and(RowVersions::is_marker);
+        // Only an update cares whether a forgotten key has a row, and it finds out by running.
+        let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
+        let read = |column| {
+            let (at, row) = (table.layout.position(column), table.read(conn, &effect.key)?);
+            Ok::<_, Error>(at.zip(row).map(|(at, mut row)| row.swap_remove(at)))
+        };
+        let write = versions.merge(stamp, effect, read)?;
+        let mut run = |op, cells| table.write(conn, op, &effect.key, cells);
+        let found = match &write {
+            Write::Nothing => true,
+            Write::Whole => run(effect.op, &effect.cells)?,
+            Write::Only(cells) => run(Op::Update, cells)?,
+            Write::Under(cells) => run(Op::Insert, &effect.cells)? && run(Op::Update, cells)?,
+        };
+        if effect.op == Op::Update && !found {
+            versions = RowVersions::forgotten(false);
+            versions.merge(stamp, effect, |_| Ok::<_, Error>(None))?;
+        }
+        self.versions.put(&self.key, &versions, was_marker)
+    }
+
+    /// Notes the versions of a local transaction that has already changed the tables. Gives the
+    /// inserts of the rows that it updated: of each origin's, only the last.
+    pub fn record(&mut self, stamp: Stamp, rows: &[u8]) -> Result<Vec<Stamp>> {
+        let (mut effects, mut deps) = (EffectReader::new(rows), BTreeMap::new());
+        while let Some(effect) = effects.read()? {
+            let Some(table) = self.tables.get(&effect.table) else { continue };
+            table.layout.encode_key(&effect.key, &mut self.key);
+            let mut versions =
+                self.versions.get(&self.key)?.unwrap_or(RowVersions::forgotten(true));
+            if versions.newest() > stamp {
+                // Peers would let the write lose, so it must not stand here.
+                return Err(Error::Unappliable("its stamp is older than a row's".into()));
+            }
+            let (inserted, was_marker) = (versions.life.since, versions.is_marker());
+            if effect.op == Op::Update && inserted != stamp && inserted != Stamp::default() {
+                let last = deps.entry(inserted.origin).or_insert(inserted);
+                *last = inserted.max(*last);
+            }
+            versions.merge(stamp, effect, |_| Ok::<_, Error>(None))?;
+            self.versions.put(&self.key, &versions, was_marker)?;
+        }
+        Ok(deps.into_values().collect())
+    }
+
+    /// Gives effects that stand for all the changes whose versions are still kept.
+    pub fn for_each_remembered(
+        &mut self,
+        conn: &Connection,
+        mut wanted: impl FnMut(Stamp) -> bool,
+        mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+    ) -> Result<()> {
+        let mut after = Vec::new();
+        loop {
+            let mut page = self.versions.page(&after, 1024)?;
+            for (key, versions) in &page {
+                let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
+                let since = versions.life.since;
+                if (since != Stamp::default() && wanted(since)) || stamps.any(&mut wanted) {
+                    let effects = self.effects(conn, key, versions)?;
+                    let mut effects = effects.iter().filter(|(stamp, _)| wanted(*stamp));
+                    effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))?;
+                }
+            }
+            let Some((last, _)) = page.pop() else { return Ok(()) };
+            after = last;
+        }
+    }
+
+    fn effects(
+        &mut self,
+        conn: &Connection,
+        key: &[u8],
+        versions: &RowVersions,
+    ) -> Result<Vec<(Stamp, Effect)>> {
+        let damaged = || Error::Storage("a row does not match its versions".into());
+        let (id, key) = key::decode(key).ok_or_else(damaged)?;
+        let Some(table) = self.tables.get_mut(&id) else { return Ok(Vec::new()) };
+        if versions.is_marker() {
+            return Ok(versions.effects(id, &key, Vec::new()));
+        }
+        let row = table.read(conn, &key)?.ok_or_else(damaged)?;
+        let key = table.layout.key_of(&row);
+        let cells = table.layout.columns.iter().map(|column| column.id).zip(row);
+        Ok(versions.effects(id, &key, cells.collect()))
+    }
+}

@@ -1,0 +1,69 @@
+//! Where a statement's rows go.
+
+use meshrow_api::{ApiError, Code, Value, ValueRef};
+
+/// A result column.
+#[derive(Clone, Copy, Debug)]
+pub struct Column<'a> {
+    pub name: &'a str,
+    /// Its type in the table's definition, unless it is an expression.
+    pub declared_type: Option<&'a str>,
+}
+
+/// Takes a statement's rows as they are produced. An error stops the statement.
+///
+/// It must never wait for a client: the read stays open meanwhile, and that makes the write-ahead
+/// log grow. Write into a [`Spool`](crate::Spool) instead.
+pub trait RowSink {
+    /// Called once, before any row.
+    fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError>;
+    /// Bytes of text that are not UTF-8 arrive as U+FFFD.
+    fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError>;
+}
+
+/// A sink that keeps the rows in memory, up to a limit.
+#[derive(Debug)]
+pub struct Collected {
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Value>>,
+    limit: usize,
+    used: usize,
+}
+
+impl Collected {
+    pub fn with_limit(bytes: usize) -> Self {
+        Self { columns: Vec::new(), rows: Vec::new(), limit: bytes, used: 0 }
+    }
+}
+
+impl RowSink for Collected {
+    fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
+        self.columns = columns.iter().map(|column| column.name.to_owned()).collect();
+        Ok(())
+    }
+
+    fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        let mut row = Vec::with_capacity(cells.len());
+        self.used += size_of::<Vec<Value>>();
+        for cell in cells {
+            let (value, len) = match *cell {
+                ValueRef::Null => (Value::Null, 0),
+                ValueRef::Integer(number) => (Value::Integer(number), 0),
+                ValueRef::Real(number) => (Value::Real(number), 0),
+                ValueRef::Text(text) => (Value::Text(text.to_owned()), text.len()),
+                ValueRef::Blob(bytes) => (Value::Blob(bytes.to_vec()), bytes.len()),
+            };
+            self.used += size_of::<Value>() + len;
+            if self.used > self.limit {
+                let limit = self.limit >> 20;
+                return Err(ApiError::new(
+                    Code::TooLarge,
+                    format!("the returned rows are over the limit of {limit} MiB: use a query"),
+                ));
+            }
+            row.push(value);
+        }
+        self.rows.push(row);
+        Ok(())
+    }
+}

@@ -1,0 +1,304 @@
+//! Runs clients' statements on a connection that the store also uses for its own.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{self as api, ApiError, Code, Params, Statement};
+use meshrow_core::rows::ValueRef;
+use meshrow_schema::RESERVED_PREFIX;
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use rusqlite::limits::Limit;
+
+use crate::policy;
+use crate::prepared::{Prepared, Run};
+use crate::{Column, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink};
+
+/// Statements in each of the cache's two generations.
+const CACHED_STATEMENTS: usize = 64;
+/// Longer statements carry their data inline, and do not come again.
+const CACHED_SQL_BYTES: usize = 16 << 10;
+/// SQLite's instructions between looks at the clock: a few dozen microseconds.
+const PROGRESS_STEPS: i32 = 1000;
+/// SQLite's own limit, which peers' rows and readers get: two writers' columns can merge into a row
+/// that neither could write.
+const MERGED_ROW_BYTES: i32 = 1_000_000_000;
+
+/// Polled while a statement runs. An error stops it.
+pub(crate) type Interrupt = Box<dyn FnMut() -> Option<ApiError> + Send>;
+
+/// What compiling a statement showed about it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Facts {
+    /// It is an `INSERT`, so it deletes a row only to replace it.
+    pub inserts: bool,
+    /// The columns in its `SET` list.
+    pub assigns: Vec<String>,
+    /// It may count a whole table in one instruction, which no deadline can cut short.
+    counts_a_table: bool,
+}
+
+/// What SQLite's callbacks share with the sandbox.
+#[derive(Default)]
+struct Watch {
+    /// Set while a client's statement is compiled or run.
+    deadline: Option<Instant>,
+    interrupt: Option<Interrupt>,
+    facts: Facts,
+    /// Says more than the error that SQLite makes of it.
+    failure: Option<ApiError>,
+}
+
+struct Compiled {
+    prepared: Prepared,
+    facts: Facts,
+}
+
+pub(crate) struct Sandbox {
+    watch: Arc<Mutex<Watch>>,
+    writing: bool,
+    recent: HashMap<String, Compiled>,
+    older: HashMap<String, Compiled>,
+    /// Starts the names of the capture triggers. Random, because SQLite reports a client's common
+    /// table expression just as it reports a trigger of that name.
+    pub trigger_prefix: String,
+}
+
+/// One request's turn in the sandbox.
+pub(crate) struct Visit<'a> {
+    sandbox: &'a mut Sandbox,
+    conn: &'a Connection,
+    deadline: Instant,
+}
+
+impl Sandbox {
+    pub fn install(conn: &mut Connection, writing: bool) -> Result<Self> {
+        let watch = Arc::new(Mutex::new(Watch::default()));
+        let trigger_prefix = format!("{RESERVED_PREFIX}{:016x}", fastrand::u64(..));
+        conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
+        conn.authorizer(Some(move |context: AuthContext<'_>| {
+            shared.lock().authorize(&context, &prefix)
+        }))?;
+        let shared = watch.clone();
+        conn.progress_handler(PROGRESS_STEPS, Some(move || shared.lock().should_stop()))?;
+        Ok(Self { watch, writing, recent: HashMap::new(), older: HashMap::new(), trigger_prefix })
+    }
+
+    /// Drops compiled statements, whose facts a schema change may outdate.
+    pub fn forget(&mut self) {
+        self.recent.clear();
+        self.older.clear();
+    }
+
+    /// Treats all SQL on `conn` as a client's until the visit is dropped.
+    pub fn enter<'a>(
+        &'a mut self,
+        conn: &'a Connection,
+        deadline: Instant,
+        interrupt: Option<Interrupt>,
+    ) -> Result<Visit<'a>> {
+        if self.writing {
+            conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES as i32)?;
+        }
+        *self.watch.lock() = Watch { deadline: Some(deadline), interrupt, ..Watch::default() };
+        Ok(Visit { sandbox: self, conn, deadline })
+    }
+
+    fn remember(&mut self, sql: &str, compiled: Compiled) {
+        if sql.len() <= CACHED_SQL_BYTES {
+            if self.recent.len() >= CACHED_STATEMENTS {
+                self.older = std::mem::take(&mut self.recent);
+            }
+            self.recent.insert(sql.to_owned(), compiled);
+        }
+    }
+}
+
+impl Visit<'_> {
+    /// Runs one statement to its end, and gives the number of rows that it changed. `starting` is
+    /// called once it has compiled.
+    pub fn run(
+        &mut self,
+        statement: &Statement,
+        starting: impl FnOnce(&Facts),
+        sink: &mut dyn RowSink,
+    ) -> Result<u64> {
+        let (writing, deadline) = (self.sandbox.writing, self.deadline);
+        let run = |compiled: &mut Compiled| {
+            let stall = Duration::from_millis(5) * u32::from(compiled.facts.counts_a_table);
+            if Instant::now() + stall > deadline {
+                return Err(Error::Client(timed_out()));
+            }
+            if !writing && !compiled.prepared.is_read_only() {
+                let message = "a query cannot write: send this statement to /v1/transactions";
+                return Err(Error::client(Code::Forbidden, message));
+            }
+            starting(&compiled.facts);
+            execute(&mut compiled.prepared, &statement.params, sink)
+        };
+        let result = match self.sandbox.recent.get_mut(&statement.sql) {
+            Some(compiled) => run(compiled),
+            None => self.compile(&statement.sql).and_then(|mut compiled| {
+                let result = run(&mut compiled);
+                self.sandbox.remember(&statement.sql, compiled);
+                result
+            }),
+        };
+        result.map_err(|error| match (error, self.sandbox.watch.lock().failure.take()) {
+            (Error::Client(_), Some(failure)) => Error::Client(failure),
+            (error, _) => error,
+        })
+    }
+
+    fn compile(&mut self, sql: &str) -> Result<Compiled> {
+        if let Some(compiled) = self.sandbox.older.remove(sql) {
+            return Ok(compiled);
+        }
+        if sql.len() > MAX_STATEMENT_BYTES {
+            let limit = MAX_STATEMENT_BYTES >> 20;
+            let message = format!("the statement is over {limit} MiB: pass its data as parameters");
+            return Err(Error::client(Code::TooLarge, message));
+        }
+        if sql.contains('\0') {
+            let message = "the statement has a NUL character: pass such text as a parameter";
+            return Err(Error::client(Code::BadSql, message));
+        }
+        if let Some(reason) = policy::keyword_refusal(sql, self.sandbox.writing) {
+            return Err(Error::client(Code::Forbidden, reason));
+        }
+        self.sandbox.watch.lock().facts = Facts::default();
+        let (prepared, tail) = Prepared::first(self.conn, policy::skip_trivia(sql))?;
+        if !policy::skip_trivia(tail).is_empty() {
+            let message = "this is more than one statement: send each as a string of its own";
+            return Err(Error::client(Code::BadSql, message));
+        }
+        Ok(Compiled { prepared, facts: std::mem::take(&mut self.sandbox.watch.lock().facts) })
+    }
+}
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        *self.sandbox.watch.lock() = Watch::default();
+        // Fails only for a negative limit.
+        let _ = self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES);
+    }
+}
+
+impl Watch {
+    fn authorize(&mut self, context: &AuthContext<'_>, trigger_prefix: &str) -> Authorization {
+        let in_trigger = context.accessor.is_some_and(|name| name.starts_with(trigger_prefix));
+        if self.deadline.is_none() {
+            // The store's own statements compile with empty triggers, so nothing captures them.
+            let skip = in_trigger && context.action == AuthAction::Select;
+            return if skip { Authorization::Ignore } else { Authorization::Allow };
+        }
+        if in_trigger {
+            return Authorization::Allow;
+        }
+        if let Some(reason) = policy::refusal(context) {
+            self.failure.get_or_insert(ApiError::new(Code::Forbidden, reason));
+            return Authorization::Deny;
+        }
+        match context.action {
+            // SQLite claims to write its catalog when a table-valued function is first used.
+            AuthAction::Insert { table_name } | AuthAction::Update { table_name, .. }
+                if table_name.starts_with("sqlite_") => {}
+            AuthAction::Insert { .. } => self.facts.inserts = true,
+            AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
+            AuthAction::Update { column_name, .. } => {
+                self.facts.assigns.push(column_name.to_owned());
+            }
+            _ => {}
+        }
+        Authorization::Allow
+    }
+
+    fn should_stop(&mut self) -> bool {
+        let Some(deadline) = self.deadline else { return false };
+        self.failure = if Instant::now() > deadline {
+            Some(timed_out())
+        } else {
+            self.interrupt.as_mut().and_then(|interrupt| interrupt())
+        };
+        self.failure.is_some()
+    }
+}
+
+fn timed_out() -> ApiError {
+    ApiError::new(Code::Timeout, "the statement ran past the request's time limit")
+}
+
+fn execute(prepared: &mut Prepared, params: &Params, sink: &mut dyn RowSink) -> Result<u64> {
+    let read_only = prepared.is_read_only();
+    let values = bindings(prepared, params)?;
+    let mut run = prepared.run(values.into_iter().map(parameter))?;
+    // The first step recompiles after a schema change, and only then are the columns known.
+    let mut has_row = run.step()?;
+    let column = |index| {
+        let (name, declared_type) = run.column(index);
+        Column { name: name.unwrap_or_default(), declared_type }
+    };
+    let columns: Vec<_> = (0..run.column_count()).map(column).collect();
+    sink.columns(&columns).map_err(Error::Client)?;
+    while has_row {
+        send_row(&run, sink).map_err(Error::Client)?;
+        has_row = run.step()?;
+    }
+    Ok(if read_only { 0 } else { run.changes() })
+}
+
+fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
+    let read = |index| match run.get(index) {
+        cell @ ValueRef::Text(bytes) => (cell, String::from_utf8_lossy(bytes)),
+        cell => (cell, Cow::Borrowed("")),
+    };
+    let cells: Vec<_> = (0..run.column_count()).map(read).collect();
+    let cells = cells.iter().map(|(cell, text)| match *cell {
+        ValueRef::Null => api::ValueRef::Null,
+        ValueRef::Integer(number) => api::ValueRef::Integer(number),
+        ValueRef::Real(number) => api::ValueRef::Real(number),
+        ValueRef::Text(_) => api::ValueRef::Text(text),
+        ValueRef::Blob(bytes) => api::ValueRef::Blob(bytes),
+    });
+    sink.row(&cells.collect::<Vec<_>>())
+}
+
+fn parameter(value: &api::Value) -> ValueRef<'_> {
+    match value {
+        api::Value::Null => ValueRef::Null,
+        api::Value::Integer(number) => ValueRef::Integer(*number),
+        api::Value::Real(number) => ValueRef::Real(*number),
+        api::Value::Text(text) => ValueRef::Text(text.as_bytes()),
+        api::Value::Blob(bytes) => ValueRef::Blob(bytes),
+    }
+}
+
+/// A value for each parameter, in order. SQLite would take a missing one as NULL.
+fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Vec<&'a api::Value>> {
+    let count = prepared.parameter_count();
+    let mistake = |message| Err(Error::client(Code::BadRequest, message));
+    let named = match params {
+        Params::Positional(values) if values.len() == count => return Ok(values.iter().collect()),
+        Params::Positional(values) => {
+            let given = values.len();
+            return mistake(format!("the statement takes {count} parameters, and got {given}"));
+        }
+        Params::Named(named) => named,
+    };
+    let mut values = Vec::with_capacity(count);
+    for index in 0..count {
+        let Some(name) = prepared.parameter_name(index) else {
+            return mistake(format!("parameter {} has no name: pass an array", index + 1));
+        };
+        match named.get(name).or_else(|| named.get(&name[1..])) {
+            Some(value) => values.push(value),
+            None => return mistake(format!("no value was given for the parameter {name}")),
+        }
+    }
+    Ok(values)
+}

@@ -1,0 +1,114 @@
+//! Writes merged effects into one user table.
+
+use std::sync::Arc;
+
+use meshrow_core::rows::{Cell, ColumnId, Op, Value};
+use meshrow_schema::quote;
+use rusqlite::Connection;
+
+use crate::Result;
+use crate::layout::Layout;
+use crate::prepared::Prepared;
+
+/// Statements kept for one table. Each set of assigned columns needs its own.
+const CACHED_SHAPES: usize = 64;
+
+struct Shape {
+    op: Op,
+    columns: Vec<ColumnId>,
+    /// Absent for an update whose columns have all been dropped.
+    prepared: Option<Prepared>,
+}
+
+pub(crate) struct Table {
+    pub layout: Arc<Layout>,
+    shapes: Vec<Shape>,
+    select: Option<Prepared>,
+}
+
+impl Table {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Self { layout, shapes: Vec::new(), select: None }
+    }
+
+    /// Runs one effect, less its cells of dropped columns, and says whether it found or made a row.
+    pub fn write(
+        &mut self,
+        conn: &Connection,
+        op: Op,
+        key: &[Value],
+        cells: &[Cell],
+    ) -> Result<bool> {
+        let columns = || cells.iter().map(|cell| cell.0);
+        let fits = |shape: &Shape| shape.op == op && shape.columns.iter().copied().eq(columns());
+        let index = match self.shapes.iter().position(fits) {
+            Some(index) => index,
+            None => self.compile(conn, op, columns().collect())?,
+        };
+        let Some(prepared) = &mut self.shapes[index].prepared else {
+            return Ok(self.read(conn, key)?.is_some());
+        };
+        let values = key.iter().chain(cells.iter().map(|cell| &cell.1));
+        Ok(prepared.execute(values.map(Value::as_ref))? > 0)
+    }
+
+    /// All of a row's stored columns, in the layout's order.
+    pub fn read(&mut self, conn: &Connection, key: &[Value]) -> Result<Option<Vec<Value>>> {
+        let layout = &self.layout;
+        let select = match &mut self.select {
+            Some(select) => select,
+            None => {
+                let columns: Vec<_> = layout.columns.iter().map(|c| quote(&c.name)).collect();
+                let (columns, table) = (columns.join(", "), quote(&layout.name));
+                let sql = format!("SELECT {columns} FROM main.{table} WHERE {}", by_key(layout));
+                self.select.insert(Prepared::new(conn, &sql)?)
+            }
+        };
+        let mut run = select.run(key.iter().map(Value::as_ref))?;
+        Ok(run
+            .step()?
+            .then(|| (0..layout.columns.len()).map(|at| run.get(at).to_value()).collect()))
+    }
+
+    fn compile(&mut self, conn: &Connection, op: Op, columns: Vec<ColumnId>) -> Result<usize> {
+        let sql = statement(&self.layout, op, &columns);
+        let prepared = sql.map(|sql| Prepared::new(conn, &sql)).transpose()?;
+        if self.shapes.len() == CACHED_SHAPES {
+            self.shapes.swap_remove(fastrand::usize(..CACHED_SHAPES));
+        }
+        self.shapes.push(Shape { op, columns, prepared });
+        Ok(self.shapes.len() - 1)
+    }
+}
+
+fn by_key(layout: &Layout) -> String {
+    let parts = layout.key.iter().zip(layout.key_columns()).zip(1..);
+    let terms = parts.map(|((part, column), number)| {
+        format!("{} = ?{number} COLLATE {}", quote(&column.name), part.collation.name())
+    });
+    terms.collect::<Vec<_>>().join(" AND ")
+}
+
+/// The key's values are its first parameters, and the cells follow.
+fn statement(layout: &Layout, op: Op, columns: &[ColumnId]) -> Option<String> {
+    let table = quote(&layout.name);
+    let cells = columns.iter().zip(layout.key.len() + 1..);
+    let cells =
+        cells.filter_map(|(id, number)| Some((&layout.columns[layout.position(*id)?], number)));
+    match op {
+        Op::Insert => {
+            let all = layout.key_columns().zip(1..).chain(cells.filter(|(c, _)| !c.in_key));
+            let (names, values): (Vec<_>, Vec<_>) =
+                all.map(|(column, number)| (quote(&column.name), format!("?{number}"))).unzip();
+            let (names, values) = (names.join(", "), values.join(", "));
+            Some(format!("INSERT OR REPLACE INTO main.{table} ({names}) VALUES ({values})"))
+        }
+        Op::Update => {
+            let sets: Vec<_> = cells.map(|(c, n)| format!("{} = ?{n}", quote(&c.name))).collect();
+            // OR FAIL spares SQLite a statement journal. The store undoes failures by itself.
+            let (empty, sets, filter) = (sets.is_empty(), sets.join(", "), by_key(layout));
+            (!empty).then(|| format!("UPDATE OR FAIL main.{table} SET {sets} WHERE {filter}"))
+        }
+        Op::Delete => Some(format!("DELETE FROM main.{table} WHERE {}", by_key(layout))),
+    }
+}

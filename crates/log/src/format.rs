@@ -93,11 +93,11 @@ impl RecordHeader {
 /// The log's id and the position are part of the sum, so that neither stale blocks nor a user's
 /// blob that holds a log can pass for a record.
 fn header_crc(fields: &[u8], log_id: u64, at: Position) -> u32 {
-    crc_of(&[&log_id.to_le_bytes(), &at.to_le_bytes(), fields])
+    crc_of([&log_id.to_le_bytes(), &at.to_le_bytes(), fields])
 }
 
-pub fn crc_of(parts: &[&[u8]]) -> u32 {
+pub fn crc_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    parts.iter().for_each(|part| hasher.update(part));
+    parts.into_iter().for_each(|part| hasher.update(part));
     hasher.finalize()
 }

@@ -3,19 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use meshrow_core::engine::Want;
 use meshrow_core::ids::{OriginId, TxnId};
 
 use crate::Position;
 use crate::format::SEGMENT_HEADER;
 use crate::segment::Segment;
-
-/// The versions of `origin` after `after`, up to and including `up_to`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Want {
-    pub origin: OriginId,
-    pub after: u64,
-    pub up_to: u64,
-}
 
 /// Consecutive versions of one origin in one segment.
 #[derive(Debug)]
@@ -111,7 +104,7 @@ fn locate<'a>(parts: &'a [Part], want: &Want, spans: &mut Vec<Span<'a>>) -> Opti
     let mut runs = parts.iter().enumerate().rev().flat_map(|(number, part)| {
         part.runs.get(&want.origin).into_iter().flatten().rev().map(move |run| (number, run))
     });
-    let mut newest = want.up_to;
+    let mut newest = want.until;
     while newest > want.after {
         let (number, run) = runs.find(|(_, run)| (run.first..=run.last()).contains(&newest))?;
         let oldest = run.first.max(want.after + 1);

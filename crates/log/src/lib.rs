@@ -21,7 +21,6 @@ use meshrow_core::ids::TxnId;
 pub use faults::Faults;
 pub use files::{map, replace_file, sync_dir};
 pub use format::MAX_RECORD;
-pub use index::Want;
 pub use reader::{Pulled, Reader, Replay};
 pub use scan::Findings;
 pub use writer::{Log, Options};

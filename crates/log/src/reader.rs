@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use meshrow_core::engine::Want;
 use meshrow_core::ids::OriginId;
 
 use crate::format::SEGMENT_HEADER;
-use crate::index::{self, Part, Want};
+use crate::index::{self, Part};
 use crate::segment::Segment;
 use crate::{Error, Position, Record};
 

@@ -116,28 +116,31 @@ impl Log {
         self.active.start + self.written + self.buffer.len() as u64
     }
 
-    /// Adds a record to the batch and returns its position. Nothing is durable before `sync`.
-    pub fn append(&mut self, id: TxnId, payload: &[u8], note: &[u8]) -> Result<Position, Error> {
+    /// Adds a record to the batch and returns its position. Its payload is the given parts joined.
+    /// Nothing is durable before `sync`.
+    pub fn append(&mut self, id: TxnId, payload: &[&[u8]], note: &[u8]) -> Result<Position, Error> {
         if self.abandoned {
             return Err(Error::Abandoned);
         }
         if self.batch.is_empty() && self.synced >= self.options.segment_bytes {
             self.roll()?;
         }
-        let (at, len) = (self.end(), payload.len() + note.len());
+        let body = || payload.iter().copied().chain([note]);
+        let (at, len) = (self.end(), body().map(<[u8]>::len).sum::<usize>());
         let offset = at - self.active.start;
         if len > MAX_RECORD || offset > 2 * MAX_RECORD as u64 {
             return Err(Error::TooLarge(len));
         }
         let header = RecordHeader {
             id,
-            payload_len: payload.len() as u32,
+            payload_len: (len - note.len()) as u32,
             note_len: note.len() as u32,
-            body_crc: format::crc_of(&[payload, note]),
+            body_crc: format::crc_of(body()),
             synced: self.synced as u32,
         };
         self.batch.push((id, offset as u32, header.payload_len));
-        for part in [&header.encode(self.id(), at), payload, note] {
+        self.push(&header.encode(self.id(), at))?;
+        for part in body() {
             self.push(part)?;
         }
         Ok(at)
@@ -203,6 +206,15 @@ impl Log {
     fn sync_file(&self) -> io::Result<()> {
         self.options.faults.before_sync()?;
         self.active.file.sync_data()
+    }
+
+    /// Checks that the disk would take and sync `bytes` more.
+    pub fn probe(&mut self, bytes: usize) -> Result<(), Error> {
+        self.sync()?;
+        let outcome = self.write(&vec![0; bytes]).and_then(|()| self.sync_file());
+        (self.written, self.padded) = (self.synced, self.synced);
+        self.active.file.set_len(self.synced)?;
+        Ok(outcome?)
     }
 
     /// Drops the unsynced batch and refuses further writes. Returns whether the batch is surely

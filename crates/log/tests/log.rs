@@ -2,15 +2,16 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use meshrow_core::engine::Want;
 use meshrow_core::ids::{OriginId, TxnId};
-use meshrow_log::{Error, Findings, Log, Options, Record, Want};
+use meshrow_log::{Error, Findings, Log, Options, Record};
 
 fn id(origin: u64, version: u64) -> TxnId {
     TxnId { origin: OriginId(origin), version }
 }
 
-fn want(origin: u64, after: u64, up_to: u64) -> Want {
-    Want { origin: OriginId(origin), after, up_to }
+fn want(origin: u64, after: u64, until: u64) -> Want {
+    Want { origin: OriginId(origin), after, until }
 }
 
 fn payload(id: TxnId) -> Vec<u8> {
@@ -23,7 +24,8 @@ fn small() -> Options {
 }
 
 fn write_batch(log: &mut Log, ids: impl IntoIterator<Item = TxnId>) -> Vec<u64> {
-    let positions = ids.into_iter().map(|id| log.append(id, &payload(id), b"").unwrap()).collect();
+    let positions =
+        ids.into_iter().map(|id| log.append(id, &[&payload(id)], b"").unwrap()).collect();
     log.sync().unwrap();
     positions
 }
@@ -60,7 +62,7 @@ fn records_and_notes_come_back_in_order_after_a_restart() {
     for batch in ids.chunks(7) {
         write_batch(&mut log, batch.iter().copied());
     }
-    let noted = log.append(id(2, 1), &payload(id(2, 1)), b"note").unwrap();
+    let noted = log.append(id(2, 1), &[&payload(id(2, 1))], b"note").unwrap();
     log.sync().unwrap();
     let end = log.end();
 
@@ -75,7 +77,7 @@ fn records_and_notes_come_back_in_order_after_a_restart() {
 fn readers_see_nothing_before_the_sync() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = Log::create(dir.path(), 7, small()).unwrap();
-    log.append(id(1, 1), &vec![1; 1 << 20], b"").unwrap();
+    log.append(id(1, 1), &[&vec![1; 1 << 20]], b"").unwrap();
     assert!(log.reader().pull(&[want(1, 0, 1)], 1).is_none());
     log.sync().unwrap();
     assert_eq!(log.reader().pull(&[want(1, 0, 1)], 1).unwrap().records.len(), 1);
@@ -86,7 +88,7 @@ fn a_record_of_300_megabytes_reads_back_and_outlives_its_segment() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = Log::create(dir.path(), 7, Options::default()).unwrap();
     let large = payload(id(1, 1))[..1].repeat(300 << 20);
-    let at = log.append(id(1, 1), &large, b"").unwrap();
+    let at = log.append(id(1, 1), &[&large], b"").unwrap();
     log.sync().unwrap();
     let (mut log, _) = reopen(dir.path());
     let record = log.reader().read(at).unwrap();
@@ -114,7 +116,7 @@ fn pulls_give_exactly_the_wanted_records_in_log_order_within_the_budget() {
             (0..5).map(|o| want(o as u64, rng.u64(..=last[o]), rng.u64(..=last[o]))).collect();
         let is_wanted = |id: &&TxnId| {
             let want = wants[id.origin.0 as usize];
-            id.version > want.after && id.version <= want.up_to
+            id.version > want.after && id.version <= want.until
         };
         let expected: Vec<_> = order.iter().filter(is_wanted).copied().collect();
         let mut got = Vec::new();
@@ -145,7 +147,7 @@ fn versions_that_were_trimmed_or_skipped_are_gone() {
     assert!((20_000..26_000).contains(&(log.end() - log.reader().start())));
 
     let (log, _) = reopen(dir.path());
-    let served = |after, up_to| log.reader().pull(&[want(1, after, up_to)], u64::MAX).is_some();
+    let served = |after, until| log.reader().pull(&[want(1, after, until)], u64::MAX).is_some();
     assert!(served(280, 300) && served(399, 410));
     assert!(!served(0, 300) && !served(290, 405) && !served(405, 411) && !served(0, u64::MAX));
     assert!(matches!(log.reader().replay(32), Err(Error::OutOfRange(32))));
@@ -206,11 +208,11 @@ fn a_failed_batch_is_surely_gone_only_if_cutting_it_was_synced() {
         write_batch(&mut log, [id(1, 1)]);
         options.faults.fill_disk(full);
         options.faults.fail_syncs(failing_syncs);
-        log.append(id(1, 2), &payload(id(1, 2)), b"").unwrap();
+        log.append(id(1, 2), &[&payload(id(1, 2))], b"").unwrap();
         assert!(log.sync().is_err());
         assert!(log.reader().pull(&[want(1, 1, 2)], 1).is_none());
         assert_eq!(log.abandon(), surely_gone);
-        assert!(matches!(log.append(id(1, 2), b"", b""), Err(Error::Abandoned)));
+        assert!(matches!(log.append(id(1, 2), &[], b""), Err(Error::Abandoned)));
         assert_eq!(contents(&reopen(dir.path()).0), [id(1, 1)]);
     }
 }

@@ -1,0 +1,181 @@
+//! One batch: many transactions, one sync of the log and one SQLite commit.
+
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_core::author::Author;
+use meshrow_core::engine::Event;
+use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ledger::Verdict;
+use meshrow_core::txn::Txn;
+
+use crate::queue::{Job, Reply, Write};
+use crate::replica::Replica;
+use crate::replies::{self, Key};
+use crate::shared::Shared;
+use crate::{Error, Written};
+
+/// A batch stops taking jobs after this long. Longer batches are cheaper for each row, but
+/// nothing in them is visible or acknowledged before they end.
+const LONGEST: Duration = Duration::from_millis(25);
+/// A batch stops taking jobs this long after it took its first from a client.
+const LONGEST_FOR_CLIENT: Duration = Duration::from_millis(2);
+
+pub struct Batch<'a> {
+    shared: &'a Shared,
+    origin: OriginId,
+    replica: &'a mut Replica,
+    author: &'a mut Author,
+    txns: Vec<Txn>,
+    /// Even refusals wait for the commit, since they may rest on earlier jobs of the batch.
+    replies: Vec<(Reply, Result<Written, ApiError>)>,
+    rows: u64,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(
+        shared: &'a Shared,
+        origin: OriginId,
+        replica: &'a mut Replica,
+        author: &'a mut Author,
+    ) -> Self {
+        Self { shared, origin, replica, author, txns: Vec::new(), replies: Vec::new(), rows: 0 }
+    }
+
+    /// Does waiting jobs. After an error the replica must be dropped.
+    pub fn run(mut self) -> Result<(), Error> {
+        if let Err(error) = self.fill().and_then(|()| self.replica.sync()) {
+            let gone = self.replica.log.abandon();
+            return Err(self.fail(error, gone));
+        }
+        if let Err(error) = self.replica.commit() {
+            // The log has the batch, so recovery will bring it back.
+            return Err(self.fail(error, false));
+        }
+        self.publish();
+        Ok(())
+    }
+
+    fn fill(&mut self) -> Result<(), Error> {
+        let mut since = Instant::now();
+        let mut deadline = since + LONGEST;
+        self.replica.begin()?;
+        let mut next = self.shared.queue.lock().pop();
+        while let Some(job) = next {
+            let is_client = matches!(job, Job::Write(_));
+            if is_client {
+                deadline = deadline.min(since + LONGEST_FOR_CLIENT);
+            }
+            self.work(job)?;
+            let (now, mut queue) = (Instant::now(), self.shared.queue.lock());
+            queue.charge(is_client, now - since);
+            since = now;
+            next = if now < deadline { queue.pop() } else { None };
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, job: Job) -> Result<(), Error> {
+        match job {
+            Job::Apply(txn) => self.apply(txn),
+            Job::Author(draft) => {
+                let txn = self.author.control(&self.replica.ledger, self.shared.wall(), draft);
+                txn.map_or(Ok(()), |txn| self.apply(txn))
+            }
+            Job::Write(write) if write.reply.is_closed() => Ok(()),
+            Job::Write(Write { statements, key, reply }) => {
+                let (outcome, result) = match self.write(&statements, key.as_ref()) {
+                    Ok(outcome) => (outcome, Ok(())),
+                    Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),
+                };
+                self.replies.push((reply, outcome));
+                result
+            }
+        }
+    }
+
+    fn apply(&mut self, txn: Txn) -> Result<(), Error> {
+        if self.replica.ledger.check(&txn) != Verdict::Ready {
+            return Ok(());
+        }
+        match self.replica.carry_out(&txn) {
+            Err(meshrow_store::Error::Unappliable(why)) => {
+                let stuck = Some(format!("transaction {} cannot be applied: {why}", txn.stamp()));
+                let mut stats = self.shared.stats.lock();
+                if stats.stuck != stuck {
+                    tracing::error!("{}", stuck.as_deref().unwrap_or_default());
+                    stats.stuck = stuck;
+                }
+                return Ok(());
+            }
+            other => self.rows += other?,
+        }
+        self.replica.record(&txn, &[])?;
+        self.txns.push(txn);
+        Ok(())
+    }
+
+    /// The inner result is the client's, and the outer the disk's.
+    fn write(
+        &mut self,
+        statements: &[Statement],
+        key: Option<&Key>,
+    ) -> Result<Result<Written, ApiError>, Error> {
+        let Replica { db, ledger, .. } = &mut *self.replica;
+        if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
+            return Ok(earlier);
+        }
+        let stamp = match self.author.next_stamp(ledger, self.shared.wall()) {
+            Ok(stamp) => stamp,
+            Err(error) => return Ok(Err(ApiError::new(Code::NotReady, error))),
+        };
+        let local = match db.run_local(statements, stamp, &self.shared.options.limits) {
+            Err(meshrow_store::Error::Client(error)) => return Ok(Err(error)),
+            other => other?,
+        };
+        let mut written =
+            Written { results: local.results, txn: None, token: stamp, repeated: false };
+        if local.rows.is_empty() && key.is_none() {
+            let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
+            return Ok(Ok(Written { token: Stamp { time, origin: self.origin }, ..written }));
+        }
+        let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
+        written.txn = Some(txn.id());
+        let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
+        replies::save(db, &note)?;
+        self.replica.record(&txn, &note)?;
+        self.rows += local.row_count;
+        self.txns.push(txn);
+        Ok(Ok(written))
+    }
+
+    /// The engine hears first, so that it knows a write by the time it is asked to confirm it.
+    fn publish(self) {
+        self.shared.stats.lock().rows_applied += self.rows;
+        if !self.txns.is_empty() {
+            self.shared.advance(|ledger| {
+                for txn in &self.txns {
+                    ledger.apply(txn);
+                }
+            });
+            self.shared.emit(self.origin, Event::Committed(self.txns));
+        }
+        for (reply, outcome) in self.replies {
+            let _ = reply.send(outcome);
+        }
+    }
+
+    /// Answers the batch's clients. `gone` says that the log surely lacks the batch.
+    fn fail(self, error: Error, gone: bool) -> Error {
+        let (code, outcome) = if gone {
+            (Code::NotReady, "nothing was written")
+        } else {
+            (Code::UnknownOutcome, "the write may or may not take effect")
+        };
+        let refusal = ApiError::new(code, format!("this node's disk failed ({error}); {outcome}"));
+        for (reply, _) in self.replies {
+            let _ = reply.send(Err(refusal.clone()));
+        }
+        error
+    }
+}

@@ -1,0 +1,130 @@
+//! The data directory's lock and layout.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use meshrow_core::author::Author;
+use meshrow_core::control::Card;
+use meshrow_core::ids::{FleetId, Micros, OriginId};
+
+use crate::identity::Identity;
+use crate::{Error, random_id, recovery};
+
+const DB: &str = "data.db";
+const LOG: &str = "log";
+/// The SQLite file goes last, so that its WAL is never left beside another one.
+const STATE: [&str; 4] = [LOG, "data.db-shm", "data.db-wal", DB];
+
+/// A data directory that only this process may use.
+#[derive(Debug)]
+pub struct Directory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Directory {
+    /// Locks the directory, creating it if need be.
+    pub fn lock(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
+        fs::create_dir_all(&path).map_err(unusable)?;
+        let path = fs::canonicalize(&path).map_err(unusable)?;
+        let lock = File::create(path.join("lock")).map_err(unusable)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
+            Err(TryLockError::Error(source)) => return Err(unusable(source)),
+        }
+        let dir = Self { path, _lock: lock };
+        Identity::load(&dir)?;
+        remove_if_there(&dir.scratch()).map_err(unusable)?;
+        fs::create_dir(dir.scratch()).map_err(unusable)?;
+        dir.path.parent().map(meshrow_log::sync_dir);
+        Ok(dir)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The SQLite file.
+    pub fn db_path(&self) -> PathBuf {
+        self.path.join(DB)
+    }
+
+    pub(crate) fn log_path(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// For files that no restart needs.
+    pub fn scratch(&self) -> PathBuf {
+        self.path.join("tmp")
+    }
+
+    fn set_aside_path(&self) -> PathBuf {
+        self.path.join("set-aside")
+    }
+
+    /// Whether the directory has never held any of a fleet's data.
+    pub fn is_empty(&self) -> Result<bool, Error> {
+        Ok(self.set_aside_states()?.is_empty() && recovery::holds_nothing(self)?)
+    }
+
+    /// Founds a new fleet, with this directory as its only member. `wall` is the time.
+    pub fn found(&self, card: Card, wall: Micros) -> Result<FleetId, Error> {
+        if !self.is_empty()? {
+            return Err(Error::NotEmpty(self.path.clone()));
+        }
+        let recovered = recovery::recover(self, &meshrow_log::Options::default())?;
+        let (fleet, mut replica) = (FleetId(random_id()?), recovered.replica);
+        let txn = Author::new(OriginId(random_id()?)).found(wall, fleet, recovered.member, card);
+        replica.begin()?;
+        replica.record(&txn, &[])?;
+        replica.sync()?;
+        replica.commit()?;
+        replica.settle()?;
+        Ok(fleet)
+    }
+
+    /// Moves the SQLite file and the log out of the way, keeping them for what they may hold that
+    /// the fleet lacks.
+    pub(crate) fn set_aside(&self) -> io::Result<PathBuf> {
+        let last = self.set_aside_states()?.pop();
+        let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());
+        let target = self.set_aside_path().join(format!("{:04}", number.unwrap_or(0) + 1));
+        fs::create_dir_all(&target)?;
+        meshrow_log::sync_dir(&self.set_aside_path())?;
+        move_state(&self.path, &target)?;
+        Ok(target)
+    }
+
+    /// The folders that `set_aside` has filled, oldest first.
+    pub(crate) fn set_aside_states(&self) -> io::Result<Vec<PathBuf>> {
+        let Some(entries) = if_there(self.set_aside_path().read_dir())? else {
+            return Ok(Vec::new());
+        };
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+fn move_state(from: &Path, to: &Path) -> io::Result<()> {
+    for name in STATE {
+        if_there(fs::rename(from.join(name), to.join(name)))?;
+    }
+    meshrow_log::sync_dir(to)?;
+    meshrow_log::sync_dir(from)
+}
+
+/// Turns "not found" into `None`.
+pub(crate) fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+pub(crate) fn remove_if_there(dir: &Path) -> io::Result<()> {
+    if_there(fs::remove_dir_all(dir)).map(drop)
+}

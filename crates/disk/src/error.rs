@@ -1,0 +1,71 @@
+//! Why a directory cannot be used.
+
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use the directory {}: {source}", path.display())]
+    Unusable { path: PathBuf, source: io::Error },
+    #[error("{} is in use by another Meshrow process", .0.display())]
+    Locked(PathBuf),
+    #[error("the data directory has format {0}, which is newer than this version of Meshrow reads")]
+    NewerFormat(u32),
+    #[error("{} was not made by Meshrow; move it away, or use another directory", .0.display())]
+    Foreign(PathBuf),
+    #[error("{} already holds a fleet's data; a fleet is founded only once", .0.display())]
+    NotEmpty(PathBuf),
+    /// The files cannot all be believed.
+    #[error("{0}")]
+    Damaged(String),
+    /// A read, write or sync failed. It may work later.
+    #[error("{0}")]
+    Storage(String),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<postcard::Error> for Error {
+    fn from(error: postcard::Error) -> Self {
+        Self::Damaged(format!("saved bookkeeping does not decode: {error}"))
+    }
+}
+
+impl From<meshrow_log::Error> for Error {
+    fn from(error: meshrow_log::Error) -> Self {
+        use meshrow_log::Error::{Damaged, NewerFormat, OutOfRange};
+        match error {
+            NewerFormat(format) => Self::NewerFormat(format),
+            Damaged(_) | OutOfRange(_) => Self::Damaged(error.to_string()),
+            _ => Self::Storage(format!("writing the log failed: {error}")),
+        }
+    }
+}
+
+impl From<meshrow_store::Error> for Error {
+    fn from(error: meshrow_store::Error) -> Self {
+        // The store keeps only SQLite's words for CORRUPT and NOTADB.
+        let text = error.to_string();
+        let corrupt =
+            ["disk image is malformed", "malformed database schema", "file is not a database"]
+                .iter()
+                .any(|words| text.contains(words));
+        match error {
+            meshrow_store::Error::Storage(why) if corrupt => {
+                Self::Damaged(format!("data.db: {why}"))
+            }
+            meshrow_store::Error::Storage(why) => Self::Storage(format!("data.db: {why}")),
+            _ => Self::Storage(text),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        meshrow_store::Error::from(error).into()
+    }
+}

@@ -1,0 +1,117 @@
+//! A node's data directory, and the one thread that writes to it.
+//!
+//! Lock a [`Directory`] and pass it to [`Disk::start`]. The writer recovers the log and the SQLite
+//! file, and announces [`Notice::Opened`]. From then on it works in batches: it changes the open
+//! SQLite transaction, appends to the log, syncs the log, commits, and only then replies and tells
+//! the engine. After a storage error it announces [`Notice::Failed`] and recovers again until that
+//! works.
+
+mod batch;
+mod directory;
+mod error;
+mod handle;
+mod identity;
+mod queue;
+mod recovery;
+mod replica;
+mod replies;
+mod server;
+mod shared;
+mod staging;
+mod vote;
+mod writer;
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use meshrow_api::StatementResult;
+use meshrow_core::council::Vote;
+use meshrow_core::engine::Event;
+use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
+use meshrow_core::ledger::Ledger;
+use meshrow_store::Limits;
+
+pub use directory::Directory;
+pub use error::Error;
+pub use handle::{Disk, Run};
+pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT};
+
+#[derive(Clone)]
+pub struct Options {
+    /// Limits on one client's transaction.
+    pub limits: Limits,
+    /// The machine's wall clock, uncorrected.
+    pub clock: Arc<dyn Fn() -> Micros + Send + Sync>,
+    /// How much log to keep for peers. By default a quarter of the SQLite file's size, between
+    /// 64 MiB and 1 GiB: replaying more than that is slower than a snapshot.
+    pub log_bytes: Option<u64>,
+    pub log: meshrow_log::Options,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let since_epoch = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self {
+            limits: Limits::default(),
+            clock: Arc::new(move || since_epoch().as_micros() as Micros),
+            log_bytes: None,
+            log: meshrow_log::Options::default(),
+        }
+    }
+}
+
+/// What the disk tells its host, in order.
+#[derive(Debug)]
+pub enum Notice {
+    /// Start a fresh engine from this, in place of any other, and open readers afresh.
+    Opened(Box<Opened>),
+    /// Storage failed. Drop the engine: reads may go on, and `Opened` comes once the disk works.
+    Failed(String),
+    /// For the engine of the latest `Opened`.
+    Event(Event),
+}
+
+/// A recovered directory.
+#[derive(Debug)]
+pub struct Opened {
+    /// Takes the new engine's actions.
+    pub run: Run,
+    pub member: MemberId,
+    /// Whether `member` was drawn just now, and so has never voted.
+    pub new_member: bool,
+    pub origin: OriginId,
+    pub ledger: Ledger,
+    pub vote: Option<Vote>,
+    /// What was wrong with the directory, for the operator.
+    pub warning: Option<String>,
+}
+
+/// A client's transaction that is synced and committed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Written {
+    pub results: Vec<StatementResult>,
+    /// `None` if it changed nothing and had no idempotency key.
+    pub txn: Option<TxnId>,
+    /// Its stamp, or else that of this node's last transaction.
+    pub token: Stamp,
+    /// Whether this is the saved reply to an earlier request with the same key.
+    pub repeated: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    pub markers: u64,
+    /// Row changes since the process started, peers' and local.
+    pub rows_applied: u64,
+    pub db_bytes: u64,
+    pub log_bytes: u64,
+    /// Transactions waiting for the writer.
+    pub queued: u64,
+    /// A peer's transaction that cannot be applied, and why. Its origin waits behind it.
+    pub stuck: Option<String>,
+}
+
+/// A fresh id. Never zero, which means none.
+fn random_id() -> std::io::Result<u64> {
+    Ok(getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?.max(1))
+}

@@ -1,0 +1,192 @@
+//! Work that waits for the writer, and whose turn it is.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Params, Statement, Value};
+use meshrow_core::author::Draft;
+use meshrow_core::ids::OriginId;
+use meshrow_core::txn::Txn;
+use tokio::sync::oneshot;
+
+use crate::replies::Key;
+use crate::{Error, Written};
+
+/// Clients' writes are refused past any of these.
+const MAX_WRITES: usize = 8192;
+const MAX_WRITE_BYTES: usize = 64 << 20;
+const MAX_WAIT: Duration = Duration::from_secs(10);
+
+pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
+
+/// A client's transaction.
+pub struct Write {
+    pub statements: Vec<Statement>,
+    pub key: Option<Key>,
+    pub reply: Reply,
+}
+
+pub enum Job {
+    Write(Write),
+    Apply(Txn),
+    Author(Draft),
+}
+
+/// Whether the writer takes work.
+#[derive(Debug, Default)]
+pub enum Status {
+    #[default]
+    Opening,
+    /// It takes clients' writes, and the actions of the engine with this origin.
+    Running(OriginId),
+    Failed(String),
+    Stopping,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pub status: Status,
+    /// A failure on another thread, for the writer to act on.
+    pub failure: Option<Error>,
+    writes: VecDeque<(Write, Instant, usize)>,
+    write_bytes: usize,
+    /// The engine bounds these.
+    replication: VecDeque<Job>,
+    /// How much more of the writer's time, in seconds, clients have had than replication while
+    /// both had work.
+    client_lead: f64,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.writes.len() + self.replication.len()
+    }
+
+    pub fn is_running(&self, origin: OriginId) -> bool {
+        matches!(self.status, Status::Running(running) if running == origin)
+    }
+
+    pub fn push_replication(&mut self, job: Job) {
+        self.replication.push_back(job);
+    }
+
+    pub fn push_write(&mut self, write: Write) -> Result<(), ApiError> {
+        if !matches!(self.status, Status::Running(_)) {
+            return Err(self.refusal());
+        }
+        let (now, bytes) = (Instant::now(), write.statements.iter().map(size).sum());
+        let full = self.writes.front().is_some_and(|(_, since, _)| {
+            self.writes.len() >= MAX_WRITES
+                || self.write_bytes + bytes > MAX_WRITE_BYTES
+                || now - *since > MAX_WAIT
+        });
+        if full {
+            let error = "too many writes are waiting on this node; nothing was written";
+            return Err(ApiError::new(Code::Overloaded, error));
+        }
+        self.write_bytes += bytes;
+        self.writes.push_back((write, now, bytes));
+        Ok(())
+    }
+
+    /// The next job of the side that has had less time.
+    pub fn pop(&mut self) -> Option<Job> {
+        if self.replication.is_empty() {
+            self.client_lead = self.client_lead.min(0.0);
+        }
+        if self.writes.is_empty() {
+            self.client_lead = self.client_lead.max(0.0);
+        }
+        if self.writes.is_empty() || self.client_lead > 0.0 {
+            return self.replication.pop_front();
+        }
+        let (write, _, bytes) = self.writes.pop_front()?;
+        self.write_bytes -= bytes;
+        Some(Job::Write(write))
+    }
+
+    /// Counts the time that the last job took.
+    pub fn charge(&mut self, was_client: bool, spent: Duration) {
+        self.client_lead += if was_client { 1.0 } else { -1.0 } * spent.as_secs_f64();
+    }
+
+    /// Stops taking work, and refuses all that is waiting.
+    pub fn close(&mut self, status: Status) {
+        if !matches!(self.status, Status::Stopping) {
+            self.status = status;
+        }
+        let refusal = self.refusal();
+        for (write, ..) in self.writes.drain(..) {
+            let _ = write.reply.send(Err(refusal.clone()));
+        }
+        self.replication.clear();
+        (self.write_bytes, self.client_lead) = (0, 0.0);
+    }
+
+    pub fn refusal(&self) -> ApiError {
+        let why = match &self.status {
+            Status::Failed(reason) => format!("this node's disk takes no writes ({reason})"),
+            Status::Stopping => "this node is stopping".to_owned(),
+            Status::Opening | Status::Running(_) => "this node is starting".to_owned(),
+        };
+        ApiError::new(Code::NotReady, format!("{why}; nothing was written"))
+    }
+}
+
+/// About how much memory a statement takes.
+fn size(statement: &Statement) -> usize {
+    let value = |value: &Value| match value {
+        Value::Text(text) => size_of::<Value>() + text.len(),
+        Value::Blob(blob) => size_of::<Value>() + blob.len(),
+        _ => size_of::<Value>(),
+    };
+    let params: usize = match &statement.params {
+        Params::Positional(values) => values.iter().map(value).sum(),
+        Params::Named(values) => values.values().map(value).sum(),
+    };
+    size_of::<Statement>() + statement.sql.len() + params
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::ids::TxnId;
+
+    use super::*;
+
+    fn running() -> Queue {
+        Queue { status: Status::Running(OriginId(1)), ..Queue::default() }
+    }
+
+    fn write(sql: &str) -> Write {
+        Write { statements: vec![sql.into()], key: None, reply: oneshot::channel().0 }
+    }
+
+    #[test]
+    fn busy_sides_get_equal_time_however_long_their_jobs() {
+        for (client_ms, peer_ms) in [(500, 1), (1, 500), (3, 3)] {
+            let (mut queue, mut spent) = (running(), [0_u64; 2]);
+            for version in 1..=8000 {
+                let id = TxnId { origin: OriginId(2), version };
+                queue.push_replication(Job::Apply(Txn::of_rows(id, 1, vec![], "".into())));
+                queue.push_write(write("")).unwrap();
+            }
+            while spent[0] + spent[1] < 10_000 {
+                let client = matches!(queue.pop().unwrap(), Job::Write(_));
+                let cost = if client { client_ms } else { peer_ms };
+                spent[usize::from(client)] += cost;
+                queue.charge(client, Duration::from_millis(cost));
+                assert!(spent[0].abs_diff(spent[1]) <= 501, "{spent:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn writes_past_the_bounds_are_refused_but_one_large_write_is_not() {
+        let mut queue = running();
+        queue.push_write(write(&" ".repeat(2 * MAX_WRITE_BYTES))).unwrap();
+        assert_eq!(queue.push_write(write("")).unwrap_err().code, Code::Overloaded);
+        queue.pop();
+        (0..MAX_WRITES).for_each(|_| queue.push_write(write("")).unwrap());
+        assert_eq!(queue.push_write(write("")).unwrap_err().code, Code::Overloaded);
+    }
+}

@@ -1,0 +1,142 @@
+//! The SQLite file, the log and the ledger, kept in step.
+//!
+//! Each SQLite commit records how far it has applied the log. The ledger is too large to save
+//! that often, so it is saved now and then with its own position, and the log supplies the rest.
+
+use meshrow_core::control::{Control, Decree};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Position};
+use meshrow_store::Database;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const APPLIED: &str = "applied";
+const LEDGER: &str = "ledger";
+
+/// What a SQLite file says about its log.
+#[derive(Debug, Default)]
+pub struct Bookmarks {
+    pub applied: Position,
+    pub saved: SavedLedger,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SavedLedger<L = Ledger> {
+    pub log_id: u64,
+    pub position: Position,
+    pub ledger: L,
+}
+
+impl Bookmarks {
+    /// Gives `None` for a file that has never been tied to a log.
+    pub fn read(db: &Database) -> Result<Option<Self>, Error> {
+        let (Some(applied), Some(saved)) = (db.meta(APPLIED)?, db.meta(LEDGER)?) else {
+            return Ok(None);
+        };
+        let (applied, saved) = (postcard::from_bytes(&applied)?, postcard::from_bytes(&saved)?);
+        Ok(Some(Self { applied, saved }))
+    }
+
+    /// Says in the open transaction that `db` holds exactly `ledger`, and all of `log`.
+    pub fn write(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
+        let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
+        db.put_meta(LEDGER, &postcard::to_stdvec(&saved)?)?;
+        Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&log.end())?)?)
+    }
+}
+
+pub struct Replica {
+    pub db: Database,
+    pub log: Log,
+    /// Includes the open batch.
+    pub ledger: Ledger,
+    applied: Position,
+    saved: Position,
+    /// Whether the next commit saves the ledger.
+    save: bool,
+}
+
+impl Replica {
+    /// `bookmarks` are the SQLite file's.
+    pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Self {
+        let Bookmarks { applied, saved } = bookmarks;
+        Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save: false }
+    }
+
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    /// Where the log takes over from the saved ledger.
+    pub fn saved(&self) -> Position {
+        self.saved
+    }
+
+    pub fn begin(&mut self) -> Result<(), Error> {
+        Ok(self.db.begin()?)
+    }
+
+    /// Does to the tables what a ready transaction asks, and returns its count of row changes.
+    pub fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
+        match txn.control() {
+            None => self.db.apply_rows(txn.stamp(), txn.rows()),
+            Some(Control::Decree { number, decree: Decree::Schema { change, .. } })
+                if *number > self.ledger.decree_number() =>
+            {
+                self.db.apply_schema(change).map(|_| 0)
+            }
+            Some(_) => Ok(0),
+        }
+    }
+
+    /// Adds a transaction that was carried out to the log's batch and to the ledger.
+    pub fn record(&mut self, txn: &Txn, note: &[u8]) -> Result<(), Error> {
+        self.log.append(txn.id(), &txn.encoded(), note)?;
+        // With this, the saved ledger always has the file's own schema and prune point.
+        self.save |= self.ledger.apply(txn).is_some();
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<(), Error> {
+        Ok(self.log.sync()?)
+    }
+
+    /// Shows the batch to readers. The log must be synced.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        if !self.save {
+            return self.commit_through(self.log.end());
+        }
+        Bookmarks::write(&mut self.db, &self.log, &self.ledger)?;
+        self.db.commit()?;
+        (self.applied, self.saved, self.save) = (self.log.end(), self.log.end(), false);
+        Ok(())
+    }
+
+    /// Commits a batch that has applied the log up to `position`.
+    pub fn commit_through(&mut self, position: Position) -> Result<(), Error> {
+        if position != self.applied {
+            self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;
+        }
+        self.db.commit()?;
+        self.applied = position;
+        Ok(())
+    }
+
+    /// Saves the ledger, between batches.
+    pub fn save_ledger(&mut self) -> Result<(), Error> {
+        if self.saved == self.log.end() {
+            return Ok(());
+        }
+        self.save = true;
+        self.begin()?;
+        self.commit()
+    }
+
+    /// Makes the SQLite file stand without any of the log so far, even after a power cut.
+    pub fn settle(&mut self) -> Result<(), Error> {
+        self.save_ledger()?;
+        Ok(self.db.make_durable()?)
+    }
+}

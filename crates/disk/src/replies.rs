@@ -1,0 +1,103 @@
+//! Replies to writes that carried an `Idempotency-Key`.
+//!
+//! A reply is the note of its transaction's log record, so the two are saved or lost together.
+//! It is looked up in a table that is local to the node, and which replay refills.
+
+use std::io;
+
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::rows::Value;
+use meshrow_store::Database;
+use rusqlite::OptionalExtension;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{Error, Written};
+
+/// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
+pub const REPLIES_KEPT: i64 = 200_000;
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// An idempotency key, with a hash of the statements that it was sent with.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Key {
+    text: String,
+    fingerprint: u128,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note<K> {
+    key: K,
+    txn: Option<TxnId>,
+    token: Stamp,
+    /// As JSON, which is the only form that results have.
+    results: String,
+}
+
+impl Key {
+    pub fn new(text: String, statements: &[Statement]) -> Result<Self, ApiError> {
+        if !(1..=MAX_KEY_BYTES).contains(&text.len()) {
+            let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
+            return Err(ApiError::new(Code::BadRequest, error));
+        }
+        let json = serde_json::to_vec(statements)
+            .map_err(|error| ApiError::new(Code::BadRequest, error))?;
+        Ok(Self { text, fingerprint: xxh3_128(&json) })
+    }
+
+    /// The answer for a request with this key, if the key was used before.
+    pub fn earlier_reply(&self, db: &Database) -> Result<Option<Result<Written, ApiError>>, Error> {
+        let mut find =
+            db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
+        let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
+        let Some(bytes) = found else { return Ok(None) };
+        let Note::<Self> { key, txn, token, results } = postcard::from_bytes(&bytes)?;
+        if key.fingerprint != self.fingerprint {
+            let error = format!(
+                "the Idempotency-Key {:?} was already used for different statements; \
+                 use a new key for each write",
+                self.text
+            );
+            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+        }
+        let results = serde_json::from_str(&results).map_err(io::Error::from)?;
+        Ok(Some(Ok(Written { results, txn, token, repeated: true })))
+    }
+
+    /// The note that goes into the log with the transaction.
+    pub fn note(&self, written: &Written) -> Result<Vec<u8>, Error> {
+        let results = serde_json::to_string(&written.results).map_err(io::Error::from)?;
+        Ok(postcard::to_stdvec(&Note {
+            key: self,
+            txn: written.txn,
+            token: written.token,
+            results,
+        })?)
+    }
+}
+
+pub fn create_table(db: &mut Database) -> Result<(), Error> {
+    Ok(db.connection().execute_batch(
+        "CREATE TABLE IF NOT EXISTS _meshrow_replies (
+             number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL)",
+    )?)
+}
+
+/// Keeps a log record's note, if it has one, in the open batch.
+pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
+    if note.is_empty() {
+        return Ok(());
+    }
+    let key = postcard::take_from_bytes::<Key>(note)?.0.text;
+    db.execute(
+        "INSERT OR REPLACE INTO _meshrow_replies (key, note) VALUES (?, ?)",
+        vec![key.into(), Value::Blob(note.to_vec())],
+    )?;
+    db.execute(
+        "DELETE FROM _meshrow_replies
+         WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
+        vec![REPLIES_KEPT.into()],
+    )?;
+    Ok(())
+}

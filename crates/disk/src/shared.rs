@@ -1,0 +1,111 @@
+//! What the writer shares with other threads.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use meshrow_core::engine::Event;
+use meshrow_core::ids::{Micros, OriginId, Stamp};
+use meshrow_core::ledger::Ledger;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+use crate::queue::{Queue, Status};
+use crate::{Error, Notice, Options, Stats};
+
+pub struct Shared {
+    pub db_path: PathBuf,
+    pub options: Options,
+    pub queue: Mutex<Queue>,
+    /// Signalled when the queue changes.
+    pub wake: Condvar,
+    pub committed: Mutex<Committed>,
+    pub stats: Mutex<Stats>,
+    pub clock_correction: AtomicI64,
+    host: Mutex<Host>,
+}
+
+struct Host {
+    notify: Box<dyn Fn(Notice) + Send>,
+    /// The origin of the engine that the host is running.
+    origin: Option<OriginId>,
+}
+
+/// What readers of the SQLite file can see, and who waits to see more.
+#[derive(Default)]
+pub struct Committed {
+    pub ledger: Ledger,
+    waiters: Vec<(Stamp, oneshot::Sender<()>)>,
+}
+
+impl Shared {
+    pub fn new(db_path: PathBuf, options: Options, notify: Box<dyn Fn(Notice) + Send>) -> Self {
+        Self {
+            db_path,
+            options,
+            queue: Mutex::default(),
+            wake: Condvar::new(),
+            committed: Mutex::default(),
+            stats: Mutex::default(),
+            clock_correction: AtomicI64::new(0),
+            host: Mutex::new(Host { notify, origin: None }),
+        }
+    }
+
+    /// The corrected wall clock.
+    pub fn wall(&self) -> Micros {
+        (self.options.clock)().saturating_add_signed(self.clock_correction.load(Relaxed))
+    }
+
+    /// Tells the host that the engine with `origin`, or none, is to run from now on.
+    pub fn announce(&self, origin: Option<OriginId>, notice: Notice) {
+        let mut host = self.host.lock();
+        host.origin = origin;
+        (host.notify)(notice);
+    }
+
+    /// Passes an event to the engine with `origin`, if it still runs.
+    pub fn emit(&self, origin: OriginId, event: Event) {
+        let host = self.host.lock();
+        if host.origin == Some(origin) {
+            (host.notify)(Notice::Event(event));
+        }
+    }
+
+    /// Makes the writer treat another thread's storage error as its own.
+    pub fn fail(&self, origin: OriginId, error: Error) {
+        let mut queue = self.queue.lock();
+        if queue.is_running(origin) {
+            queue.failure = Some(error);
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        matches!(self.queue.lock().status, Status::Stopping)
+    }
+
+    /// Changes the committed ledger, and wakes those who waited for what it now holds.
+    pub fn advance(&self, change: impl FnOnce(&mut Ledger)) {
+        let Committed { ledger, waiters } = &mut *self.committed.lock();
+        change(ledger);
+        let done = waiters.extract_if(.., |(stamp, tx)| tx.is_closed() || ledger.holds(*stamp));
+        for (_, waiter) in done {
+            let _ = waiter.send(());
+        }
+    }
+}
+
+impl Committed {
+    /// Gives a receiver that fires once the stamp is held, or `None` if it is held already.
+    pub fn wait_for(&mut self, stamp: Stamp) -> Option<oneshot::Receiver<()>> {
+        if self.ledger.holds(stamp) {
+            return None;
+        }
+        if self.waiters.len() == self.waiters.capacity() {
+            self.waiters.retain(|(_, waiter)| !waiter.is_closed());
+        }
+        let (waiter, receiver) = oneshot::channel();
+        self.waiters.push((stamp, waiter));
+        Some(receiver)
+    }
+}

@@ -1,0 +1,138 @@
+//! Joins the pieces of large transactions, which come in any order.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use meshrow_core::ids::TxnId;
+use meshrow_core::txn::{Piece, Txn};
+
+/// A transaction is staged in memory if it is at most this long, and all such fit in the total.
+const IN_MEMORY: usize = 1 << 20;
+const ALL_IN_MEMORY: usize = 16 << 20;
+
+enum Place {
+    Memory(Vec<u8>),
+    /// Unlinked, so that a crash leaves nothing behind.
+    File(File),
+}
+
+struct Stage {
+    /// `None` once anything has gone wrong.
+    place: Option<Place>,
+    total: u32,
+    present: Vec<bool>,
+}
+
+pub struct Staging {
+    dir: PathBuf,
+    stages: HashMap<TxnId, Stage>,
+}
+
+impl Staging {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, stages: HashMap::new() }
+    }
+
+    pub fn stage(&mut self, piece: &Piece) {
+        let mut stage = self.stages.remove(&piece.id).unwrap_or_else(|| Stage {
+            place: self.place(piece.total as usize).ok(),
+            total: piece.total,
+            present: vec![false; piece.count() as usize],
+        });
+        if let Err(error) = stage.put(piece) {
+            tracing::debug!("cannot stage a piece of {:?}: {error}", piece.id);
+            stage.place = None;
+        }
+        self.stages.insert(piece.id, stage);
+    }
+
+    fn place(&self, total: usize) -> io::Result<Place> {
+        let in_memory = self.stages.values().map(|stage| match &stage.place {
+            Some(Place::Memory(bytes)) => bytes.len(),
+            _ => 0,
+        });
+        if total <= IN_MEMORY && total + in_memory.sum::<usize>() <= ALL_IN_MEMORY {
+            return Ok(Place::Memory(vec![0; total]));
+        }
+        tempfile::tempfile_in(&self.dir).map(Place::File)
+    }
+
+    /// Gives the whole transaction, if every piece was kept and they decode as `id`.
+    pub fn assemble(&mut self, id: TxnId) -> Option<Txn> {
+        let stage = self.stages.remove(&id).filter(|stage| !stage.present.contains(&false))?;
+        let bytes = match stage.place? {
+            Place::Memory(bytes) => Bytes::from(bytes),
+            Place::File(file) => meshrow_log::map(&file, 0, stage.total as usize).ok()?,
+        };
+        Txn::decode(bytes).ok().filter(|txn| txn.id() == id)
+    }
+
+    pub fn discard(&mut self, id: TxnId) {
+        self.stages.remove(&id);
+    }
+}
+
+impl Stage {
+    fn put(&mut self, piece: &Piece) -> io::Result<()> {
+        let range = piece.offset()..piece.offset() + piece.data.len();
+        let fits = piece.total == self.total && range.end <= self.total as usize;
+        match (&mut self.place, self.present.get_mut(piece.index as usize).filter(|_| fits)) {
+            (Some(place), Some(present)) => {
+                match place {
+                    Place::Memory(bytes) => bytes[range].copy_from_slice(&piece.data),
+                    Place::File(file) => file.write_all_at(&piece.data, range.start as u64)?,
+                }
+                *present = true;
+                Ok(())
+            }
+            _ => Err(io::Error::other("it does not fit with those before it")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::ids::OriginId;
+
+    use super::*;
+
+    fn pieces_of(len: usize) -> (Txn, Vec<Piece>) {
+        let id = TxnId { origin: OriginId(1), version: 2 };
+        let txn = Txn::of_rows(id, 9, vec![], (0..len).map(|i| (i % 251) as u8).collect());
+        let mut pieces: Vec<_> = txn.pieces(0).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut pieces);
+        (txn, pieces)
+    }
+
+    #[test]
+    fn pieces_in_any_order_and_twice_join_in_memory_or_in_a_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut staging = Staging::new(dir.path().to_owned());
+        for len in [200_000, 3 * IN_MEMORY] {
+            let (txn, pieces) = pieces_of(len);
+            pieces.iter().chain(&pieces[..2]).for_each(|piece| staging.stage(piece));
+            assert!(staging.assemble(txn.id()) == Some(txn));
+        }
+        assert!(staging.stages.is_empty());
+    }
+
+    #[test]
+    fn a_missing_piece_a_foreign_piece_or_a_failed_write_gives_no_transaction() {
+        let (txn, pieces) = pieces_of(3 * IN_MEMORY);
+        let dir = tempfile::tempdir().unwrap();
+        let mut staging = Staging::new(dir.path().to_owned());
+        pieces[1..].iter().for_each(|piece| staging.stage(piece));
+        assert!(staging.assemble(txn.id()).is_none());
+
+        pieces.iter().chain(&pieces_of(4 * IN_MEMORY).1[..1]).for_each(|p| staging.stage(p));
+        assert!(staging.assemble(txn.id()).is_none());
+
+        dir.close().unwrap();
+        pieces.iter().for_each(|piece| staging.stage(piece));
+        assert!(staging.assemble(txn.id()).is_none());
+    }
+}

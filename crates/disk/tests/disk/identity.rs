@@ -1,0 +1,124 @@
+use std::fs;
+use std::path::Path;
+
+use meshrow_core::ids::MemberId;
+use meshrow_disk::{Directory, Disk, Error, Options};
+use tempfile::{TempDir, tempdir};
+
+use crate::host::{Host, card, copy, wait_until};
+
+/// A stopped directory with two rows, a backup of it with one, and its member.
+fn directory_and_backup() -> (TempDir, TempDir, MemberId) {
+    let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    Host::found(dir.path(), Options::default()).write("INSERT INTO t VALUES (1, 1)").unwrap();
+    copy(dir.path(), backup.path());
+    let host = Host::start(dir.path(), Options::default());
+    host.write("INSERT INTO t VALUES (2, 2)").unwrap();
+    (dir, backup, host.opened.member)
+}
+
+/// Opens a directory that must have become a new member, and gives its rows if it kept its state.
+fn rows_as_new_member(dir: &Path, old: MemberId) -> Option<i64> {
+    let host = Host::open(dir, Options::default());
+    assert!(host.opened.member != old && host.opened.new_member && host.opened.warning.is_some());
+    assert!(host.write("DELETE FROM t").is_err());
+    let rows = (!host.opened.ledger.is_empty()).then(|| host.rows());
+    assert_eq!(rows.is_none(), dir.join("set-aside").exists());
+    let member = host.opened.member;
+    drop(host);
+    assert_eq!(Host::open(dir, Options::default()).opened.member, member);
+    assert!(!Directory::lock(dir).unwrap().is_empty().unwrap());
+    rows
+}
+
+#[test]
+fn a_restarted_or_renamed_directory_is_the_same_member_with_a_new_origin() {
+    let (dir, elsewhere, member) = directory_and_backup();
+    let first = Host::open(dir.path(), Options::default()).opened.origin;
+    let moved = elsewhere.path().join("moved");
+    fs::rename(dir.path(), &moved).unwrap();
+    let host = Host::open(&moved, Options::default());
+    assert_eq!((host.opened.member, host.opened.new_member, host.rows()), (member, false, 2));
+    assert_ne!(host.opened.origin, first);
+}
+
+#[test]
+fn a_copy_is_a_new_member() {
+    let (_, backup, member) = directory_and_backup();
+    assert_eq!(rows_as_new_member(backup.path(), member), Some(1));
+}
+
+#[test]
+fn a_backup_poured_into_the_same_files_is_a_new_member() {
+    let (dir, backup, member) = directory_and_backup();
+    copy(backup.path(), dir.path());
+    assert_eq!(rows_as_new_member(dir.path(), member), Some(1));
+}
+
+#[test]
+fn any_one_piece_that_is_old_or_missing_is_caught() {
+    for (piece, old, rows) in [
+        ("data.db", true, Some(2)),
+        ("data.db", false, Some(2)),
+        ("log", true, None),
+        ("log", false, Some(2)),
+        ("identity", true, Some(2)),
+        ("identity", false, Some(2)),
+    ] {
+        let (dir, backup, member) = directory_and_backup();
+        let path = dir.path().join(piece);
+        match old {
+            true => copy(&backup.path().join(piece), &path),
+            false => fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap(),
+        }
+        assert_eq!(rows_as_new_member(dir.path(), member), rows, "{piece}, old: {old}");
+    }
+}
+
+#[test]
+fn a_sqlite_file_from_another_directory_or_of_garbage_is_set_aside() {
+    let (dir, _, member) = directory_and_backup();
+    copy(&directory_and_backup().0.path().join("data.db"), &dir.path().join("data.db"));
+    assert_eq!(rows_as_new_member(dir.path(), member), None);
+
+    let (dir, _, member) = directory_and_backup();
+    fs::write(dir.path().join("data.db"), [7; 9000]).unwrap();
+    assert_eq!(rows_as_new_member(dir.path(), member), None);
+}
+
+#[test]
+fn a_sqlite_file_older_than_the_whole_log_is_set_aside() {
+    let (dir, backup, member) = directory_and_backup();
+    let mut options = Options { log_bytes: Some(1), ..Options::default() };
+    options.log.segment_bytes = 1;
+    let host = Host::start(dir.path(), options);
+    host.write("DELETE FROM t").unwrap();
+    wait_until("the log is cut", || !dir.path().join("log/0000000000000000.log").exists());
+    drop(host);
+    copy(&backup.path().join("data.db"), &dir.path().join("data.db"));
+    assert_eq!(rows_as_new_member(dir.path(), member), None);
+}
+
+#[test]
+fn a_directory_is_founded_once_and_used_by_one_process() {
+    let dir = tempdir().unwrap();
+    drop(Host::open(dir.path(), Options::default()));
+    let locked = Directory::lock(dir.path()).unwrap();
+    assert!(matches!(Directory::lock(dir.path()), Err(Error::Locked(_))));
+    locked.found(card("a"), 1).unwrap();
+    assert!(matches!(locked.found(card("a"), 1), Err(Error::NotEmpty(_))));
+}
+
+#[test]
+fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
+    let dir = tempdir().unwrap();
+    let db = dir.path().join("data.db");
+    rusqlite::Connection::open(&db).unwrap().execute_batch("CREATE TABLE mine (a)").unwrap();
+    let before = fs::read(&db).unwrap();
+    let started = Disk::start(Directory::lock(dir.path()).unwrap(), Options::default(), drop);
+    assert!(matches!(started, Err(Error::Foreign(_))));
+    assert!(fs::read(&db).unwrap() == before);
+
+    fs::write(dir.path().join("identity"), r#"{"format": 2}"#).unwrap();
+    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(2))));
+}

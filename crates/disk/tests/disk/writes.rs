@@ -1,0 +1,130 @@
+use meshrow_api::Code;
+use meshrow_core::control::Control;
+use meshrow_core::engine::{Action, Event, Found, Want};
+use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::txn::Txn;
+use meshrow_disk::Options;
+use tempfile::tempdir;
+
+use crate::host::{Host, block_on, card, copy, wait_until};
+
+/// What the host's log serves of all its origins, past the first `after` versions of each.
+fn serve(host: &Host, after: u64) -> Found {
+    let wants = host.disk.with_ledger(|ledger| {
+        let origins = ledger.origins().iter();
+        origins.map(|(&origin, held)| Want { origin, after, until: held.version }).collect()
+    });
+    host.act(Action::Serve { request: 1, wants, budget_bytes: 1 << 30 });
+    host.expect(|event| if let Event::Served { found, .. } = event { Some(found) } else { None })
+}
+
+fn everything(host: &Host) -> Vec<Txn> {
+    let Found::Txns { txns, remaining_bytes: 0, .. } = serve(host, 0) else { panic!("gone") };
+    txns
+}
+
+#[test]
+fn concurrent_writes_share_batches_and_a_refused_one_spoils_no_other() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let sql = |n: i32| format!("INSERT OR ROLLBACK INTO t VALUES ({}, {n})", n - n % 10 / 9);
+    let pending: Vec<_> = (0..500).map(|n| host.disk.write(vec![sql(n).into()], None)).collect();
+    let outcomes: Vec<_> = pending.into_iter().map(block_on).collect();
+    for (n, outcome) in outcomes.iter().enumerate() {
+        match outcome {
+            Ok(written) => assert!(n % 10 != 9 && host.disk.holds(written.token)),
+            Err(error) => assert_eq!((n % 10, error.code), (9, Code::Constraint)),
+        }
+    }
+    assert_eq!(host.number("SELECT count(*) FROM t WHERE k = v"), 450);
+    assert!(host.notices.try_iter().count() < 450);
+}
+
+#[test]
+fn a_write_that_changes_nothing_makes_no_transaction() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let first = host.write("INSERT INTO t VALUES (1, 1)").unwrap();
+    let second = host.write("DELETE FROM t WHERE k = 2").unwrap();
+    assert_eq!((second.txn, second.token), (None, first.token));
+}
+
+#[test]
+fn a_peer_gets_the_same_tables_from_the_log_and_wakes_those_who_wait_for_a_token() {
+    let (a_dir, b_dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let a = Host::found(a_dir.path(), Options::default());
+    let b = Host::open(b_dir.path(), Options::default());
+    assert_eq!(b.write("SELECT 1").unwrap_err().code, Code::NotReady);
+    a.author(Control::Join { member: b.opened.member, card: card("b") });
+    a.write("INSERT INTO t VALUES (1, randomblob(3000000)), (2, 2)").unwrap();
+    let token = a.write("UPDATE t SET v = 'two' WHERE k = 2").unwrap().token;
+
+    let txns = everything(&a);
+    // Those that come too early are skipped, and so are repeats.
+    for txn in txns.iter().rev().chain(&txns).chain(&txns) {
+        b.act(Action::Apply(txn.clone()));
+    }
+    block_on(b.disk.wait_for(token));
+    assert_eq!(b.readers().digest().unwrap(), a.readers().digest().unwrap());
+    assert!(everything(&b) == txns);
+    b.start_origin();
+    b.write("DELETE FROM t").unwrap();
+}
+
+#[test]
+fn a_transaction_that_cannot_be_applied_is_named_and_holds_up_no_other_origin() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let founder = everything(&host)[0].id().origin;
+    let bad = Txn::of_rows(TxnId { origin: founder, version: 2 }, 5, vec![], vec![255; 9].into());
+    host.act(Action::Apply(bad.clone()));
+    wait_until("it is named", || host.disk.stats().stuck.is_some());
+    host.write("INSERT INTO t VALUES (1, 1)").unwrap();
+    assert!(host.disk.stats().stuck.unwrap().contains(&bad.stamp().to_string()));
+    assert!(!host.disk.holds(Stamp { time: 5, origin: founder }));
+    assert!(!everything(&host).contains(&bad));
+}
+
+#[test]
+fn a_repeated_key_gives_the_first_reply_even_after_the_sqlite_file_lost_it() {
+    let (dir, old) = (tempdir().unwrap(), tempdir().unwrap());
+    drop(Host::found(dir.path(), Options::default()));
+    copy(dir.path(), old.path());
+    let host = Host::start(dir.path(), Options::default());
+    let add = "INSERT INTO t VALUES (1, 1) ON CONFLICT DO UPDATE SET v = v + 1 RETURNING v, x'00'";
+    let first = host.write_keyed("k", add).unwrap();
+    let nothing = host.write_keyed("idle", "DELETE FROM t WHERE k = 2").unwrap();
+    host.write("INSERT INTO t VALUES (2, 0)").unwrap();
+    assert!(!first.repeated && host.write_keyed("k", add).unwrap().repeated);
+    drop(host);
+    copy(&old.path().join("data.db"), &dir.path().join("data.db"));
+
+    let host = Host::open(dir.path(), Options::default());
+    let again = host.write_keyed("k", add).unwrap();
+    assert_eq!((again.results, again.token, again.txn), (first.results, first.token, first.txn));
+    let again = host.write_keyed("idle", "DELETE FROM t WHERE k = 2").unwrap();
+    assert_eq!(again.token, nothing.token);
+    assert_eq!((host.rows(), host.number("SELECT v FROM t WHERE k = 1")), (2, 1));
+
+    let misuse = host.write_keyed("k", "DELETE FROM t").unwrap_err();
+    assert!(misuse.code == Code::Conflict && misuse.error.contains("\"k\""), "{misuse}");
+    assert_eq!(host.write_keyed(&"k".repeat(256), add).unwrap_err().code, Code::BadRequest);
+}
+
+#[test]
+fn the_log_is_cut_to_its_bound_and_what_was_cut_is_gone() {
+    let dir = tempdir().unwrap();
+    let mut options = Options { log_bytes: Some(100_000), ..Options::default() };
+    options.log.segment_bytes = 20_000;
+    let host = Host::found(dir.path(), options.clone());
+    for n in 0..100 {
+        host.write(&format!("INSERT INTO t VALUES ({n}, randomblob(5000))")).unwrap();
+    }
+    wait_until("the log is cut", || (100_000..160_000).contains(&host.disk.stats().log_bytes));
+    assert!(matches!(serve(&host, 0), Found::Gone));
+    assert!(matches!(serve(&host, 92), Found::Txns { txns, .. } if txns.len() == 10));
+    let member = host.opened.member;
+    drop(host);
+    let host = Host::open(dir.path(), options);
+    assert_eq!((host.rows(), host.opened.member), (100, member));
+}

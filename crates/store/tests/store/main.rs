@@ -1,0 +1,8 @@
+//! The store through its public interface.
+
+mod capture;
+mod merge;
+mod node;
+mod property;
+mod readers;
+mod sandbox;

@@ -1,0 +1,122 @@
+//! A store in a temporary directory, with a transaction at a time.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use meshrow_api::{ApiError, Statement};
+use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::rows::{Effect, decode};
+use meshrow_store::{Database, Error, Limits, Local};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+use tempfile::TempDir;
+
+pub struct Node {
+    pub db: Database,
+    pub origin: OriginId,
+    dir: TempDir,
+}
+
+#[derive(Clone, Debug)]
+pub struct Txn {
+    pub stamp: Stamp,
+    pub rows: Bytes,
+    pub deps: Vec<Stamp>,
+}
+
+impl Txn {
+    pub fn effects(&self) -> Vec<Effect> {
+        decode(&self.rows).unwrap()
+    }
+}
+
+/// `N` nodes with the same schema.
+pub fn fleet<const N: usize>(ddl: &str) -> [Node; N] {
+    std::array::from_fn(|index| {
+        let dir = tempfile::tempdir().unwrap();
+        let db = Database::open(&dir.path().join("data.db")).unwrap();
+        let mut node = Node { db, origin: OriginId(index as u64 + 1), dir };
+        node.migrate(ddl);
+        node
+    })
+}
+
+pub fn statements(sql: &[&str]) -> Vec<Statement> {
+    sql.iter().map(|sql| (*sql).into()).collect()
+}
+
+impl Node {
+    pub fn path(&self) -> PathBuf {
+        self.dir.path().join("data.db")
+    }
+
+    pub fn reopen(&mut self) {
+        self.db = Database::open(&self.path()).unwrap();
+    }
+
+    pub fn stamp(&self, time: u64) -> Stamp {
+        Stamp { time, origin: self.origin }
+    }
+
+    pub fn batch<T>(&mut self, work: impl FnOnce(&mut Database) -> T) -> T {
+        self.db.begin().unwrap();
+        let result = work(&mut self.db);
+        self.db.commit().unwrap();
+        result
+    }
+
+    pub fn migrate(&mut self, ddl: &str) {
+        let change = meshrow_schema::plan(self.db.catalog(), &[ddl]).unwrap().encode();
+        assert!(self.batch(|db| db.apply_schema(&change)).unwrap());
+    }
+
+    pub fn run(&mut self, time: u64, sql: &[Statement], limits: Limits) -> Result<Local, ApiError> {
+        let stamp = self.stamp(time);
+        self.batch(|db| db.run_local(sql, stamp, &limits)).map_err(client_error)
+    }
+
+    pub fn write(&mut self, time: u64, sql: &[&str]) -> Txn {
+        let Local { rows, deps, .. } = self.run(time, &statements(sql), Limits::default()).unwrap();
+        Txn { stamp: self.stamp(time), rows, deps }
+    }
+
+    pub fn apply(&mut self, txns: &[&Txn]) {
+        for txn in txns {
+            self.batch(|db| db.apply_rows(txn.stamp, &txn.rows)).unwrap();
+        }
+    }
+
+    pub fn prune(&mut self, point: u64) {
+        while self.batch(|db| db.prune_step(point, 3)).unwrap() {}
+    }
+
+    pub fn rows(&self, table: &str) -> Vec<String> {
+        rows(self.db.connection(), table)
+    }
+}
+
+pub fn client_error(error: Error) -> ApiError {
+    match error {
+        Error::Client(error) => error,
+        other => panic!("not the client's fault: {other}"),
+    }
+}
+
+/// A table's rows in the order that SQLite gives them, with every byte and type showing.
+pub fn rows(conn: &Connection, table: &str) -> Vec<String> {
+    let mut select = conn.prepare_cached(&format!("SELECT * FROM {table}")).unwrap();
+    let show = |value: ValueRef<'_>| match value {
+        ValueRef::Null => "NULL".to_owned(),
+        ValueRef::Integer(number) => number.to_string(),
+        ValueRef::Real(number) => format!("{number:?}"),
+        ValueRef::Text(bytes) => format!("'{}'", bytes.escape_ascii()),
+        ValueRef::Blob(bytes) => format!("x'{}'", bytes.escape_ascii()),
+    };
+    let mut found = select.query([]).unwrap();
+    let mut rows = Vec::new();
+    while let Some(row) = found.next().unwrap() {
+        let cells: Vec<_> = (0..).map_while(|index| row.get_ref(index).ok()).map(show).collect();
+        rows.push(cells.join(" "));
+    }
+    rows
+}

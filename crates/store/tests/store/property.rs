@@ -1,0 +1,301 @@
+//! Random SQL on several stores, with any delivery order, duplicates, pruning, restarts and merges
+//! of whole files.
+//!
+//! After each step a store must equal plain SQLite replaying the effects that it holds in stamp
+//! order, and each local transaction must do just what plain SQLite does with the same SQL.
+//! `MESHROW_SEEDS=100..5000` runs other seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fastrand::Rng;
+use meshrow_core::ids::Stamp;
+use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_schema::{Catalog, Table};
+use meshrow_store::Limits;
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+
+use crate::node::{Node, Txn, fleet, rows, statements};
+
+const SCHEMA: &str = "
+    CREATE TABLE loose (k PRIMARY KEY, a, b NOT NULL DEFAULT 5, c REAL);
+    CREATE TABLE named (a TEXT, k TEXT COLLATE NOCASE PRIMARY KEY, twice AS (a || a),
+                        b INTEGER CHECK (b IS NOT 2), both AS (a || b) STORED, c BLOB);
+    CREATE INDEX named_by_both ON named (both);
+    CREATE TABLE pairs (k TEXT, j INTEGER, a NUMERIC, b, c, PRIMARY KEY (j DESC, k COLLATE RTRIM));
+    CREATE INDEX pairs_by_a ON pairs (a) WHERE b IS NOT NULL;
+    CREATE TABLE members (k, j, PRIMARY KEY (k, j));";
+const TABLES: [(&str, &[&str], &[&str]); 4] = [
+    ("loose", &["k"], &["a", "b", "c"]),
+    ("named", &["k"], &["a", "b", "c"]),
+    ("pairs", &["k", "j"], &["a", "b", "c"]),
+    ("members", &["k", "j"], &[]),
+];
+const KEYS: &[&str] = &["1", "1.0", "'a'", "'A'", "'a '", "x'61'"];
+const VALUES: &[&str] =
+    &["NULL", "0", "2", "-0.0", "2.5", "'3'", "'text'", "x''", "CAST(x'ff' AS TEXT)", "1 << 62"];
+
+fn pick<'a>(rng: &mut Rng, choices: &[&'a str]) -> &'a str {
+    choices[rng.usize(..choices.len())]
+}
+
+fn random_value(rng: &mut Rng, column: &str) -> String {
+    match column {
+        "k" => pick(rng, KEYS).into(),
+        "j" => rng.u8(1..3).to_string(),
+        _ if rng.bool() => rng.u16(..).to_string(),
+        _ => pick(rng, VALUES).into(),
+    }
+}
+
+fn random_statement(rng: &mut Rng) -> String {
+    let (table, key, others) = TABLES[rng.usize(..TABLES.len())];
+    let mut columns = key.to_vec();
+    columns.extend(others.iter().filter(|_| rng.u8(..4) > 0));
+    let mut row = || columns.iter().map(|c| random_value(rng, c)).collect::<Vec<_>>().join(", ");
+    let rows = [row(), row(), row()].map(|row| format!("({row})"))[..rng.usize(1..4)].join(", ");
+    let mut assigned: Vec<_> = others.iter().copied().filter(|_| rng.bool()).collect();
+    if assigned.is_empty() || rng.u8(..8) == 0 {
+        assigned.push(pick(rng, key));
+    }
+    let assignment = |column: &&str| match rng.u8(..6) {
+        0 => format!("{column} = {column}"),
+        1 => format!("{column} = {column} + 1"),
+        _ => format!("{column} = {}", random_value(rng, column)),
+    };
+    let sets = assigned.iter().map(assignment).collect::<Vec<_>>().join(", ");
+    let filter = match rng.u8(..4) {
+        0 => String::new(),
+        1 => format!("WHERE k IN (SELECT k FROM {})", TABLES[rng.usize(..4)].0),
+        _ => format!("WHERE k = {}", pick(rng, KEYS)),
+    };
+    let or = pick(rng, &["", "OR IGNORE", "OR REPLACE", "OR REPLACE", "OR FAIL", "OR ROLLBACK"]);
+    let (columns, returning) = (columns.join(", "), pick(rng, &["", "", "RETURNING *"]));
+    let insert = format!("INSERT {or} INTO {table} ({columns})");
+    match rng.u8(..10) {
+        0..2 => format!("{insert} VALUES {rows} {returning}"),
+        2..4 => format!("{insert} VALUES {rows} ON CONFLICT DO UPDATE SET {sets} {returning}"),
+        4 => format!("{insert} SELECT {columns} FROM {table} {filter}"),
+        5..8 => format!("UPDATE {or} {table} SET {sets} {filter} {returning}"),
+        _ => format!("DELETE FROM {table} {filter} {returning}"),
+    }
+}
+
+/// SQLite with the users' tables and nothing of ours.
+struct Plain {
+    conn: Connection,
+    catalog: Catalog,
+}
+
+impl Plain {
+    fn new(catalog: Catalog) -> Self {
+        let conn = Connection::open_in_memory().unwrap();
+        conn.set_prepared_statement_cache_capacity(200);
+        catalog.statements().for_each(|sql| conn.execute_batch(sql).unwrap());
+        Self { conn, catalog }
+    }
+
+    fn replay<'a>(&self, txns: impl Iterator<Item = &'a Txn>) {
+        for (table, ..) in TABLES {
+            self.conn.execute(&format!("DELETE FROM {table}"), []).unwrap();
+        }
+        for effect in txns.flat_map(Txn::effects) {
+            let sql = effect_sql(self.catalog.table_by_id(effect.table).unwrap(), &effect);
+            let values = effect.cells.iter().map(|cell| &cell.1).chain(&effect.key).map(parameter);
+            self.conn
+                .prepare_cached(&sql)
+                .unwrap()
+                .execute(rusqlite::params_from_iter(values))
+                .unwrap();
+        }
+    }
+
+    /// Says whether the transaction committed.
+    fn run(&self, sql: &[&str]) -> bool {
+        self.conn.execute_batch("BEGIN").unwrap();
+        let run = |sql: &&str| self.conn.prepare(sql)?.query([])?.next().map(drop);
+        let committed = sql.iter().try_for_each(run).is_ok();
+        if !self.conn.is_autocommit() {
+            self.conn.execute_batch(if committed { "COMMIT" } else { "ROLLBACK" }).unwrap();
+        }
+        committed
+    }
+
+    fn assert_equals(&self, node: &Node, what: impl std::fmt::Debug) {
+        for (table, ..) in TABLES {
+            assert_eq!(node.rows(table), rows(&self.conn, table), "{table} after {what:?}");
+        }
+    }
+}
+
+fn effect_sql(table: &Table, effect: &Effect) -> String {
+    let name = |id| table.column_by_id(id).unwrap().name.as_str();
+    let cells: Vec<_> = effect.cells.iter().map(|cell| name(cell.0)).collect();
+    let key = table
+        .key
+        .iter()
+        .map(|part| format!("{} = ? COLLATE {}", name(part.column), part.collation));
+    let filter = key.collect::<Vec<_>>().join(" AND ");
+    match effect.op {
+        Op::Insert => {
+            let all = [cells, table.key.iter().map(|part| name(part.column)).collect()].concat();
+            let marks = vec!["?"; all.len()].join(", ");
+            format!("REPLACE INTO {} ({}) VALUES ({marks})", table.name, all.join(", "))
+        }
+        Op::Update => {
+            format!("UPDATE {} SET {} = ? WHERE {filter}", table.name, cells.join(" = ?, "))
+        }
+        Op::Delete => format!("DELETE FROM {} WHERE {filter}", table.name),
+    }
+}
+
+fn parameter(value: &Value) -> ValueRef<'_> {
+    match value {
+        Value::Null => ValueRef::Null,
+        Value::Integer(number) => ValueRef::Integer(*number),
+        Value::Real(number) => ValueRef::Real(*number),
+        Value::Text(bytes) => ValueRef::Text(bytes),
+        Value::Blob(bytes) => ValueRef::Blob(bytes),
+    }
+}
+
+const NODES: usize = 3;
+
+struct World {
+    rng: Rng,
+    nodes: [Node; NODES],
+    plain: Plain,
+    txns: BTreeMap<Stamp, Txn>,
+    held: [BTreeSet<Stamp>; NODES],
+    clocks: [u64; NODES],
+    pruned: [u64; NODES],
+    /// Whether deliveries wait as the protocol makes them. The rule itself needs no order.
+    causal: bool,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let nodes = fleet(SCHEMA);
+        let mut rng = Rng::with_seed(seed);
+        Self {
+            plain: Plain::new(Catalog::clone(nodes[0].db.catalog())),
+            nodes,
+            txns: BTreeMap::new(),
+            held: Default::default(),
+            clocks: std::array::from_fn(|_| rng.u64(..20)),
+            pruned: [0; NODES],
+            causal: rng.bool(),
+            rng,
+        }
+    }
+
+    fn replay(&self, at: usize) {
+        self.plain.replay(self.held[at].iter().map(|stamp| &self.txns[stamp]));
+    }
+
+    fn hold(&mut self, at: usize, stamp: Stamp) {
+        self.held[at].insert(stamp);
+        self.clocks[at] = self.clocks[at].max(stamp.time);
+    }
+
+    fn write(&mut self, at: usize) -> &'static str {
+        let count = self.rng.usize(1..4);
+        let sql: Vec<_> = (0..count).map(|_| random_statement(&mut self.rng)).collect();
+        let sql: Vec<_> = sql.iter().map(String::as_str).collect();
+        self.replay(at);
+        self.clocks[at] += self.rng.u64(1..4);
+        let stamp = self.nodes[at].stamp(self.clocks[at]);
+        let local = self.nodes[at].run(stamp.time, &statements(&sql), Limits::default());
+        assert_eq!(local.is_ok(), self.plain.run(&sql), "{sql:?}: {local:?}");
+        self.plain.assert_equals(&self.nodes[at], &sql);
+        let Ok(local) = local else { return "refused" };
+        self.txns.insert(stamp, Txn { stamp, rows: local.rows, deps: local.deps });
+        self.hold(at, stamp);
+        "written"
+    }
+
+    fn deliver(&mut self, at: usize) -> &'static str {
+        let held = &self.held[at];
+        let ready = |txn: &&Txn| {
+            let earlier = self.txns.range(..txn.stamp).map(|(stamp, _)| stamp);
+            let mut needed = earlier.filter(|s| s.origin == txn.stamp.origin).chain(&txn.deps);
+            !self.causal || needed.all(|stamp| held.contains(stamp))
+        };
+        let again = self.rng.u8(..5) == 0;
+        let choices = self.txns.values().filter(|txn| txn.stamp.time > self.pruned[at]);
+        let choices = choices.filter(|txn| held.contains(&txn.stamp) == again).filter(ready);
+        let Some(txn) = self.rng.choice(choices.cloned().collect::<Vec<_>>()) else {
+            return "idle";
+        };
+        self.nodes[at].apply(&[&txn]);
+        self.hold(at, txn.stamp);
+        if again { "repeated" } else { "delivered" }
+    }
+
+    /// Prunes as far as every node holds everything and will write nothing more.
+    fn prune(&mut self, at: usize) -> &'static str {
+        let unspread = self.txns.keys().find(|s| !self.held.iter().all(|held| held.contains(s)));
+        let point = self.clocks.into_iter().chain(unspread.map(|stamp| stamp.time - 1)).min();
+        let (point, budget) = (point.unwrap(), self.rng.usize(1..30));
+        let before = self.nodes[at].db.markers();
+        self.nodes[at].batch(|db| db.prune_step(point, budget)).unwrap();
+        self.pruned[at] = point;
+        if self.nodes[at].db.markers() < before { "pruned markers" } else { "pruned" }
+    }
+
+    /// Merges another node's file into this one's, as catching up from a snapshot does.
+    fn absorb(&mut self, at: usize) -> &'static str {
+        let from = (at + self.rng.usize(1..NODES)) % NODES;
+        let [ours, theirs] = self.nodes.get_disjoint_mut([at, from]).unwrap();
+        let lacking = |stamp| !self.held[at].contains(&stamp);
+        ours.batch(|db| {
+            theirs.db.for_each_remembered(lacking, |s, effect| db.apply_effect(s, effect))
+        })
+        .unwrap();
+        self.held[from].clone().into_iter().for_each(|stamp| self.hold(at, stamp));
+        "absorbed"
+    }
+
+    fn step(&mut self, at: usize) -> &'static str {
+        match self.rng.u8(..40) {
+            0..13 => self.write(at),
+            13..34 => self.deliver(at),
+            34..38 => self.prune(at),
+            38 => self.absorb(at),
+            _ => {
+                self.nodes[at].reopen();
+                "restarted"
+            }
+        }
+    }
+}
+
+#[test]
+fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
+    let seeds = std::env::var("MESHROW_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").expect("MESHROW_SEEDS is FIRST..END");
+    let mut reached = BTreeMap::new();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        for _ in 0..250 {
+            let at = world.rng.usize(..NODES);
+            let what = world.step(at);
+            world.replay(at);
+            world.plain.assert_equals(&world.nodes[at], what);
+            *reached.entry(what).or_insert(0) += 1;
+        }
+        world.plain.replay(world.txns.values());
+        for (node, held) in world.nodes.iter_mut().zip(&world.held) {
+            let missing = world.txns.values().filter(|txn| !held.contains(&txn.stamp));
+            node.apply(&missing.collect::<Vec<_>>());
+            node.prune(u64::MAX);
+            world.plain.assert_equals(node, "the end");
+            assert_eq!(node.db.markers(), 0);
+        }
+    }
+    println!("{reached:?}");
+    for path in ["written", "refused", "repeated", "pruned markers", "absorbed", "restarted"] {
+        assert!(reached.contains_key(path), "no step was {path}");
+    }
+}

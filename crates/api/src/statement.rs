@@ -31,6 +31,15 @@ impl Default for Params {
     }
 }
 
+impl Params {
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Positional(values) => values.is_empty(),
+            Self::Named(values) => values.is_empty(),
+        }
+    }
+}
+
 impl Statement {
     pub fn new(sql: impl Into<String>, params: impl IntoIterator<Item = Value>) -> Self {
         Self { sql: sql.into(), params: Params::Positional(params.into_iter().collect()) }
@@ -51,9 +60,10 @@ impl From<String> for Statement {
 
 impl Serialize for Statement {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.params {
-            Params::Positional(values) if values.is_empty() => self.sql.serialize(serializer),
-            params => (&self.sql, params).serialize(serializer),
+        if self.params.is_empty() {
+            self.sql.serialize(serializer)
+        } else {
+            (&self.sql, &self.params).serialize(serializer)
         }
     }
 }

@@ -18,6 +18,9 @@ pub struct WriteReply {
     /// Pass as `?after=` to any node to read this write there.
     #[serde(default)]
     pub token: String,
+    /// What to know about how a migration's DDL will behave.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
 }
 
 /// What one statement of a transaction did.

@@ -28,6 +28,8 @@ struct Cli {
 enum Command {
     /// Run a node
     Node(node::Args),
+    /// Found a fleet in an empty directory, once
+    Init(node::Args),
     /// Run a stand-in fleet on this machine, and break it
     Fleet(fleet::Args),
     /// Run a read-only statement and print its rows
@@ -60,6 +62,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Member(args) => member::run(args),
         Command::Stranded(args) => stranded::run(args),
         Command::Completions(args) => completions::run(args),
+        Command::Init(args) => node::init(args),
     }
 }
 

@@ -1,8 +1,37 @@
-//! `meshrow node`.
+//! `meshrow node` and `meshrow init`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::io::{IsTerminal, stderr};
 
-pub fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!("this build cannot run a node")
+use meshrow_node::LogFormat;
+pub use meshrow_node::Options as Args;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.resolve()?;
+    start_logs(config.log_format)?;
+    meshrow_node::run(config)
+}
+
+pub fn init(args: Args) -> anyhow::Result<()> {
+    let config = args.resolve()?;
+    start_logs(config.log_format)?;
+    meshrow_node::init(&config)
+}
+
+/// Logs to standard error, at the levels in `MESHROW_LOG`.
+fn start_logs(format: LogFormat) -> anyhow::Result<()> {
+    let levels = match std::env::var("MESHROW_LOG") {
+        Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("MESHROW_LOG: {error}"))?,
+        Err(_) => Targets::new().with_default(LevelFilter::INFO),
+    };
+    // A log on a full disk must not take the node down.
+    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
+    let logs = tracing_subscriber::registry().with(levels);
+    match format {
+        LogFormat::Text => logs.with(lines.with_ansi(stderr().is_terminal())).init(),
+        LogFormat::Json => logs.with(lines.json().flatten_event(true)).init(),
+    }
+    Ok(())
 }

@@ -125,6 +125,11 @@ impl Engine {
         self.inbox.backlog_bytes()
     }
 
+    /// Whether it answers although no peer has been heard since it started.
+    pub fn is_alone(&self) -> bool {
+        self.alone
+    }
+
     /// Whether peers' transactions arrive faster than the writer takes them.
     pub fn is_overloaded(&self) -> bool {
         self.inbox.is_writer_busy() && !self.inbox.is_empty()

@@ -1,0 +1,248 @@
+//! A node's settings, from flags, the environment and one TOML file, in that order of priority.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::BoolishValueParser;
+use serde::Deserialize;
+
+use crate::seeds::Seed;
+
+const DEFAULT_DIR: &str = "meshrow-data";
+const DEFAULT_HTTP: SocketAddr = loopback(7480);
+const DEFAULT_PEER: SocketAddr = loopback(7481);
+const MAX_DEFAULT_THREADS: usize = 8;
+const MAX_LABEL_BYTES: usize = 128;
+
+const fn loopback(port: u16) -> SocketAddr {
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), port)
+}
+
+/// Settings as given, each one optional. The file's keys are the flags' names with underscores.
+#[derive(Clone, Default, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// A TOML file of these settings; flags and the environment win over it
+    #[arg(long, env = "MESHROW_CONFIG", value_name = "FILE")]
+    #[serde(skip)]
+    pub config: Option<PathBuf>,
+
+    /// The data directory [default: ./meshrow-data]
+    #[arg(long, env = "MESHROW_DIR")]
+    pub dir: Option<PathBuf>,
+
+    /// This node's name in status and logs [default: the host's name]
+    #[arg(long, env = "MESHROW_NAME")]
+    pub name: Option<String>,
+
+    /// A name shared by nodes that are close to each other
+    #[arg(long, env = "MESHROW_REGION")]
+    pub region: Option<String>,
+
+    /// Where to listen for HTTP clients [default: 127.0.0.1:7480]
+    #[arg(long, env = "MESHROW_HTTP", value_name = "ADDR")]
+    pub http: Option<SocketAddr>,
+
+    /// Where to listen for peers [default: 127.0.0.1:7481]
+    #[arg(long, env = "MESHROW_PEER", value_name = "ADDR")]
+    pub peer: Option<SocketAddr>,
+
+    /// The address at which peers reach this node [default: that of --peer]
+    #[arg(long, env = "MESHROW_ADVERTISE", value_name = "ADDR")]
+    pub advertise: Option<SocketAddr>,
+
+    /// The peer address or DNS name of any node of the fleet (repeatable)
+    #[arg(long = "seed", env = "MESHROW_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub seeds: Vec<Seed>,
+
+    /// The fleet's secret
+    #[arg(long, env = "MESHROW_SECRET", hide_env_values = true)]
+    pub secret: Option<String>,
+
+    /// A file that holds the fleet's secret
+    #[arg(long, env = "MESHROW_SECRET_FILE", value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+
+    /// Make writes strict unless a request says otherwise
+    #[arg(long, env = "MESHROW_STRICT", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub strict: Option<bool>,
+
+    /// Retire a member once it has been down this long. This can strand its writes
+    #[arg(long, env = "MESHROW_RETIRE_AFTER_SECONDS", value_name = "SECONDS")]
+    pub retire_after_seconds: Option<NonZeroU32>,
+
+    /// Threads that serve clients [default: the cores, up to 8]
+    #[arg(long, env = "MESHROW_CLIENT_THREADS", value_name = "N")]
+    pub client_threads: Option<NonZeroUsize>,
+
+    /// How to print logs [default: text]
+    #[arg(long, env = "MESHROW_LOG_FORMAT", value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+
+    /// For tests: delay, cap and cut this node's peer links as this file says
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub links: Option<PathBuf>,
+}
+
+/// How log lines are printed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Checked settings, with defaults filled in.
+#[derive(Clone)]
+pub struct Config {
+    pub dir: PathBuf,
+    pub name: String,
+    /// Empty if none was given.
+    pub region: String,
+    pub http: SocketAddr,
+    pub peer: SocketAddr,
+    pub advertise: Option<SocketAddr>,
+    pub seeds: Vec<Seed>,
+    /// The secret that was given. Without one, the node uses the secret in its directory.
+    pub secret: Option<String>,
+    pub strict: bool,
+    pub retire_after: Option<Duration>,
+    pub client_threads: usize,
+    pub log_format: LogFormat,
+    pub links: Option<PathBuf>,
+}
+
+impl Options {
+    /// Merges in the file, fills in defaults and checks the result.
+    pub fn resolve(self) -> Result<Config> {
+        let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
+        let secret = match self.given_secret()? {
+            None => file.given_secret()?,
+            secret => secret,
+        };
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let config = Config {
+            dir: std::path::absolute(self.dir.or(file.dir).unwrap_or_else(|| DEFAULT_DIR.into()))
+                .context("`dir` is not a usable path")?,
+            name: self.name.or(file.name).unwrap_or_else(host_name),
+            region: self.region.or(file.region).unwrap_or_default(),
+            http: self.http.or(file.http).unwrap_or(DEFAULT_HTTP),
+            peer: self.peer.or(file.peer).unwrap_or(DEFAULT_PEER),
+            advertise: self.advertise.or(file.advertise),
+            seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
+            secret,
+            strict: self.strict.or(file.strict).unwrap_or(false),
+            retire_after: (self.retire_after_seconds.or(file.retire_after_seconds))
+                .map(|seconds| Duration::from_secs(seconds.get().into())),
+            client_threads: (self.client_threads.or(file.client_threads))
+                .map_or(cores.min(MAX_DEFAULT_THREADS), NonZeroUsize::get),
+            log_format: self.log_format.or(file.log_format).unwrap_or_default(),
+            links: self.links,
+        };
+        config.check()?;
+        Ok(config)
+    }
+
+    /// Reads a TOML file. Its relative paths start at its own directory.
+    fn read(path: &Path) -> Result<Self> {
+        let mut file: Self = toml::from_str(&read_text(path)?)
+            .with_context(|| format!("{} is not a valid configuration", path.display()))?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        for relative in [&mut file.dir, &mut file.secret_file].into_iter().flatten() {
+            *relative = base.join(&relative);
+        }
+        Ok(file)
+    }
+
+    fn given_secret(&self) -> Result<Option<String>> {
+        match (&self.secret, &self.secret_file) {
+            (Some(_), Some(_)) => bail!("give `secret` or `secret-file`, not both"),
+            (None, Some(path)) => read_text(path).map(Some),
+            (secret, None) => Ok(secret.clone()),
+        }
+    }
+}
+
+impl Config {
+    fn check(&self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "`name` is empty");
+        for (setting, label) in [("name", &self.name), ("region", &self.region)] {
+            ensure!(
+                label.len() <= MAX_LABEL_BYTES && !label.contains(char::is_control),
+                "`{setting}` must be at most {MAX_LABEL_BYTES} bytes, without control characters"
+            );
+        }
+        ensure!(
+            self.http != self.peer || self.http.port() == 0,
+            "`http` and `peer` are both {}: give each its own port",
+            self.http
+        );
+        let reachable = self.advertise.unwrap_or(self.peer);
+        ensure!(
+            !reachable.ip().is_unspecified(),
+            "peers cannot dial {reachable}: set `advertise` to an address at which they reach this node"
+        );
+        ensure!(self.advertise.is_none_or(|addr| addr.port() != 0), "`advertise` needs a port");
+        Ok(())
+    }
+}
+
+/// Reads a text file without the byte order mark that some editors add.
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_file(text: &str, options: Options) -> (tempfile::TempDir, Result<Config>) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("meshrow.toml");
+        std::fs::write(&path, text).unwrap();
+        (dir, Options { config: Some(path), ..options }.resolve())
+    }
+
+    #[test]
+    fn flags_win_over_the_file_and_the_file_over_defaults() {
+        let text = "\u{feff}# A node\r\nname = 'a'\r\nstrict = true\r\ndir = 'data'\r\n\
+                    seeds = ['db.internal:7481']\r\nsecret_file = 'missing'";
+        let flags =
+            Options { name: Some("b".into()), secret: Some("s".into()), ..Options::default() };
+        let (dir, config) = with_file(text, flags);
+        let config = config.unwrap();
+        assert_eq!((config.name.as_str(), config.strict, config.http), ("b", true, DEFAULT_HTTP));
+        assert_eq!(config.dir, dir.path().join("data"));
+        assert_eq!(config.seeds, ["db.internal:7481".parse().unwrap()]);
+        assert_eq!(config.secret.as_deref(), Some("s"));
+    }
+
+    #[test]
+    fn a_bad_file_is_refused_with_the_cause() {
+        for (text, cause) in [
+            ("nmae = 'a'", "unknown field `nmae`"),
+            ("links = 'links.json'", "unknown field `links`"),
+            ("http = '7480'", "line 1"),
+            ("seeds = ['db.internal:port']", "HOST:PORT"),
+            ("peer = '0.0.0.0:7481'", "set `advertise`"),
+            ("peer = '127.0.0.1:7480'", "its own port"),
+            ("secret = 'a'\nsecret_file = 'b'", "not both"),
+            ("secret_file = 'missing'", "cannot read"),
+        ] {
+            let error = format!("{:#}", with_file(text, Options::default()).1.err().unwrap());
+            assert!(error.contains(cause), "{text}: {error}");
+        }
+    }
+}

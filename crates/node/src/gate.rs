@@ -1,0 +1,124 @@
+//! Decides whether a node may answer reads and take writes.
+
+use meshrow_api::{Health, State};
+use meshrow_core::engine;
+
+/// What the node's parts have said about themselves.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Gate {
+    /// `None` while the directory is not open.
+    engine: Option<engine::State>,
+    /// The node has caught up in this run, so its file holds all that it ever showed.
+    caught_up: bool,
+    /// The storage error that the node has not recovered from yet.
+    failure: Option<String>,
+    /// No peer has been heard since the engine started.
+    alone: bool,
+    stopping: bool,
+}
+
+impl Gate {
+    pub fn opened(&mut self) {
+        self.engine = Some(engine::State::Waiting);
+    }
+
+    pub fn failed(&mut self, cause: String) {
+        self.engine = None;
+        self.failure = Some(cause);
+    }
+
+    pub fn moved(&mut self, state: engine::State) {
+        self.engine = Some(state);
+        match state {
+            engine::State::Ready => (self.caught_up, self.failure) = (true, None),
+            engine::State::Outcast | engine::State::Joining => self.caught_up = false,
+            engine::State::Waiting | engine::State::CatchingUp => {}
+        }
+    }
+
+    pub fn set_alone(&mut self, alone: bool) {
+        self.alone = alone;
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.alone
+    }
+
+    pub fn stop(&mut self) {
+        self.stopping = true;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping
+    }
+
+    pub fn admits_reads(&self) -> bool {
+        self.caught_up && !self.stopping
+    }
+
+    pub fn admits_writes(&self) -> bool {
+        self.engine == Some(engine::State::Ready) && !self.stopping
+    }
+
+    pub fn health(&self) -> Health {
+        use engine::State::{CatchingUp, Joining, Outcast, Ready, Waiting};
+        let (state, reason) = match (self.engine, &self.failure) {
+            _ if self.stopping => (State::Stopping, "it is shutting down".into()),
+            (Some(Ready), _) if self.alone => {
+                (State::Alone, "no peer has answered it since it started".into())
+            }
+            (Some(Ready), _) => return Health { state: State::Ready, reason: None },
+            (_, Some(cause)) if self.caught_up => {
+                (State::ReadOnly, format!("it is recovering from a storage error: {cause}"))
+            }
+            _ if self.caught_up => (State::ReadOnly, "it is rejoining its peers".into()),
+            (None, Some(cause)) => (State::Starting, format!("its storage failed: {cause}")),
+            (None, None) => (State::Starting, "it is opening its data directory".into()),
+            (Some(Waiting), _) => (State::Starting, "no peer has answered it yet".into()),
+            (Some(CatchingUp), _) => (State::CatchingUp, "it is catching up with its peers".into()),
+            (Some(Joining), _) => {
+                (State::CatchingUp, "it is waiting to be recorded as a member".into())
+            }
+            (Some(Outcast), _) => {
+                (State::CatchingUp, "it was retired, and is starting again from a snapshot".into())
+            }
+        };
+        Health { state, reason: Some(reason) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admits(gate: &Gate) -> (bool, bool) {
+        (gate.admits_reads(), gate.admits_writes())
+    }
+
+    #[test]
+    fn reads_go_on_through_a_storage_error_only_once_the_node_has_caught_up() {
+        let mut gate = Gate::default();
+        gate.opened();
+        gate.moved(engine::State::CatchingUp);
+        gate.failed("disk full".into());
+        assert_eq!(admits(&gate), (false, false));
+
+        gate.opened();
+        gate.moved(engine::State::Ready);
+        assert_eq!(admits(&gate), (true, true));
+
+        gate.failed("disk full".into());
+        gate.opened();
+        assert_eq!(admits(&gate), (true, false));
+        assert!(gate.health().reason.unwrap().contains("disk full"));
+    }
+
+    #[test]
+    fn an_outcast_answers_nothing_until_it_is_ready_again() {
+        let mut gate = Gate::default();
+        gate.moved(engine::State::Ready);
+        gate.moved(engine::State::Outcast);
+        gate.opened();
+        assert_eq!(admits(&gate), (false, false));
+    }
+}

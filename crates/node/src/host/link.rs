@@ -1,0 +1,97 @@
+//! How other threads talk to the engine's thread.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshrow_core::control::Decree;
+use meshrow_core::council::Refusal;
+use meshrow_core::engine::{Channel, Event, Lane};
+use meshrow_core::ids::{Micros, TxnId};
+use meshrow_disk::Notice;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Running;
+
+/// What reaches the host, besides frames.
+pub(crate) enum Input {
+    Disk(Notice),
+    Seeds(Vec<SocketAddr>),
+    /// Dropped without a call while there is no engine.
+    Call(Box<dyn FnOnce(&mut Running) + Send>),
+}
+
+/// The sending end of the host's inputs. Each sender bounds its own, so the channel need not.
+#[derive(Clone)]
+pub(crate) struct Link(mpsc::UnboundedSender<Input>);
+
+impl Link {
+    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Input>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    pub fn send(&self, input: Input) {
+        // Once the host has stopped, dropping the input tells any caller so.
+        let _ = self.0.send(input);
+    }
+
+    /// Gives `None` if there is no engine, or if it is replaced before it answers.
+    async fn ask<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Running, oneshot::Sender<T>) + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Input::Call(Box::new(|running| call(running, reply))));
+        answer.await.ok()
+    }
+
+    /// Runs `look` on the engine's thread, so it must be short.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Running) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.ask(|running, reply| drop(reply.send(look(running)))).await
+    }
+
+    /// Whether enough other members synced the transaction in time, and how many did.
+    pub async fn confirm(
+        &self,
+        txn: TxnId,
+        other_region: bool,
+        timeout: Duration,
+    ) -> Option<(bool, usize)> {
+        let timeout = timeout.as_micros() as Micros;
+        self.ask(move |running, reply| {
+            let request = running.confirming.add(reply);
+            running.handle(Event::Confirm { request, txn, other_region, timeout });
+        })
+        .await
+    }
+
+    pub async fn propose(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
+        self.decide(timeout, |request, timeout| Event::Propose { request, decree, timeout }).await
+    }
+
+    pub async fn force(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
+        self.decide(timeout, |request, timeout| Event::Force { request, decree, timeout }).await
+    }
+
+    async fn decide(
+        &self,
+        timeout: Duration,
+        event: impl FnOnce(u64, Micros) -> Event + Send + 'static,
+    ) -> Result<u64, Refusal> {
+        let outcome = self.ask(move |running, reply| {
+            let request = running.deciding.add(reply);
+            running.handle(event(request, timeout.as_micros() as Micros));
+        });
+        outcome.await.unwrap_or(Err(Refusal::Undecided))
+    }
+
+    /// Sends a message to a peer on the operator's channel, best effort.
+    pub fn carry(&self, to: SocketAddr, payload: Bytes) {
+        let event = Event::Carry { to, lane: Lane::Live, channel: Channel::Operator, payload };
+        self.send(Input::Call(Box::new(|running| running.handle(event))));
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
+
+mod link;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshrow_core::control::Card;
+use meshrow_core::council::Refusal;
+use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, Lane};
+use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
+use meshrow_disk::{Notice, Opened, Run};
+use meshrow_net::{Events, Transport};
+use tokio::sync::{mpsc, oneshot};
+
+pub(crate) use self::link::{Input, Link};
+use crate::clock::Clock;
+use crate::gate::Gate;
+use crate::{Node, Seed};
+
+/// Inputs handled before the transport's tasks get the thread, to send what those produced.
+const BATCH: usize = 32;
+const WARNING_GAP: Micros = 5 * SECOND;
+
+pub(crate) struct Host {
+    node: Node,
+    transport: Transport,
+    card: Card,
+    clock: Clock,
+    seeds: Vec<SocketAddr>,
+    /// `None` while the directory is not open.
+    running: Option<Running>,
+    next_warning: Micros,
+}
+
+/// One engine, from the opening of the directory until a storage error or the end.
+pub(crate) struct Running {
+    pub engine: Engine,
+    pub member: MemberId,
+    pub origin: OriginId,
+    run: Run,
+    clock: Clock,
+    confirming: Waiting<(bool, usize)>,
+    deciding: Waiting<Result<u64, Refusal>>,
+}
+
+impl Running {
+    fn handle(&mut self, event: Event) {
+        self.engine.handle(self.clock.now(), event);
+    }
+}
+
+/// Callers that wait for the engine's answer, by request number.
+struct Waiting<T> {
+    last: u64,
+    replies: HashMap<u64, oneshot::Sender<T>>,
+}
+
+impl<T> Waiting<T> {
+    fn new() -> Self {
+        Self { last: 0, replies: HashMap::new() }
+    }
+
+    fn add(&mut self, reply: oneshot::Sender<T>) -> u64 {
+        self.last += 1;
+        self.replies.insert(self.last, reply);
+        self.last
+    }
+
+    fn answer(&mut self, request: u64, answer: T) {
+        if let Some(reply) = self.replies.remove(&request) {
+            // The client may have gone.
+            let _ = reply.send(answer);
+        }
+    }
+}
+
+impl Host {
+    pub fn new(node: Node, transport: Transport, card: Card, clock: Clock) -> Self {
+        let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
+        Self { node, transport, card, clock, seeds, running: None, next_warning: 0 }
+    }
+
+    /// Runs until it is dropped.
+    pub async fn run(
+        mut self,
+        mut frames: Events,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) -> Infallible {
+        let timer = tokio::time::sleep(Duration::ZERO);
+        tokio::pin!(timer);
+        loop {
+            tokio::select! {
+                Some(input) = inputs.recv() => self.on_input(input),
+                Some(event) = frames.recv() => self.on_transport(event),
+                () = &mut timer, if self.running.is_some() => {}
+            }
+            for _ in 0..BATCH {
+                let (input, event) = (inputs.try_recv().ok(), frames.try_recv());
+                if input.is_none() && event.is_none() {
+                    break;
+                }
+                if let Some(input) = input {
+                    self.on_input(input);
+                }
+                if let Some(event) = event {
+                    self.on_transport(event);
+                }
+            }
+            if let Some(deadline) = self.tick() {
+                timer.as_mut().reset(self.clock.instant(deadline).into());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Ticks the engine if that is due, and returns when it is due next.
+    fn tick(&mut self) -> Option<Micros> {
+        let (engine, now) = (&mut self.running.as_mut()?.engine, self.clock.now());
+        if engine.deadline() <= now.steady {
+            engine.tick(now);
+            self.perform_all();
+        }
+        let engine = &self.running.as_ref()?.engine;
+        self.node.set_conditions(engine.is_alone(), engine.is_overloaded());
+        Some(engine.deadline())
+    }
+
+    fn on_transport(&mut self, event: meshrow_net::Event) {
+        self.feed(match event {
+            meshrow_net::Event::Frame { from, bytes, .. } => Event::Frame { from, frame: bytes },
+            meshrow_net::Event::Unreachable(peer) => Event::Unreachable(peer),
+        });
+    }
+
+    fn on_input(&mut self, input: Input) {
+        match input {
+            Input::Disk(Notice::Event(event)) => self.feed(event),
+            Input::Disk(Notice::Opened(opened)) => self.on_opened(*opened),
+            Input::Disk(Notice::Failed(cause)) => {
+                tracing::error!(cause, "storage failed; refusing writes until it works again");
+                self.running = None;
+                self.node.change_gate(|gate| gate.failed(cause));
+            }
+            Input::Seeds(seeds) => {
+                self.seeds.clone_from(&seeds);
+                self.feed(Event::Seeds(seeds));
+            }
+            Input::Call(call) => {
+                if let Some(running) = &mut self.running {
+                    call(running);
+                    self.perform_all();
+                }
+            }
+        }
+    }
+
+    fn on_opened(&mut self, opened: Opened) {
+        let Opened { run, member, origin, ledger, vote, warning, .. } = opened;
+        if let Some(warning) = warning {
+            tracing::warn!(warning, "recovered the data directory");
+        }
+        tracing::info!(%member, %origin, "opened the data directory");
+        self.node.reopen_readers();
+        self.node.change_gate(Gate::opened);
+        let boot = Boot {
+            member,
+            origin,
+            card: self.card.clone(),
+            ledger,
+            vote,
+            seeds: self.seeds.clone(),
+            retire_after: self.node.config().retire_after.map(|after| after.as_micros() as Micros),
+            seed: fastrand::u64(..),
+        };
+        self.running = Some(Running {
+            engine: Engine::new(boot, self.clock.now()),
+            member,
+            origin,
+            run,
+            clock: self.clock.clone(),
+            confirming: Waiting::new(),
+            deciding: Waiting::new(),
+        });
+        self.perform_all();
+    }
+
+    fn feed(&mut self, event: Event) {
+        if let Some(running) = &mut self.running {
+            running.handle(event);
+            self.perform_all();
+        }
+    }
+
+    fn perform_all(&mut self) {
+        let Some(running) = &mut self.running else { return };
+        while let Some(action) = running.engine.poll() {
+            match running.run.perform(action) {
+                None => {}
+                Some(Action::Send { to, lane, frame }) => {
+                    let lane = match lane {
+                        Lane::Live => meshrow_net::Lane::Live,
+                        Lane::Bulk => meshrow_net::Lane::Bulk,
+                    };
+                    self.transport.send(to, lane, frame);
+                }
+                Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
+                Some(Action::Confirmed { request, confirmed, holders }) => {
+                    running.confirming.answer(request, (confirmed, holders));
+                }
+                Some(Action::Decided { request, result }) => {
+                    running.deciding.answer(request, result)
+                }
+                Some(Action::Deliver { from, channel: Channel::Operator, payload }) => {
+                    self.node.on_operator_message(from, &payload);
+                }
+                Some(Action::Rejected { from, reason }) => {
+                    let now = self.clock.now().steady;
+                    if now >= self.next_warning {
+                        self.next_warning = now + WARNING_GAP;
+                        tracing::warn!(peer = %from, reason, "dropped a peer's frame");
+                    }
+                }
+                Some(action) => tracing::debug!(?action, "nothing here performs an action"),
+            }
+        }
+    }
+}

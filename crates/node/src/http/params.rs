@@ -1,0 +1,70 @@
+//! The parameters in a request's URL.
+
+use std::borrow::Cow;
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::http::Uri;
+use meshrow_api::{ApiError, Code};
+use meshrow_core::ids::Stamp;
+
+pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
+
+impl<'a> Params<'a> {
+    /// Refuses any name but the `known`: a misspelt `strict` must not pass for a plain write.
+    pub fn of(uri: &'a Uri, known: &[&str]) -> Result<Self, ApiError> {
+        let pairs: Vec<_> = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect();
+        match pairs.iter().find(|(name, _)| !known.contains(&name.as_ref())) {
+            None => Ok(Self(pairs)),
+            Some((name, _)) => Err(bad(format!(
+                "unknown parameter `{name}`: {} takes {}",
+                uri.path(),
+                known.join(", ")
+            ))),
+        }
+    }
+
+    fn all(&self, name: &str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |pair| pair.0 == name).map(|pair| pair.1.as_ref())
+    }
+
+    fn get<T>(
+        &self,
+        name: &str,
+        expected: &str,
+        parse: impl FnOnce(&str) -> Option<T>,
+    ) -> Result<Option<T>, ApiError> {
+        let mut given = self.all(name);
+        let Some(text) = given.next() else { return Ok(None) };
+        if given.next().is_some() {
+            return Err(bad(format!("`{name}` is given twice")));
+        }
+        parse(text).map(Some).ok_or_else(|| bad(format!("`{name}` must be {expected}: {text:?}")))
+    }
+
+    pub fn flag(&self, name: &str) -> Result<Option<bool>, ApiError> {
+        self.get(name, "true or false", |text| match text.to_ascii_lowercase().as_str() {
+            "true" | "1" | "" => Some(true),
+            "false" | "0" => Some(false),
+            _ => None,
+        })
+    }
+
+    /// Zero asks for as long as the node allows.
+    pub fn timeout(&self) -> Result<Option<Duration>, ApiError> {
+        self.get("timeout", "a number of seconds", |text| {
+            let timeout = Duration::try_from_secs_f64(text.parse().ok()?).ok()?;
+            Some(if timeout.is_zero() { Duration::MAX } else { timeout })
+        })
+    }
+
+    /// Every token given as `after`, repeated or separated by commas.
+    pub fn after(&self) -> Result<Vec<Stamp>, ApiError> {
+        let tokens = self.all("after").flat_map(|tokens| tokens.split(','));
+        tokens.map(|token| Stamp::from_str(token).map_err(|error| bad(error.to_string()))).collect()
+    }
+}
+
+fn bad(message: String) -> ApiError {
+    ApiError::new(Code::BadRequest, message)
+}

@@ -1,0 +1,67 @@
+//! JSON replies and errors.
+
+use axum::body::Body;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use meshrow_api::ApiError;
+use serde::Serialize;
+
+/// What a route returns.
+pub(super) type Reply = Result<Response, Failure>;
+
+/// An error on its way to the client.
+pub(super) struct Failure(pub ApiError);
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        failure(&self.0, &self.0)
+    }
+}
+
+pub(super) fn with_type(content_type: &'static str, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+pub(super) fn json(body: &impl Serialize) -> Response {
+    let mut bytes = serde_json::to_vec(body).expect("replies have only string keys");
+    bytes.push(b'\n');
+    with_type("application/json", bytes)
+}
+
+/// Sends `body` with the status and headers that `error` calls for.
+pub(super) fn failure(error: &ApiError, body: &impl Serialize) -> Response {
+    let mut response = json(body);
+    *response.status_mut() =
+        StatusCode::from_u16(error.code.status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    if error.code.is_retryable() {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}
+
+/// A write's reply. Corrosion's clients look for a failure's message in `results`.
+pub(super) fn of_write(outcome: Result<impl Serialize, ApiError>) -> Response {
+    #[derive(Serialize)]
+    struct Failed<'a> {
+        #[serde(flatten)]
+        error: &'a ApiError,
+        results: [serde_json::Value; 1],
+        time: f64,
+    }
+    match outcome {
+        Ok(reply) => json(&reply),
+        Err(error) => {
+            let results = [serde_json::json!({ "error": error.error })];
+            failure(&error, &Failed { error: &error, results, time: 0.0 })
+        }
+    }
+}

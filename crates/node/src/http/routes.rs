@@ -1,0 +1,119 @@
+//! The routes, each a thin layer over [`Node`].
+
+use axum::Router;
+use axum::extract::{Path, Request, State};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
+
+use super::body::{Budget, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
+use super::ndjson::Lines;
+use super::params::Params;
+use super::reply::{self, Failure, Reply, json};
+use crate::{Node, ReadOptions, WriteOptions};
+
+#[derive(Clone)]
+struct App {
+    node: Node,
+    bodies: Budget,
+}
+
+pub(super) fn router(node: Node) -> Router {
+    Router::new()
+        .route("/v1/transactions", post(async |State(app), r| reply::of_write(write(app, r).await)))
+        .route("/v1/migrations", post(async |State(app), r| reply::of_write(migrate(app, r).await)))
+        .route("/v1/queries", post(query))
+        .route("/v1/schema", get(schema))
+        .route("/v1/health", get(health))
+        .route("/v1/status", get(status))
+        .route("/v1/digest", get(digest))
+        .route("/v1/verify", get(verify))
+        .route("/v1/members", get(members))
+        .route("/v1/members/{who}/retire", post(retire))
+        .fallback(unknown_path)
+        .method_not_allowed_fallback(wrong_method)
+        .with_state(App { node, bodies: Budget::default() })
+}
+
+async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
+    let (head, body) = request.into_parts();
+    let (statements, _share) =
+        app.bodies.json(body, MAX_TRANSACTION_BYTES, "an array of statements").await?;
+    let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
+    let options = WriteOptions {
+        strict: params.flag("strict")?,
+        other_region: params.flag("other_region")?.unwrap_or(false),
+        after: params.after()?,
+        timeout: params.timeout()?,
+        idempotency_key: idempotency_key(&head.headers)?,
+    };
+    app.node.write(statements, options).await
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+    let key = headers.get(IDEMPOTENCY_KEY_HEADER).map(|key| str::from_utf8(key.as_bytes()));
+    let key = key.transpose();
+    let key = key.map_err(|_| ApiError::new(Code::BadRequest, "`Idempotency-Key` is not UTF-8"))?;
+    Ok(key.map(str::to_owned))
+}
+
+async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
+    let (head, body) = request.into_parts();
+    let (statements, _share): (Vec<Statement>, _) =
+        app.bodies.json(body, MAX_OTHER_BYTES, "an array of DDL statements").await?;
+    let timeout = Params::of(&head.uri, &["timeout"])?.timeout()?;
+    if let Some(index) = statements.iter().position(|statement| !statement.params.is_empty()) {
+        let error = ApiError::new(Code::BadRequest, "DDL cannot have parameters");
+        return Err(ApiError { statement: Some(index), ..error });
+    }
+    app.node.migrate(statements.into_iter().map(|statement| statement.sql).collect(), timeout).await
+}
+
+async fn query(State(app): State<App>, request: Request) -> Reply {
+    let (head, body) = request.into_parts();
+    let (statement, _share) = app.bodies.json(body, MAX_OTHER_BYTES, "one statement").await?;
+    let params = Params::of(&head.uri, &["after", "timeout"])?;
+    let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
+    let lines = app.node.query(statement, &options, Lines::new).await?;
+    Ok(reply::with_type("application/x-ndjson", lines.finish()?))
+}
+
+async fn schema(State(app): State<App>) -> Reply {
+    let catalog = app.node.catalog().await?;
+    Ok(json(&SchemaReply { statements: catalog.statements().map(str::to_owned).collect() }))
+}
+
+async fn health(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.health()?))
+}
+
+async fn status(State(app): State<App>) -> Response {
+    json(&app.node.status().await)
+}
+
+async fn digest(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.digest().await?))
+}
+
+async fn verify(State(app): State<App>, uri: Uri) -> Reply {
+    Ok(json(&app.node.verify(Params::of(&uri, &["timeout"])?.timeout()?).await?))
+}
+
+async fn members(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.members().await?))
+}
+
+async fn retire(State(app): State<App>, Path(who): Path<String>, uri: Uri) -> Reply {
+    let force = Params::of(&uri, &["force"])?.flag("force")?.unwrap_or(false);
+    Ok(json(&app.node.retire(&who, force).await?))
+}
+
+async fn unknown_path(uri: Uri) -> Failure {
+    Failure(ApiError::new(Code::NotFound, format!("there is no route {}", uri.path())))
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Response {
+    let error = ApiError::new(Code::BadRequest, format!("{} does not take {method}", uri.path()));
+    (StatusCode::METHOD_NOT_ALLOWED, json(&error)).into_response()
+}

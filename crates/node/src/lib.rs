@@ -1,0 +1,22 @@
+//! A running node.
+//!
+//! [`run`] starts three groups of threads. The calling thread hosts the protocol engine and the
+//! peer transport, `meshrow_disk` owns the writer, and a small runtime serves clients. Every client
+//! interface goes through one [`Node`] handle, which holds the gate and the limits.
+
+mod clock;
+mod config;
+mod gate;
+mod host;
+mod http;
+mod listen;
+mod node;
+mod run;
+mod secret;
+mod seeds;
+mod usage;
+
+pub use config::{Config, LogFormat, Options};
+pub use node::{Node, ReadOptions, WriteOptions};
+pub use run::{init, run};
+pub use seeds::Seed;

@@ -1,0 +1,154 @@
+//! The handle through which every client interface uses a node.
+
+mod decree;
+mod pace;
+mod read;
+mod status;
+mod verify;
+mod write;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Health};
+use meshrow_disk::Disk;
+use meshrow_net::Transport;
+use meshrow_store::Readers;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+pub use self::read::ReadOptions;
+pub use self::write::WriteOptions;
+use crate::config::Config;
+use crate::gate::Gate;
+use crate::host::Link;
+
+/// The longest that any request may ask to run or wait.
+const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// A running node. Cloning is cheap, and any thread may call it.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    started: Instant,
+    gate: watch::Sender<Gate>,
+    disk: Disk,
+    readers: RwLock<Readers>,
+    engine: Link,
+    transport: Transport,
+    reads: read::Reads,
+    writes: write::Writes,
+    /// This node proposes one decree at a time, so that its own do not race each other.
+    proposing: tokio::sync::Mutex<()>,
+    audits: verify::Audits,
+}
+
+impl Node {
+    pub(crate) fn new(config: Config, disk: Disk, engine: Link, transport: Transport) -> Self {
+        Self(Arc::new(Shared {
+            config,
+            started: Instant::now(),
+            gate: watch::Sender::default(),
+            readers: RwLock::new(Readers::open(disk.db_path())),
+            disk,
+            engine,
+            transport,
+            reads: read::Reads::default(),
+            writes: write::Writes::default(),
+            proposing: tokio::sync::Mutex::default(),
+            audits: verify::Audits::default(),
+        }))
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    /// The node's state, or the reason that it does not answer.
+    pub fn health(&self) -> Result<Health, ApiError> {
+        self.admit(Gate::admits_writes)?;
+        match self.0.disk.stats().stuck {
+            Some(cause) => Err(ApiError::new(Code::NotReady, cause)),
+            None => Ok(self.0.gate.borrow().health()),
+        }
+    }
+
+    /// Resolves once the node has begun to shut down.
+    pub async fn stopping(&self) {
+        // The sender lives in `self`, so the wait cannot fail.
+        let _ = self.0.gate.subscribe().wait_for(Gate::is_stopping).await;
+    }
+
+    /// Changes the gate, and logs the node's new state.
+    pub(crate) fn change_gate(&self, change: impl FnOnce(&mut Gate)) {
+        self.0.gate.send_modify(|gate| {
+            let before = gate.health();
+            change(gate);
+            let health = gate.health();
+            if health != before {
+                tracing::info!(
+                    state = health.state.name(),
+                    reason = health.reason,
+                    "state changed"
+                );
+            }
+        });
+    }
+
+    /// Takes the engine's word on whether it has heard no peer, and whether it is falling behind.
+    pub(crate) fn set_conditions(&self, alone: bool, overloaded: bool) {
+        self.0.writes.set_overloaded(overloaded);
+        if self.0.gate.borrow().is_alone() != alone {
+            self.change_gate(|gate| gate.set_alone(alone));
+        }
+    }
+
+    /// Drops the pooled connections, in case recovery put a new file in the old one's place.
+    pub(crate) fn reopen_readers(&self) {
+        *self.0.readers.write() = Readers::open(self.0.disk.db_path());
+    }
+
+    fn admit(&self, admits: impl FnOnce(&Gate) -> bool) -> Result<(), ApiError> {
+        let admitted = admits(&self.0.gate.borrow());
+        if admitted { Ok(()) } else { Err(self.not_ready()) }
+    }
+
+    /// The readers, if the node may answer.
+    fn readers(&self) -> Result<Readers, ApiError> {
+        self.admit(Gate::admits_reads)?;
+        Ok(self.0.readers.read().clone())
+    }
+
+    fn not_ready(&self) -> ApiError {
+        let reason = self.described_health().reason.unwrap_or_else(|| "try again".into());
+        ApiError::new(Code::NotReady, format!("this node is not ready: {reason}"))
+    }
+
+    /// The gate's view, with any refusal by a peer that explains it.
+    fn described_health(&self) -> Health {
+        let mut health = self.0.gate.borrow().health();
+        if let (Some(reason), Some(refusal)) = (&mut health.reason, self.0.transport.refusal()) {
+            *reason = format!("{reason} ({refusal})");
+        }
+        health
+    }
+}
+
+/// Runs blocking work on a thread of its own.
+pub(crate) async fn unblock<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    tokio::task::spawn_blocking(work).await.map_err(internal)?
+}
+
+fn internal(error: impl std::fmt::Display) -> ApiError {
+    tracing::error!(%error, "a request failed inside the node");
+    ApiError::new(Code::Internal, error)
+}
+
+/// The time that a request gets: what it asked for, within [`MAX_TIMEOUT`].
+fn allowed(asked: Option<Duration>, default: Duration) -> Duration {
+    asked.unwrap_or(default).min(MAX_TIMEOUT)
+}

@@ -1,0 +1,129 @@
+//! Reads. A query known to be quick runs on the caller's thread, and any other on its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_core::ids::Stamp;
+use meshrow_store::{RowSink, Spool};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::pace::{Known, Pace, Shape};
+use super::{Node, allowed, unblock};
+
+const RUN_TIME: Duration = Duration::from_secs(60);
+const TOKEN_WAIT: Duration = Duration::from_secs(10);
+/// How long a query may hold a thread that other clients need. Past it, the query starts over.
+const INLINE_TIME: Duration = Duration::from_millis(1);
+/// A longer statement takes too long just to parse.
+const INLINE_SQL_BYTES: usize = 8 << 10;
+/// Queries on threads of their own at one time.
+const MAX_SLOW: usize = 64;
+/// How long a query waits to be one of those.
+const QUEUE_TIME: Duration = Duration::from_secs(5);
+
+/// How one query is to run.
+#[derive(Clone, Debug, Default)]
+pub struct ReadOptions {
+    /// Writes that the answer must include.
+    pub after: Vec<Stamp>,
+    /// Limits the wait for those writes, and then the run.
+    pub timeout: Option<Duration>,
+}
+
+pub(super) struct Reads {
+    pace: Pace,
+    threads: Arc<Semaphore>,
+}
+
+impl Default for Reads {
+    fn default() -> Self {
+        Self { pace: Pace::default(), threads: Arc::new(Semaphore::new(MAX_SLOW)) }
+    }
+}
+
+impl Reads {
+    fn runs_inline(&self, shape: Shape) -> bool {
+        match self.pace.known(shape) {
+            Known::Quick => true,
+            Known::Slow => false,
+            // Slow queries that fill every thread must not shut out a new quick one.
+            Known::Unseen => self.threads.available_permits() == 0,
+        }
+    }
+
+    async fn thread(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let permit = timeout(QUEUE_TIME, self.threads.clone().acquire_owned()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
+            ApiError::new(Code::Overloaded, format!("{MAX_SLOW} slow queries are running already"))
+        })
+    }
+}
+
+/// Stops a query when its caller goes away.
+#[derive(Default)]
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Node {
+    /// Runs a read-only statement and returns the sink that took all of its rows.
+    ///
+    /// The query may be started twice, each time with a sink made from a new spool. Dropping the future stops it.
+    pub async fn query<S: RowSink + Send + 'static>(
+        &self,
+        statement: Statement,
+        options: &ReadOptions,
+        new_sink: impl Fn(Spool) -> S,
+    ) -> Result<S, ApiError> {
+        self.wait_for(&options.after, options.timeout).await?;
+        let (reads, readers) = (&self.0.reads, self.readers()?);
+        let shape = Shape::of(&statement.sql);
+        if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape) {
+            let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
+            let outcome = readers.query(&statement, deadline, None, &mut sink);
+            reads.pace.record(shape, Instant::now() < deadline);
+            if !outcome.as_ref().is_err_and(|error| error.code == Code::Timeout) {
+                return outcome.map(|()| sink);
+            }
+        }
+
+        let thread = reads.thread().await?;
+        let (node, mut sink, guard) =
+            (self.clone(), new_sink(readers.spool()), CancelOnDrop::default());
+        let (cancel, run_time) = (guard.0.clone(), allowed(options.timeout, RUN_TIME));
+        unblock(move || {
+            let (_thread, started) = (thread, Instant::now());
+            let outcome =
+                node.readers()?.query(&statement, started + run_time, Some(cancel), &mut sink);
+            node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
+            outcome.map(|()| sink)
+        })
+        .await
+    }
+
+    /// Waits until this node holds the writes with these tokens.
+    pub async fn wait_for(&self, tokens: &[Stamp], wait: Option<Duration>) -> Result<(), ApiError> {
+        let (disk, wait) = (&self.0.disk, allowed(wait, TOKEN_WAIT));
+        let mut deadline = None;
+        for &token in tokens.iter().filter(|&&token| !disk.holds(token)) {
+            self.readers()?;
+            let deadline = *deadline.get_or_insert_with(|| tokio::time::Instant::now() + wait);
+            tokio::select! {
+                _ = disk.wait_for(token) => {}
+                () = self.stopping() => return Err(self.not_ready()),
+                () = tokio::time::sleep_until(deadline) => {
+                    let message = format!("write {token} did not reach this node within {wait:?}");
+                    return Err(ApiError::new(Code::TokenTimeout, message));
+                }
+            }
+        }
+        Ok(())
+    }
+}

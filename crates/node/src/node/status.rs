@@ -1,0 +1,115 @@
+//! What a node says about itself and its fleet.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use meshrow_api::{ApiError, Counters, Member, Members, Peer, Status};
+use meshrow_core::ledger::Ledger;
+
+use super::Node;
+use crate::host::Running;
+use crate::usage::process_counters;
+
+impl Node {
+    /// Works in every state. What only the engine knows is empty while there is none.
+    pub async fn status(&self) -> Status {
+        let fleet = self.0.engine.inspect(fleet_status).await.unwrap_or_default();
+        let (config, health, disk) = (&self.0.config, self.described_health(), self.0.disk.stats());
+        let links = self.0.transport.counters();
+        Status {
+            name: config.name.clone(),
+            region: config.region.clone(),
+            state: health.state,
+            reason: health.reason.or(disk.stuck),
+            version: env!("CARGO_PKG_VERSION").into(),
+            db_path: self.0.disk.db_path().display().to_string(),
+            pid: std::process::id(),
+            uptime_seconds: self.0.started.elapsed().as_secs_f64(),
+            markers: disk.markers,
+            backlog: fleet.backlog + disk.queued,
+            counters: Counters {
+                peer_bytes_in: links.bytes_in,
+                peer_bytes_out: links.bytes_out,
+                peer_frames_in: links.frames_in,
+                peer_frames_out: links.frames_out,
+                rows_applied: disk.rows_applied,
+                db_bytes: disk.db_bytes,
+                ..process_counters()
+            },
+            ..fleet
+        }
+    }
+
+    pub async fn members(&self) -> Result<Members, ApiError> {
+        self.readers()?;
+        let mut members = self.0.engine.inspect(members).await.ok_or_else(|| self.not_ready())?;
+        members.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
+        Ok(Members { members })
+    }
+}
+
+/// Sorts `n9` before `n10`.
+pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
+    (name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
+}
+
+fn fleet_status(running: &Running) -> Status {
+    let (ledger, status) = (running.engine.ledger(), running.engine.status());
+    let cards: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, &m.card)).collect();
+    let peers = status.peers.into_iter().map(|peer| Peer {
+        name: cards.get(&peer.addr).map(|card| card.name.clone()).unwrap_or_default(),
+        http: cards.get(&peer.addr).map(|card| card.http.clone()).unwrap_or_default(),
+        region: peer.region,
+        address: peer.addr.to_string(),
+        alive: peer.alive,
+    });
+    let mut peers: Vec<_> = peers.collect();
+    peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
+    let holders = status.holding_back.iter().filter_map(|(id, _)| ledger.member(*id));
+    Status {
+        fleet: ledger.fleet().to_string(),
+        member: running.member.to_string(),
+        origin: running.origin.to_string(),
+        holdings: holdings(ledger),
+        decree: ledger.decree_number(),
+        prune_point: ledger.prune_point(),
+        pruning_held_by: holders.map(|member| member.card.name.clone()).collect(),
+        backlog: status.behind,
+        peers,
+        ..Status::default()
+    }
+}
+
+fn holdings(ledger: &Ledger) -> String {
+    let mut hasher = DefaultHasher::new();
+    ledger.decree_number().hash(&mut hasher);
+    ledger.origins().iter().for_each(|(origin, held)| (origin, held.version).hash(&mut hasher));
+    format!("{:016x}", hasher.finish())
+}
+
+fn members(running: &Running) -> Vec<Member> {
+    let (ledger, status) = (running.engine.ledger(), running.engine.status());
+    let alive: HashSet<_> = status.peers.iter().filter(|p| p.alive).map(|p| p.addr).collect();
+    let holding: HashSet<_> = status.holding_back.iter().map(|(id, _)| *id).collect();
+    // Of the members that have had one address, only the last to start can be the one there.
+    let mut tenants = HashMap::new();
+    for (_, member) in ledger.members() {
+        let started = tenants.entry(member.card.address).or_insert(member.started);
+        *started = member.started.max(*started);
+    }
+    let members = ledger.members().map(|(id, member)| {
+        let address = member.card.address;
+        Member {
+            id: id.to_string(),
+            name: member.card.name.clone(),
+            region: member.card.region.clone(),
+            address: address.to_string(),
+            voter: ledger.voters().contains(&id),
+            alive: id == running.member
+                || alive.contains(&address) && tenants[&address] == member.started,
+            last_report: ledger.last_heard(member),
+            holds_pruning: holding.contains(&id),
+        }
+    });
+    members.collect()
+}

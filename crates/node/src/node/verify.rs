@@ -1,0 +1,192 @@
+//! Compares every member's contents, by asking each for its digest over the peer links.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshrow_api::{ApiError, Digest, VerifiedNode, Verify};
+use meshrow_core::ids::MemberId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::status::by_name;
+use super::{Node, allowed, unblock};
+
+const VERIFY_TIME: Duration = Duration::from_secs(600);
+/// Frames can be lost, so a question is repeated until it is answered.
+const REPEAT_TIME: Duration = Duration::from_secs(1);
+/// A member that lets this many questions in a row pass counts as unreachable.
+const MAX_SILENT_REPEATS: u32 = 5;
+/// Scans that peers may have waiting on one node.
+const MAX_SCANS: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Ask { id: u64, member: MemberId },
+    Scanning { id: u64 },
+    Answer { id: u64, digest: Result<Digest, String> },
+}
+
+#[derive(Default)]
+pub(super) struct Audits {
+    /// This node's open questions.
+    asked: Mutex<HashMap<u64, mpsc::Sender<Message>>>,
+    /// Peers' questions that are being answered.
+    answering: Mutex<HashSet<u64>>,
+    /// Scans read the whole file, so they take turns.
+    scanning: tokio::sync::Mutex<()>,
+}
+
+/// Forgets a question when its asker goes away.
+struct Question<'a>(&'a Audits, u64);
+
+impl Drop for Question<'_> {
+    fn drop(&mut self) {
+        self.0.asked.lock().remove(&self.1);
+    }
+}
+
+impl Node {
+    /// Scans this node's contents.
+    pub async fn digest(&self) -> Result<Digest, ApiError> {
+        let node = self.clone();
+        // In a task of its own, a scan keeps its turn even if its caller goes away.
+        let scan = tokio::spawn(async move {
+            let _turn = node.0.audits.scanning.lock().await;
+            let readers = node.readers()?;
+            unblock(move || Ok(readers.digest()?)).await
+        });
+        scan.await.map_err(super::internal)?
+    }
+
+    /// Scans every member's contents, and names those that differ from the most common.
+    pub async fn verify(&self, timeout: Option<Duration>) -> Result<Verify, ApiError> {
+        self.readers()?;
+        let deadline = Instant::now() + allowed(timeout, VERIFY_TIME);
+        let members: Vec<_> = self.0.disk.with_ledger(|ledger| {
+            ledger.members().map(|(id, member)| (id, member.card.clone())).collect()
+        });
+        let mut answers = JoinSet::new();
+        for (id, card) in members {
+            let node = self.clone();
+            answers.spawn(async move {
+                let digest = timeout_at(deadline, node.digest_of(id, card.address)).await;
+                let digest = digest.unwrap_or_else(|_| Err("its scan took too long".into()));
+                let error = digest.as_ref().err().cloned();
+                VerifiedNode { name: card.name, digest: digest.ok(), error, differs: Vec::new() }
+            });
+        }
+        Ok(compare(answers.join_all().await))
+    }
+
+    async fn digest_of(&self, member: MemberId, address: SocketAddr) -> Result<Digest, String> {
+        if address == self.0.transport.advertised() {
+            return self.own_digest(member).await;
+        }
+        let (id, (sender, mut replies)) = (fastrand::u64(..), mpsc::channel(4));
+        self.0.audits.asked.lock().insert(id, sender);
+        let _question = Question(&self.0.audits, id);
+        let mut silent = 0;
+        while silent < MAX_SILENT_REPEATS {
+            self.tell(address, &Message::Ask { id, member });
+            silent += 1;
+            let repeat = Instant::now() + REPEAT_TIME;
+            while let Ok(Some(reply)) = timeout_at(repeat, replies.recv()).await {
+                silent = 0;
+                if let Message::Answer { digest, .. } = reply {
+                    return digest;
+                }
+            }
+        }
+        Err(format!("it does not answer at {address}"))
+    }
+
+    async fn own_digest(&self, member: MemberId) -> Result<Digest, String> {
+        match self.0.engine.inspect(|running| running.member).await {
+            Some(me) if me != member => Err("another member has taken its address".into()),
+            _ => self.digest().await.map_err(|error| error.error),
+        }
+    }
+
+    /// Handles a peer's message on the operator's channel.
+    pub(crate) fn on_operator_message(&self, from: SocketAddr, payload: &[u8]) {
+        let audits = &self.0.audits;
+        match postcard::from_bytes(payload) {
+            Ok(Message::Ask { id, member }) => {
+                self.tell(from, &Message::Scanning { id });
+                let mut answering = audits.answering.lock();
+                if answering.len() < MAX_SCANS && answering.insert(id) {
+                    tokio::spawn(self.clone().answer(from, id, member));
+                }
+            }
+            Ok(reply @ (Message::Scanning { id } | Message::Answer { id, .. })) => {
+                if let Some(asker) = audits.asked.lock().get(&id) {
+                    // A reply that does not fit is asked for again.
+                    let _ = asker.try_send(reply);
+                }
+            }
+            Err(error) => tracing::debug!(peer = %from, %error, "dropped an operator's message"),
+        }
+    }
+
+    async fn answer(self, to: SocketAddr, id: u64, member: MemberId) {
+        let digest = self.own_digest(member).await;
+        self.tell(to, &Message::Answer { id, digest });
+        // A repeat of the question may be on its way, and must not start another scan.
+        tokio::time::sleep(REPEAT_TIME).await;
+        self.0.audits.answering.lock().remove(&id);
+    }
+
+    fn tell(&self, to: SocketAddr, message: &Message) {
+        let payload = postcard::to_stdvec(message).expect("a message always encodes");
+        self.0.engine.carry(to, payload.into());
+    }
+}
+
+fn compare(mut nodes: Vec<VerifiedNode>) -> Verify {
+    nodes.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
+    let digests: Vec<_> = nodes.iter().filter_map(|node| node.digest.as_ref()).collect();
+    let copies = |digest: &&Digest| digests.iter().filter(|other| *other == digest).count();
+    let common = digests.iter().copied().rev().max_by_key(copies).cloned().unwrap_or_default();
+    for node in &mut nodes {
+        let Some(digest) = &node.digest else { continue };
+        let tables: BTreeSet<_> = digest.tables.keys().chain(common.tables.keys()).collect();
+        let tables = tables.into_iter().filter(|t| digest.tables.get(*t) != common.tables.get(*t));
+        let schema = (digest.schema != common.schema).then(|| "(schema)".to_owned());
+        node.differs = schema.into_iter().chain(tables.cloned()).collect();
+    }
+    let identical = nodes.iter().all(|node| node.digest.is_some() && node.differs.is_empty());
+    Verify { identical, nodes }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_api::TableDigest;
+
+    use super::*;
+
+    fn node(name: &str, hash: Option<&str>) -> VerifiedNode {
+        let digest = hash.map(|hash| Digest {
+            schema: "s".into(),
+            tables: [("t".into(), TableDigest { rows: 1, hash: hash.into() })].into(),
+        });
+        VerifiedNode { name: name.into(), digest, ..VerifiedNode::default() }
+    }
+
+    #[test]
+    fn the_odd_one_out_is_named_with_its_table() {
+        let verify =
+            compare(vec![node("a", Some("x")), node("b", Some("y")), node("c", Some("y"))]);
+        let differs: Vec<_> = verify.nodes.iter().map(|node| node.differs.join(",")).collect();
+        assert_eq!((verify.identical, differs), (false, vec!["t".into(), "".into(), "".into()]));
+    }
+
+    #[test]
+    fn a_silent_member_means_the_fleet_is_not_known_to_be_identical() {
+        assert!(compare(vec![node("a", Some("x")), node("b", Some("x"))]).identical);
+        assert!(!compare(vec![node("a", Some("x")), node("b", None)]).identical);
+    }
+}

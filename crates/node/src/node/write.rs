@@ -1,0 +1,149 @@
+//! Writes, and waiting for peers to confirm the strict ones.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Statement, WriteReply};
+use meshrow_core::engine::STRICT_COPIES;
+use meshrow_core::ids::{Stamp, TxnId};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::{Node, allowed};
+use crate::gate::Gate;
+
+const CONFIRM_TIME: Duration = Duration::from_secs(10);
+/// Strict writes that wait for their peers at one time.
+const MAX_UNCONFIRMED: usize = 10_000;
+
+/// How one transaction is to run.
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    /// Whether two other nodes must have the write first. `None` takes the node's setting.
+    pub strict: Option<bool>,
+    /// One of the two must be in another region. This implies `strict`.
+    pub other_region: bool,
+    /// Writes that this node must hold before the statements run.
+    pub after: Vec<Stamp>,
+    /// Limits each of: the wait for `after`, the run, and the wait for peers.
+    pub timeout: Option<Duration>,
+    /// A write that repeats an earlier one's key gets that one's reply and does not run.
+    pub idempotency_key: Option<String>,
+}
+
+pub(super) struct Writes {
+    unconfirmed: Semaphore,
+    /// Peers' transactions arrive faster than the writer takes them.
+    overloaded: AtomicBool,
+}
+
+impl Default for Writes {
+    fn default() -> Self {
+        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED), overloaded: AtomicBool::new(false) }
+    }
+}
+
+impl Writes {
+    pub fn set_overloaded(&self, overloaded: bool) {
+        self.overloaded.store(overloaded, Relaxed);
+    }
+}
+
+impl Node {
+    /// Runs the statements as one transaction, and returns once it is saved.
+    pub async fn write(
+        &self,
+        statements: Vec<Statement>,
+        options: WriteOptions,
+    ) -> Result<WriteReply, ApiError> {
+        let started = Instant::now();
+        check(&statements, &options)?;
+        self.wait_for(&options.after, options.timeout).await?;
+        self.admit(Gate::admits_writes)?;
+        if self.0.writes.overloaded.load(Relaxed) {
+            let message = "this node is falling behind its peers' writes";
+            return Err(ApiError::new(Code::Overloaded, message));
+        }
+        let strict = options.other_region || options.strict.unwrap_or(self.0.config.strict);
+        let _slot = strict.then(|| self.strict_slot(options.other_region)).transpose()?;
+
+        let written = self.0.disk.write(statements, options.idempotency_key.clone()).await?;
+        if strict {
+            // A write that changed nothing may be the retry of one that is still unconfirmed.
+            let txn = written.txn.unwrap_or_else(|| self.latest_of(written.token));
+            self.confirm(txn, written.token, &options).await?;
+        }
+        Ok(WriteReply {
+            results: written.results,
+            time: started.elapsed().as_secs_f64(),
+            version: written.txn.map(|txn| txn.version),
+            actor_id: written.txn.map(|txn| txn.origin.to_string()),
+            token: written.token.to_string(),
+            ..WriteReply::default()
+        })
+    }
+
+    /// Refuses a strict write that could never be confirmed, or that finds too many waiting.
+    fn strict_slot(&self, other_region: bool) -> Result<SemaphorePermit<'_>, ApiError> {
+        let lacking = self.0.disk.with_ledger(|ledger| {
+            let mut regions = ledger.members().map(|(_, member)| &member.card.region);
+            if ledger.members().nth(STRICT_COPIES).is_none() {
+                Some("a strict write needs a fleet of at least 3 members")
+            } else if other_region && regions.all(|region| *region == self.0.config.region) {
+                Some("`other_region` needs a member in another region")
+            } else {
+                None
+            }
+        });
+        if let Some(lacking) = lacking {
+            return Err(ApiError::new(
+                Code::Conflict,
+                format!("{lacking}, so this one was not run"),
+            ));
+        }
+        self.0.writes.unconfirmed.try_acquire().map_err(|_| {
+            let message = format!("{MAX_UNCONFIRMED} strict writes are waiting for peers already");
+            ApiError::new(Code::Overloaded, message)
+        })
+    }
+
+    fn latest_of(&self, Stamp { origin, .. }: Stamp) -> TxnId {
+        TxnId { origin, version: self.0.disk.with_ledger(|ledger| ledger.version(origin)) }
+    }
+
+    async fn confirm(
+        &self,
+        txn: TxnId,
+        token: Stamp,
+        options: &WriteOptions,
+    ) -> Result<(), ApiError> {
+        let wait = allowed(options.timeout, CONFIRM_TIME);
+        let shortfall = match self.0.engine.confirm(txn, options.other_region, wait).await {
+            Some((true, _)) => return Ok(()),
+            Some((false, STRICT_COPIES..)) => {
+                format!("no node in another region confirmed it within {wait:?}")
+            }
+            Some((false, holders)) => {
+                format!(
+                    "{holders} of the {STRICT_COPIES} other nodes that it needs confirmed it within {wait:?}"
+                )
+            }
+            None => "this node stopped waiting for its peers".into(),
+        };
+        let message = format!("the write is committed here but unconfirmed: {shortfall}");
+        Err(ApiError {
+            token: Some(token.to_string()),
+            ..ApiError::new(Code::Unconfirmed, message)
+        })
+    }
+}
+
+fn check(statements: &[Statement], options: &WriteOptions) -> Result<(), ApiError> {
+    let mistake = if statements.is_empty() {
+        "a transaction needs at least one statement"
+    } else if options.other_region && options.strict == Some(false) {
+        "`other_region` needs a strict write"
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(Code::BadRequest, mistake))
+}

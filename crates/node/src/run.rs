@@ -1,0 +1,133 @@
+//! Founding a fleet, and a node's life from start to shutdown.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use meshrow_core::control::Card;
+use meshrow_disk::{Directory, Disk};
+use meshrow_net::{Links, Transport};
+use rustix::process::Signal;
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::clock::Clock;
+use crate::gate::Gate;
+use crate::host::{Host, Input, Link};
+use crate::{Config, Node, http, listen, secret, seeds};
+
+/// How long a stopping node keeps its peer links, so that its last writes leave it.
+const FAREWELL_TIME: Duration = Duration::from_millis(250);
+
+/// Founds a fleet in an empty directory, whose node is then its only member.
+pub fn init(config: &Config) -> Result<()> {
+    let directory = Directory::lock(&config.dir)?;
+    ensure!(
+        directory.is_empty()?,
+        "{} already belongs to a fleet: start it with `meshrow node`",
+        config.dir.display()
+    );
+    let card = card(config, config.advertise.unwrap_or(config.peer), config.http);
+    found(config, &directory, card, &Clock::new(None))
+}
+
+/// Runs a node until SIGTERM or SIGINT.
+pub fn run(config: Config) -> Result<()> {
+    let clients = runtime::Builder::new_multi_thread()
+        .worker_threads(config.client_threads)
+        .thread_name("clients")
+        .enable_all()
+        .build()?;
+    let engine = runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = engine.block_on(live(config, &clients));
+    // Neither a slow query nor a DNS lookup is worth waiting for.
+    clients.shutdown_background();
+    engine.shutdown_background();
+    outcome
+}
+
+async fn live(config: Config, clients: &Runtime) -> Result<()> {
+    let interrupted = interruption()?;
+    let directory = Directory::lock(&config.dir)?;
+    let founds = directory.is_empty()? && config.secret.is_none() && config.seeds.is_empty();
+    if founds {
+        secret::provide(&config)?;
+    }
+    let links = config.links.as_ref().map(|path| Links::open(path, &config.name, &config.region));
+    let links = links.transpose()?;
+    let clock = Clock::new(links.clone());
+    let (transport, frames) = Transport::bind(meshrow_net::Config {
+        listen: config.peer,
+        advertise: config.advertise,
+        name: config.name.clone(),
+        region: config.region.clone(),
+        secrets: vec![secret::load(&config)?],
+        links,
+    })
+    .await?;
+    let listener = listen::for_clients(config.http, clients.handle())
+        .with_context(|| format!("cannot listen for HTTP on {}", config.http))?;
+    let card = card(&config, transport.advertised(), listener.local_addr()?);
+    if founds {
+        found(&config, &directory, card.clone(), &clock)?;
+    }
+    tracing::info!(name = card.name, http = card.http, peer = %card.address, "listening");
+
+    let (link, inputs) = Link::channel();
+    let disk = start_disk(directory, clock.clone(), link.clone())?;
+    let node = Node::new(config.clone(), disk.clone(), link.clone(), transport.clone());
+    tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
+    let serving = clients.spawn(http::serve(listener, node.clone()));
+    let shutdown = async {
+        interrupted.await;
+        node.change_gate(Gate::stop);
+        serving.await?;
+        tokio::time::sleep(FAREWELL_TIME).await;
+        Ok(())
+    };
+    let outcome = tokio::select! {
+        never = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => match never {},
+        outcome = shutdown => outcome,
+    };
+    disk.stop();
+    tracing::info!("stopped");
+    outcome
+}
+
+fn found(config: &Config, directory: &Directory, card: Card, clock: &Clock) -> Result<()> {
+    secret::provide(config)?;
+    secret::load(config)?;
+    directory.found(card, clock.wall())?;
+    let secret_file = config.secret.is_none().then(|| secret::path(config).display().to_string());
+    tracing::info!(dir = %config.dir.display(), secret_file, "founded a fleet");
+    Ok(())
+}
+
+fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
+    if http.ip().is_unspecified() {
+        http.set_ip(address.ip());
+    }
+    let (name, region) = (config.name.clone(), config.region.clone());
+    Card { name, region, address, http: format!("http://{http}") }
+}
+
+fn start_disk(directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
+    let options =
+        meshrow_disk::Options { clock: Arc::new(move || clock.wall()), ..Default::default() };
+    Ok(Disk::start(directory, options, move |notice| link.send(Input::Disk(notice)))?)
+}
+
+/// Catches SIGTERM and SIGINT from now on, and resolves at the first.
+fn interruption() -> Result<impl Future<Output = ()>> {
+    // Once it is caught, a limit on file size fails a write as a full disk does, and kills nothing.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

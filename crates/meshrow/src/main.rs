@@ -1,5 +1,6 @@
 //! The `meshrow` command. Each subcommand lives in a module with an `Args` type and a `run`.
 
+mod bench;
 mod completions;
 mod exec;
 mod fleet;
@@ -48,6 +49,8 @@ enum Command {
     Stranded(stranded::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
+    /// Drive the Larkspan workload against a fleet, check the answers and measure
+    Bench(bench::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -63,6 +66,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Stranded(args) => stranded::run(args),
         Command::Completions(args) => completions::run(args),
         Command::Init(args) => node::init(args),
+        Command::Bench(args) => bench::run(args),
     }
 }
 

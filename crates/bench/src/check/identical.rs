@@ -1,0 +1,91 @@
+//! Compares the bytes that each node returns for every table. The nodes' own digests play no part.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http_body_util::BodyExt;
+use meshrow_workload::Table;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Check, Problems};
+use crate::fleet::{Fleet, System};
+use crate::http::{self, Endpoint, Route};
+
+const NODES_AT_ONCE: usize = 8;
+const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Scans until the nodes agree or a scan that began after `deadline` finds that they do not.
+/// Also returns when the last scan began.
+pub(crate) async fn identical(fleet: &Arc<Fleet>, deadline: Instant) -> (Check, Instant) {
+    loop {
+        let began = Instant::now();
+        let check = Check::new("identical", differences(fleet).await);
+        if check.passed || began >= deadline {
+            return (check, began);
+        }
+        sleep(Duration::from_millis(500).min(deadline - began)).await;
+    }
+}
+
+async fn differences(fleet: &Arc<Fleet>) -> Result<Problems> {
+    let mut problems = Problems::default();
+    for (table, sql) in scans(fleet.system) {
+        let scan = |node: usize| {
+            let (fleet, sql) = (fleet.clone(), sql.clone());
+            tokio::spawn(async move {
+                let hash =
+                    timeout(SCAN_TIMEOUT, hash_reply(&fleet.members[node].http, &sql)).await?;
+                hash.with_context(|| format!("could not scan {table} on {}", fleet.name(node)))
+            })
+        };
+        let hashes = stream::iter(0..fleet.members.len()).map(scan).buffered(NODES_AT_ONCE);
+        let hashes: Vec<u64> = hashes.map(|joined| joined?).try_collect().await?;
+        let mut groups: BTreeMap<u64, Vec<&str>> = BTreeMap::new();
+        for (node, hash) in hashes.into_iter().enumerate() {
+            groups.entry(hash).or_default().push(fleet.name(node));
+        }
+        let mut groups: Vec<_> = groups.into_values().collect();
+        groups.sort_by_key(Vec::len);
+        let usual = groups.pop().unwrap_or_default();
+        let differs = |name| format!("{table} on {name} differs from that on {}", usual[0]);
+        problems.extend(groups.into_iter().flatten().map(differs));
+    }
+    Ok(problems)
+}
+
+/// Meshrow promises one order of rows even without `ORDER BY`; Corrosion does not.
+fn scans(system: System) -> Vec<(&'static str, String)> {
+    let workload = Table::ALL.map(|table| {
+        // A blob's JSON is an array of numbers, about twice as long and far slower.
+        let columns = table.columns().join(", ").replace("chain", "hex(chain)");
+        (table.name(), columns, table.key_columns().join(", "))
+    });
+    let marks = ("bench_marks", "id, node".to_owned(), "id".to_owned());
+    let scan = |(table, columns, key)| match system {
+        System::Meshrow => (table, format!("SELECT {columns} FROM {table}")),
+        System::Corrosion => (table, format!("SELECT {columns} FROM {table} ORDER BY {key}")),
+    };
+    workload.into_iter().chain([marks]).map(scan).collect()
+}
+
+/// Hashes a query's reply as it streams in, except the last line, which holds the query's time.
+async fn hash_reply(endpoint: &Endpoint, sql: &str) -> Result<u64> {
+    let mut response = endpoint.open(Route::Scan, http::json(&sql)).await?;
+    if !response.status().is_success() {
+        anyhow::bail!("{}", http::collect(response).await?.describe());
+    }
+    let (mut hasher, mut last_line) = (DefaultHasher::new(), Vec::new());
+    while let Some(frame) = response.frame().await {
+        let Ok(data) = frame?.into_data() else { continue };
+        last_line.extend_from_slice(&data);
+        if let Some(end) = last_line.trim_ascii_end().iter().rposition(|&byte| byte == b'\n') {
+            hasher.write(last_line.drain(..=end).as_slice());
+        }
+    }
+    http::rows(&last_line)?;
+    Ok(hasher.finish())
+}

@@ -1,0 +1,23 @@
+//! Drives the Larkspan workload against a fleet, checks the answers and measures from outside.
+//!
+//! A run loads the data (`load`), drives writes, reads and faults while it watches for lag
+//! (`drive`), undoes the faults, checks the fleet's final contents (`check`), and only then
+//! works out figures (`report`).
+
+mod check;
+mod drive;
+mod fleet;
+mod http;
+mod load;
+mod options;
+mod progress;
+mod report;
+mod run;
+mod target;
+mod usage;
+
+pub use load::portable_schema;
+pub use options::{Action, Options, Scenario};
+pub use report::Report;
+pub use run::run;
+pub use target::{Node, Target};

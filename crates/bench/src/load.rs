@@ -1,0 +1,156 @@
+//! Puts the schema and the initial rows on a fleet, or finds those of an earlier run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshrow_workload::{Batch, Dataset, Statement, Table, schema_statements};
+use tokio::time::Instant;
+
+use crate::fleet::{Fleet, System, unix_micros};
+use crate::http::{Route, json};
+use crate::report::LoadFigures;
+use crate::{Options, progress};
+
+/// The driver's own tables: marks that ride in sampled writes, and a row for the load and each run.
+const DRIVER_TABLES: [&str; 2] = [
+    "CREATE TABLE bench_marks (\n    id   INTEGER NOT NULL PRIMARY KEY,\n    node INTEGER\n)",
+    "CREATE TABLE bench_runs (\n    id        INTEGER NOT NULL PRIMARY KEY,\n    \
+     data_seed INTEGER,\n    data_rows INTEGER\n)",
+];
+const LOADS_IN_FLIGHT: usize = 12;
+const SCHEMA_TIMEOUT: Duration = Duration::from_secs(60);
+/// A fleet that spreads the load more slowly than this is taken to be stuck.
+const SLOWEST_ROWS_PER_SEC: f64 = 1000.0;
+
+pub(crate) struct Loaded {
+    pub data: Arc<Dataset>,
+    /// How many runs, the load included, the data has been through.
+    pub earlier_runs: u64,
+    pub figures: Option<LoadFigures>,
+}
+
+/// The schema as a file for Corrosion, which needs a default on every `NOT NULL` column.
+pub fn portable_schema() -> String {
+    let with_default = |line: &str| {
+        let default = match line.split_whitespace().nth(1) {
+            _ if line.contains("DEFAULT") || line.contains("PRIMARY KEY") => {
+                return line.to_owned();
+            }
+            _ if line.contains("CHECK") => "'passing'",
+            Some("INTEGER") => "0",
+            Some("BLOB") => "x''",
+            _ => "''",
+        };
+        line.replace("NOT NULL", &format!("NOT NULL DEFAULT {default}"))
+    };
+    let portable = |ddl: &str| ddl.lines().map(with_default).collect::<Vec<_>>().join("\n") + ";\n";
+    all_statements().into_iter().map(portable).collect()
+}
+
+fn all_statements() -> Vec<&'static str> {
+    [schema_statements(), DRIVER_TABLES.to_vec()].concat()
+}
+
+pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) -> Result<Loaded> {
+    let sql = "SELECT data_seed, data_rows FROM bench_runs ORDER BY id";
+    let runs = fleet.members[0].http.integers(&Statement::new(sql, [])).await;
+    if options.skip_load {
+        let runs = runs.context("--skip-load needs the data of an earlier run")?;
+        let [data_seed, rows, ..] = runs[..] else {
+            bail!("--skip-load needs the data of an earlier run, and no load has finished here");
+        };
+        let data = Arc::new(Dataset::new(data_seed as u64, rows as u64, fleet.hosts()));
+        record_run(fleet, &data).await?;
+        wait_for_rows(fleet, &data, options).await?;
+        return Ok(Loaded { data, earlier_runs: runs.len() as u64 / 2, figures: None });
+    }
+    match runs {
+        Ok(runs) => {
+            ensure!(runs.is_empty(), "the fleet holds an earlier run's data: add --skip-load")
+        }
+        Err(_) => create_schema(fleet).await?,
+    }
+    let data = Arc::new(Dataset::new(seed.into(), options.rows, fleet.hosts()));
+    let empty = fleet.until_all(&count_rows(), &[0; 4], Instant::now()).await;
+    empty.context("the workload's tables are not empty; start from an empty fleet")?;
+
+    let started = Instant::now();
+    insert_rows(fleet, &data, options.load_batch).await?;
+    let acknowledged_secs = started.elapsed().as_secs_f64();
+    record_run(fleet, &data).await?;
+    wait_for_rows(fleet, &data, options).await?;
+    let figures =
+        LoadFigures { acknowledged_secs, everywhere_secs: started.elapsed().as_secs_f64() };
+    Ok(Loaded { data, earlier_runs: 0, figures: Some(figures) })
+}
+
+/// Counts each table of [`Table::ALL`].
+pub(crate) fn count_rows() -> Statement {
+    let counts = Table::ALL.map(|table| format!("(SELECT count(*) FROM {})", table.name()));
+    Statement::new(format!("SELECT {}", counts.join(", ")), [])
+}
+
+pub(crate) fn expected_counts(data: &Dataset) -> [i64; 4] {
+    Table::ALL.map(|table| data.count(table).into())
+}
+
+async fn create_schema(fleet: &Fleet) -> Result<()> {
+    ensure!(
+        fleet.system == System::Meshrow,
+        "the nodes lack the schema and take none over HTTP: \
+         start them with the file that `meshrow bench --print-schema` prints"
+    );
+    let reply = fleet.members[0].http.insist(Route::Migrate, json(&all_statements())).await?;
+    reply.ok().context("the schema was refused")?;
+    let probe = Statement::new("SELECT count(*) FROM bench_runs", []);
+    let spread = fleet.until_all(&probe, &[0], Instant::now() + SCHEMA_TIMEOUT).await;
+    spread.context("the schema did not reach every node")
+}
+
+async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<Dataset>, batch_rows: u64) -> Result<()> {
+    let bar = progress::stage(format!("Loading {} rows", data.rows()), Some(data.rows()));
+    let insert = |(number, batch): (usize, Batch)| {
+        let (fleet, data, bar) = (fleet.clone(), data.clone(), bar.clone());
+        tokio::spawn(async move {
+            let (member, rows) = (&fleet.members[number % fleet.members.len()], batch.rows());
+            let inserted = member.http.execute(&data.load_statements(batch)).await;
+            bar.inc(rows);
+            inserted.with_context(|| format!("the load failed on {}", member.host.name))
+        })
+    };
+    let inserts = stream::iter(data.load(batch_rows).enumerate()).map(insert);
+    inserts.buffer_unordered(LOADS_IN_FLIGHT).map(|joined| joined?).try_collect().await
+}
+
+async fn record_run(fleet: &Fleet, data: &Dataset) -> Result<()> {
+    let sql = "INSERT INTO bench_runs (id, data_seed, data_rows) VALUES (?, ?, ?)";
+    let params = [unix_micros(), data.seed() as i64, data.rows() as i64].map(Into::into);
+    fleet.members[0].http.execute(&[Statement::new(sql, params)]).await
+}
+
+async fn wait_for_rows(fleet: &Fleet, data: &Dataset, options: &Options) -> Result<()> {
+    let _bar = progress::stage("Waiting for every node to hold the data".into(), None);
+    let patience = options.settle + data.rows() as f64 / SLOWEST_ROWS_PER_SEC;
+    let deadline = Instant::now() + Duration::from_secs_f64(patience);
+    let spread = async {
+        fleet.fence(deadline).await?;
+        fleet.until_all(&count_rows(), &expected_counts(data), deadline).await
+    };
+    spread.await.context("the data did not reach every node")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_portable_schema_gives_every_required_column_a_default() {
+        let schema = portable_schema();
+        assert_eq!(schema.matches("CREATE TABLE").count(), 6);
+        for line in schema.lines().filter(|line| line.contains("NOT NULL")) {
+            assert!(line.contains("PRIMARY KEY") || line.matches("DEFAULT").count() == 1, "{line}");
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! What to run. Figures are compared across versions, so flags are added and never changed.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use meshrow_workload::Dataset;
+use serde::Serialize;
+
+const LONGEST_SECS: f64 = 86_400.0;
+const HIGHEST_RATE: f64 = 10e6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Load the data, then drive writes and reads
+    Workload,
+    /// Load the data and stop
+    Load,
+}
+
+/// Times are seconds from the end of the warm-up. Counts and rates may end in k or M.
+#[derive(Clone, Debug, clap::Args, Serialize)]
+#[command(next_help_heading = "Workload")]
+pub struct Options {
+    #[arg(value_enum, default_value_t = Scenario::Workload, help_heading = None)]
+    #[serde(skip)]
+    pub scenario: Scenario,
+    /// Seed of the data and the streams [default: a new one]
+    #[arg(long)]
+    #[serde(skip)]
+    pub seed: Option<u32>,
+    /// Rows to load, such as 100k or 4M
+    #[arg(long, default_value = "100k", value_parser = rows)]
+    #[serde(skip)]
+    pub rows: u64,
+    /// Use the data that an earlier run loaded
+    #[arg(long, conflicts_with = "rows")]
+    pub skip_load: bool,
+    /// Rows in each transaction of the load
+    #[arg(long, value_name = "ROWS", default_value = "1000", value_parser = rows)]
+    pub load_batch: u64,
+    /// Row changes a second, across the fleet
+    #[arg(long, default_value = "6000", value_parser = rate)]
+    pub rate: f64,
+    /// Seconds to measure for
+    #[arg(long, value_name = "SECS", default_value = "30", value_parser = seconds)]
+    pub duration: f64,
+    /// Seconds of load before measuring starts
+    #[arg(long, value_name = "SECS", default_value = "3", value_parser = seconds)]
+    pub warmup: f64,
+    /// Change the rate for a while, such as 10:10:60k (repeatable)
+    #[arg(long, value_name = "AT:SECS:RATE")]
+    pub burst: Vec<Burst>,
+    /// Add a bulk edit at this time; drawn ones come about once in 330,000 row changes (repeatable)
+    #[arg(long, value_name = "AT", value_parser = seconds)]
+    pub bulk_at: Vec<f64>,
+    /// Make no write strict
+    #[arg(long)]
+    pub no_strict: bool,
+    /// Reads a second on each reading node
+    #[arg(long, value_name = "RATE", default_value = "1000", value_parser = rate)]
+    pub read_rate: f64,
+    /// How many of the observed nodes get reads [default: all]
+    #[arg(long, value_name = "N")]
+    pub read_nodes: Option<usize>,
+    /// Also read single rows from one node as fast as it answers, on this many connections
+    #[arg(long, value_name = "CONNECTIONS", default_value_t = 0)]
+    pub point_reads: u16,
+    /// Nodes on which lag is observed, spread over the regions
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
+    pub observers: u16,
+    /// Follow one write in N to the observed nodes, and every bulk edit; 0 follows none
+    #[arg(long, value_name = "N", default_value_t = 25)]
+    pub sample_every: usize,
+    /// A timed fault on a stand-in fleet, such as 10:kill:5%, 10:partition:iad,n4 or 20:heal.
+    /// Actions: kill, start, pause, resume, partition, partition-one-way, heal (repeatable)
+    #[arg(long, value_name = "AT:ACTION[:WHO]")]
+    pub fault: Vec<Fault>,
+    /// Seconds that the nodes get to become identical at the end
+    #[arg(long, value_name = "SECS", default_value = "30", value_parser = seconds)]
+    pub settle: f64,
+}
+
+impl Options {
+    /// Refuses options that contradict each other.
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.duration > 0.0, "--duration must be above 0");
+        let bursts = self.burst.iter().map(|burst| ("--burst", burst.at + burst.secs));
+        let faults = self.fault.iter().map(|fault| ("--fault", fault.at));
+        let bulks = self.bulk_at.iter().map(|&at| ("--bulk-at", at));
+        for (flag, at) in bursts.chain(faults).chain(bulks) {
+            ensure!(
+                at <= self.duration,
+                "{flag} reaches {at} s, but --duration is {}",
+                self.duration
+            );
+        }
+        Ok(())
+    }
+
+    /// A time in the options as a time from the start of the streams.
+    pub(crate) fn offset(&self, secs: f64) -> Duration {
+        Duration::from_secs_f64(self.warmup + secs)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Burst {
+    pub at: f64,
+    pub secs: f64,
+    pub rate: f64,
+}
+
+impl FromStr for Burst {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [at, secs, rows] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected AT:SECS:RATE, such as 10:10:60k");
+        };
+        Ok(Self { at: seconds(at)?, secs: seconds(secs)?, rate: rate(rows)? })
+    }
+}
+
+/// What can be done to the nodes of a stand-in fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Action {
+    Kill,
+    Start,
+    Pause,
+    Resume,
+    Partition,
+    PartitionOneWay,
+    Heal,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Who {
+    /// Every node that the action applies to.
+    Affected,
+    Percent(f64),
+    /// Nodes and regions.
+    Named(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Fault {
+    pub at: f64,
+    pub action: Action,
+    pub who: Who,
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut parts = text.splitn(3, ':');
+        let at = seconds(parts.next().unwrap_or_default())?;
+        let action = parts.next().and_then(|name| Action::from_str(name, false).ok());
+        let action = action.context(
+            "expected kill, start, pause, resume, partition, partition-one-way or heal after the time",
+        )?;
+        let who = match parts.next().map(|who| (who, who.strip_suffix('%'))) {
+            None => Who::Affected,
+            Some((_, Some(percent))) => Who::Percent(number(percent, 100.0)?),
+            Some((names, None)) => Who::Named(names.split(',').map(str::to_owned).collect()),
+        };
+        match (action, &who) {
+            (Action::Heal | Action::Start | Action::Resume, Who::Affected) => {}
+            (Action::Heal, _) => bail!("heal takes no nodes"),
+            (Action::Start | Action::Resume, Who::Percent(_)) => {
+                bail!("{action} takes names, or nothing for every node that needs it")
+            }
+            (_, Who::Affected) => bail!("{action} needs nodes, regions or a share such as 5%"),
+            _ => {}
+        }
+        Ok(Self { at, action, who })
+    }
+}
+
+fn number(text: &str, most: f64) -> Result<f64> {
+    let scaled = |suffix, scale| text.strip_suffix(suffix).map(|digits| (digits, scale));
+    let (digits, scale) = scaled('k', 1e3).or(scaled('M', 1e6)).unwrap_or((text, 1.0));
+    let value = digits.parse::<f64>().ok().map(|value| value * scale);
+    let value = value.filter(|value| (0.0..=most).contains(value));
+    value.with_context(|| format!("`{text}` is not a number from 0 to {most}"))
+}
+
+fn seconds(text: &str) -> Result<f64> {
+    number(text.strip_suffix('s').unwrap_or(text), LONGEST_SECS)
+}
+
+fn rate(text: &str) -> Result<f64> {
+    number(text, HIGHEST_RATE)
+}
+
+fn rows(text: &str) -> Result<u64> {
+    Ok(number(text, Dataset::MAX_ROWS as f64)? as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faults_and_bursts_are_read() {
+        let fault = |text: &str| text.parse::<Fault>().unwrap();
+        assert_eq!(
+            fault("10:kill:5%"),
+            Fault { at: 10.0, action: Action::Kill, who: Who::Percent(5.0) }
+        );
+        assert_eq!(fault("1.5s:partition:iad,n4").who, Who::Named(vec!["iad".into(), "n4".into()]));
+        assert_eq!(fault("20:start").who, Who::Affected);
+        assert_eq!("5:10:60k".parse::<Burst>().unwrap(), Burst { at: 5.0, secs: 10.0, rate: 60e3 });
+    }
+
+    #[test]
+    fn a_misshapen_fault_is_told_what_is_expected() {
+        for (text, hint) in [
+            ("kill:n1", "not a number"),
+            ("-1:heal", "not a number"),
+            ("NaN:heal", "not a number"),
+            ("3:explode", "expected kill"),
+            ("3:kill", "needs nodes"),
+            ("3:kill:120%", "0 to 100"),
+            ("3:heal:n1", "no nodes"),
+        ] {
+            let error = text.parse::<Fault>().unwrap_err().to_string();
+            assert!(error.contains(hint), "{text}: {error}");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Lag figures, from pairs of a sampled write and another node that was observed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use meshrow_workload::WriteKind;
+use serde::Serialize;
+
+use super::stats::{Percentiles, millis};
+use crate::Action;
+use crate::drive::Run;
+use crate::drive::faults::Done;
+use crate::drive::lag::Sightings;
+use crate::drive::writes::Record;
+use crate::options::Burst;
+
+const AFTER_FAULT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Lag {
+    pub ms: Percentiles,
+    pub floor_ms: Option<Percentiles>,
+    /// Each pair's lag less its own floor.
+    pub above_floor_ms: Option<Percentiles>,
+    pub bulk_ms: Option<Percentiles>,
+    pub never_arrived: usize,
+    /// The observed nodes, the worst p99 first.
+    pub nodes: Vec<NodeLag>,
+    /// By the second in which the write was due.
+    pub seconds: Vec<Option<Percentiles>>,
+    pub bursts: Vec<BurstLag>,
+    pub faults: Vec<FaultLag>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct NodeLag {
+    pub name: String,
+    pub region: String,
+    pub ms: Percentiles,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct BurstLag {
+    #[serde(flatten)]
+    pub burst: Burst,
+    pub ms: Option<Percentiles>,
+    /// From the burst's end until the last of its sampled writes was everywhere.
+    pub drained_secs: f32,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct FaultLag {
+    pub at: f64,
+    pub action: Action,
+    pub nodes: Vec<String>,
+    /// Of the writes due in the next 10 s.
+    pub ms: Option<Percentiles>,
+}
+
+struct Pair {
+    due: Duration,
+    observer: usize,
+    bulk: bool,
+    lag_ms: f32,
+    floor_ms: Option<f32>,
+}
+
+/// In order of due time.
+struct Pairs(Vec<Pair>);
+
+impl Pairs {
+    /// A write that got no reply counts if it turned out to be committed.
+    fn new(run: &Run, writes: &[Record], sightings: &[Sightings]) -> Self {
+        let live: Vec<_> =
+            sightings.iter().filter(|s| !run.fleet.members[s.node].was_ever_down()).collect();
+        let mut pairs = Vec::new();
+        for Record { write, outcome, .. } in writes.iter().filter(|record| record.marked) {
+            let seen = |sightings: &Sightings| sightings.seen.get(&write.at_micros).copied();
+            if !outcome.is_committed() && live.iter().all(|sightings| seen(sightings).is_none()) {
+                continue;
+            }
+            pairs.extend(
+                live.iter().filter(|s| s.node != write.node).map(|sightings| Pair {
+                    due: write.due,
+                    observer: sightings.node,
+                    bulk: write.kind() == WriteKind::Bulk,
+                    lag_ms: seen(sightings)
+                        .map_or(f32::INFINITY, |at| millis(at.saturating_sub(write.due))),
+                    floor_ms: run.fleet.floor(write.node, sightings.node).map(millis),
+                }),
+            );
+        }
+        Self(pairs)
+    }
+
+    fn due_in(&self, during: Range<Duration>) -> &[Pair] {
+        let before = |time| self.0.partition_point(|pair| pair.due < time);
+        &self.0[before(during.start)..before(during.end)]
+    }
+
+    fn burst(&self, run: &Run, burst: Burst) -> BurstLag {
+        let end = run.options.offset(burst.at + burst.secs);
+        let pairs = self.due_in(run.options.offset(burst.at)..end);
+        let past_end = pairs.iter().map(|pair| pair.lag_ms - millis(end - pair.due));
+        BurstLag { burst, ms: lag_of(pairs), drained_secs: past_end.fold(0.0, f32::max) / 1e3 }
+    }
+
+    fn fault(&self, run: &Run, fault: &Done) -> FaultLag {
+        FaultLag {
+            at: fault.at.saturating_sub(run.measured_from()).as_secs_f64(),
+            action: fault.action,
+            nodes: fault.nodes.clone(),
+            ms: lag_of(self.due_in(fault.at..fault.at + AFTER_FAULT)),
+        }
+    }
+
+    fn node(&self, run: &Run, node: usize) -> Option<NodeLag> {
+        let host = run.fleet.members[node].host.clone();
+        let ms = lag_of(self.0.iter().filter(|pair| pair.observer == node))?;
+        Some(NodeLag { name: host.name, region: host.region, ms })
+    }
+}
+
+fn lag_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
+    Percentiles::of(pairs.into_iter().map(|pair| pair.lag_ms))
+}
+
+impl Lag {
+    pub fn new(
+        run: &Run,
+        writes: &[Record],
+        sightings: &[Sightings],
+        faults: &[Done],
+    ) -> Option<Self> {
+        let pairs = Pairs::new(run, writes, sightings);
+        let all = || pairs.0.iter();
+        let mut nodes: Vec<_> =
+            run.observers.iter().filter_map(|&node| pairs.node(run, node)).collect();
+        nodes.sort_by(|a, b| b.ms.p99.total_cmp(&a.ms.p99));
+        let second = |second: u32| {
+            let start = run.options.offset(second.into());
+            lag_of(pairs.due_in(start..start + Duration::from_secs(1)))
+        };
+        Some(Self {
+            ms: lag_of(all())?,
+            floor_ms: Percentiles::of(all().filter_map(|pair| pair.floor_ms)),
+            above_floor_ms: Percentiles::of(
+                all().filter_map(|pair| Some(pair.lag_ms - pair.floor_ms?)),
+            ),
+            bulk_ms: lag_of(all().filter(|pair| pair.bulk)),
+            never_arrived: all().filter(|pair| pair.lag_ms.is_infinite()).count(),
+            nodes,
+            seconds: (0..run.options.duration.ceil() as u32).map(second).collect(),
+            bursts: run.options.burst.iter().map(|&burst| pairs.burst(run, burst)).collect(),
+            faults: faults.iter().map(|fault| pairs.fault(run, fault)).collect(),
+        })
+    }
+}

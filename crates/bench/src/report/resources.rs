@@ -1,0 +1,68 @@
+//! What the run cost each node that stayed up.
+
+use meshrow_api::Counters;
+use serde::Serialize;
+
+use super::stats::Spread;
+use crate::drive::Run;
+use crate::fleet::System;
+use crate::usage::Usage;
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Resources {
+    /// On the nodes that were not observed; on all, if every node was.
+    pub cpu_us_per_row: Option<Spread>,
+    /// This also pays for the reads and the queries that watch for lag.
+    pub observed_cpu_us_per_row: Option<Spread>,
+    pub cpu_cores: Option<Spread>,
+    /// The highest sample of anonymous memory.
+    pub memory_mb: Option<Spread>,
+    pub peer_bytes_in_per_row: Option<Spread>,
+    pub peer_mbit_out: Option<Spread>,
+    pub peer_frames_out_per_sec: Option<Spread>,
+    pub disk_bytes_per_row: Option<Spread>,
+    pub file_mb: Option<Spread>,
+    pub driver_cpu_cores: Option<f32>,
+}
+
+impl Resources {
+    pub fn new(run: &Run, usage: &[Usage], row_changes: usize) -> Option<Self> {
+        let (first, last) = (usage.first()?, usage.last()?);
+        let (rows, secs) = (row_changes as f64, (last.at - first.at).as_secs_f64());
+        let all: Vec<usize> = (0..run.fleet.members.len()).collect();
+        let mut quiet: Vec<usize> =
+            all.iter().copied().filter(|n| !run.observers.contains(n)).collect();
+        if quiet.is_empty() {
+            quiet.clone_from(&all);
+        }
+        let on_wire: &[usize] = if run.fleet.system == System::Meshrow { &all } else { &[] };
+
+        let growth =
+            |from: Option<Counters>, to: Option<Counters>, counter: fn(Counters) -> u64| {
+                Some(counter(to?).checked_sub(counter(from?))? as f64)
+            };
+        let each = |nodes: &[usize], counter, divisor: f64| {
+            let grown =
+                nodes.iter().filter_map(|&n| growth(first.nodes[n], last.nodes[n], counter));
+            Spread::of(grown.map(|grown| grown / divisor))
+        };
+        let peak_mb = |node: &usize| {
+            let samples = usage.iter().filter_map(|sample| sample.nodes[*node]);
+            Some(samples.map(|counters| counters.rss_anon_bytes).max()? as f64 / 1e6)
+        };
+        let cpu: fn(Counters) -> u64 = |counters| counters.cpu_micros;
+        Some(Self {
+            cpu_us_per_row: each(&quiet, cpu, rows),
+            observed_cpu_us_per_row: each(&run.observers, cpu, rows),
+            cpu_cores: each(&quiet, cpu, secs * 1e6),
+            memory_mb: Spread::of(all.iter().filter_map(peak_mb)),
+            peer_bytes_in_per_row: each(on_wire, |c| c.peer_bytes_in, rows),
+            peer_mbit_out: each(on_wire, |c| c.peer_bytes_out, secs * 1e6 / 8.0),
+            peer_frames_out_per_sec: each(on_wire, |c| c.peer_frames_out, secs),
+            disk_bytes_per_row: each(&all, |c| c.disk_write_bytes, rows),
+            file_mb: Spread::of(last.nodes.iter().flatten().map(|c| c.db_bytes as f64 / 1e6)),
+            driver_cpu_cores: growth(first.driver, last.driver, cpu)
+                .map(|us| (us / secs / 1e6) as f32),
+        })
+    }
+}

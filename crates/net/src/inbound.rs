@@ -159,6 +159,7 @@ async fn read_frames(
         for frame in frames {
             shared.inbox.deliver(hello.advertised, hello.lane, frame).await;
         }
+        hello.lane.give_way().await;
         silence.as_mut().reset(Instant::now() + patience);
     }
 }

@@ -53,6 +53,15 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    /// Lets other tasks run after each bulk record. Tokio alone would allow milliseconds of them in a row.
+    async fn give_way(self) {
+        if self == Lane::Bulk {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub struct Config {
     pub listen: SocketAddr,

@@ -161,6 +161,7 @@ impl Sender<'_> {
                     Sink::Socket(writer) => writer.write_all(&record).await?,
                     Sink::Shaped(line) => line.push(record).await,
                 }
+                self.route.lane.give_way().await;
             }
             idle.as_mut().reset(Instant::now() + timeouts.idle);
             tokio::select! {

@@ -39,7 +39,7 @@ pub use control::{Outcome, Verb};
 pub use manifest::{Manifest, Node, NodeState};
 pub use meshrow_net::shaping::{Cut, LinksFile};
 pub use network::LinkSettings;
-pub use probe::Probe;
+pub use probe::health;
 
 use crate::{files::Files, supervisor::Supervisor};
 

@@ -1,38 +1,41 @@
-//! Asks a node whether it answers.
+//! Asks nodes whether they answer.
 
-use std::time::Duration;
+use std::{thread, time::Duration};
+
+use anyhow::{Result, anyhow};
+use meshrow_client::{Client, Error, api::State};
+
+use crate::{Node, NodeState};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Probe(ureq::Agent);
-
-impl Default for Probe {
-    fn default() -> Self {
-        let config = ureq::Agent::config_builder()
-            .proxy(None)
-            .http_status_as_error(false)
-            .max_idle_connections(0);
-        Probe(config.timeout_global(Some(TIMEOUT)).build().into())
-    }
+/// For each node, its state if it answers, and otherwise the reason why it does not.
+pub fn health(nodes: &[Node]) -> Result<Vec<Result<State, String>>> {
+    let ask_all = || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let asks: Vec<_> = nodes.iter().map(|node| tokio::spawn(ask(node.clone()))).collect();
+            let mut answers = Vec::new();
+            for ask in asks {
+                answers.push(ask.await?);
+            }
+            Ok(answers)
+        })
+    };
+    // On a thread of its own, because the caller may be inside a runtime.
+    thread::scope(|scope| scope.spawn(ask_all).join())
+        .map_err(|_| anyhow!("a health check panicked"))?
 }
 
-impl Probe {
-    /// The state of the node at this URL if it answers, and otherwise the reason why it does not.
-    pub fn health(&self, http: &str) -> Result<String, String> {
-        let mut reply =
-            self.0.get(format!("{http}/v1/health")).call().map_err(|error| match error {
-                ureq::Error::Io(error) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
-                    "not listening yet".into()
-                }
-                error => format!("no reply ({error})"),
-            })?;
-        let body: serde_json::Value =
-            serde_json::from_reader(reply.body_mut().as_reader()).unwrap_or_default();
-        let text = |key: &str| body[key].as_str().map(String::from);
-        if reply.status().is_success() {
-            Ok(text("state").unwrap_or_default())
-        } else {
-            Err(text("reason").or(text("error")).unwrap_or_else(|| reply.status().to_string()))
-        }
+async fn ask(node: Node) -> Result<State, String> {
+    match node.state {
+        NodeState::Running => {}
+        NodeState::Paused => return Err("paused".into()),
+        NodeState::Stopped => return Err("stopped".into()),
+    }
+    match tokio::time::timeout(TIMEOUT, async { Client::new(&node.http)?.health().await }).await {
+        Ok(Ok(health)) => Ok(health.state),
+        Ok(Err(Error::Unreachable { .. })) => Err("not listening yet".into()),
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Err(format!("no reply in {TIMEOUT:?}")),
     }
 }

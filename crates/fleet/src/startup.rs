@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, bail};
 
-use crate::{NodeState, Probe, supervisor::Supervisor};
+use crate::{NodeState, probe, supervisor::Supervisor};
 
 /// Empty nodes that may be joining at once, for each node that already answers.
 const JOINERS_PER_NODE: usize = 8;
@@ -28,14 +28,13 @@ pub(crate) fn bring_up(supervisor: &Supervisor) -> Result<()> {
     if first.is_empty() {
         first.push(joiners.remove(0));
     }
-    let (total, probe, options) =
-        (first.len() + joiners.len(), Probe::default(), &supervisor.options);
+    let (total, options) = (first.len() + joiners.len(), &supervisor.options);
     let mut waiting = spawn(supervisor, &first)?;
     let (mut answering, mut progressed, mut reported) = (0, Instant::now(), Instant::now());
     while answering < total {
         thread::sleep(POLL);
         let before = waiting.len();
-        poll(supervisor, &probe, &mut waiting)?;
+        poll(supervisor, &mut waiting)?;
         if waiting.len() < before {
             (answering, progressed) = (answering + before - waiting.len(), Instant::now());
         }
@@ -58,10 +57,10 @@ pub(crate) fn bring_up(supervisor: &Supervisor) -> Result<()> {
 
 /// Starts those that are stopped, and waits until all answer or `wait` is over.
 pub(crate) fn start(supervisor: &Supervisor, indices: &[usize], wait: Duration) -> Result<Waiting> {
-    let (started, probe) = (Instant::now(), Probe::default());
+    let started = Instant::now();
     let mut waiting = spawn(supervisor, indices)?;
     loop {
-        poll(supervisor, &probe, &mut waiting)?;
+        poll(supervisor, &mut waiting)?;
         if waiting.is_empty() || started.elapsed() >= wait {
             return Ok(waiting);
         }
@@ -78,32 +77,24 @@ fn spawn(supervisor: &Supervisor, indices: &[usize]) -> Result<Waiting> {
 }
 
 /// Asks each waiting node once. Fails if one has ended.
-fn poll(supervisor: &Supervisor, probe: &Probe, waiting: &mut Waiting) -> Result<()> {
+fn poll(supervisor: &Supervisor, waiting: &mut Waiting) -> Result<()> {
     let indices: Vec<_> = waiting.keys().copied().collect();
-    let nodes = supervisor.with(|roster| {
-        Ok(indices
-            .iter()
-            .map(|&index| (roster.node(index), roster.exit(index)))
-            .collect::<Vec<_>>())
-    })?;
-    let mut answered = Vec::new();
-    for (index, (node, exit)) in indices.into_iter().zip(nodes) {
-        let health = match node.state {
-            NodeState::Stopped => bail!(
-                exit.unwrap_or_else(|| format!("{} was stopped before it answered", node.name))
-            ),
-            NodeState::Paused => Err("it is paused".into()),
-            NodeState::Running => probe.health(&node.http),
-        };
-        match health {
-            Ok(_) => answered.push(index),
-            Err(reason) => drop(waiting.insert(index, reason)),
-        }
-    }
+    let answers = probe::health(&supervisor.with(|roster| Ok(roster.nodes(&indices)))?)?;
     supervisor.with(|roster| {
-        for index in answered {
-            waiting.remove(&index);
-            roster.mark_answered(index);
+        for (index, answer) in indices.into_iter().zip(answers) {
+            let node = roster.node(index);
+            if node.state == NodeState::Stopped {
+                bail!(
+                    roster
+                        .exit(index)
+                        .unwrap_or_else(|| format!("{} was stopped before it answered", node.name))
+                );
+            } else if let Err(reason) = answer {
+                waiting.insert(index, reason);
+            } else {
+                waiting.remove(&index);
+                roster.mark_answered(index);
+            }
         }
         Ok(())
     })

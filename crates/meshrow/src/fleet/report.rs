@@ -3,22 +3,17 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use meshrow_fleet::{Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Probe, Verb};
+use meshrow_fleet::{Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Verb};
 
 pub fn list(fleet: &Fleet, json: bool) -> Result<()> {
     let nodes = fleet.nodes()?;
     if json {
         return print(&(serde_json::to_string_pretty(&Manifest { nodes })? + "\n"));
     }
-    let probe = Probe::default();
-    let health = |node: &Node| match node.state {
-        NodeState::Running => {
-            probe.health(&node.http).unwrap_or_else(|reason| format!("waiting: {reason}"))
-        }
-        NodeState::Paused => "paused".into(),
-        NodeState::Stopped => "stopped".into(),
-    };
-    let states: Vec<String> = nodes.iter().map(health).collect();
+    let answers = meshrow_fleet::health(&nodes)?.into_iter();
+    let states: Vec<_> = answers
+        .map(|answer| answer.map_or_else(|reason| reason, |state| state.name().into()))
+        .collect();
     let links = fleet.links()?;
     let table = table(nodes.iter().zip(states.iter().map(String::as_str)));
     print(&format!("{table}\n{}{}{}", conditions(&links), cuts(&links), clocks(&links)))

@@ -27,6 +27,12 @@ impl Secret {
         Ok(Secret(key))
     }
 
+    /// The secrets in a text that has one on each line, as it does while a fleet changes its secret.
+    pub fn list(text: &str) -> Result<Vec<Secret>, EmptySecret> {
+        let secrets: Vec<_> = text.lines().filter_map(|line| Secret::new(line).ok()).collect();
+        if secrets.is_empty() { Err(EmptySecret) } else { Ok(secrets) }
+    }
+
     /// The text of a new random secret: 256 bits in hexadecimal.
     pub fn generate_text() -> std::io::Result<String> {
         let random = ring::rand::generate::<[u8; 32]>(&ring::rand::SystemRandom::new())
@@ -38,5 +44,22 @@ impl Secret {
 impl fmt::Debug for Secret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Secret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_as_editors_save_it_gives_the_same_keys() {
+        let keys: Vec<_> = Secret::list("\u{feff}new \r\n\r\nold\r\n")
+            .unwrap()
+            .iter()
+            .map(|secret| secret.0)
+            .collect();
+        assert_eq!(keys, ["new", "old"].map(|text| Secret::new(text).unwrap().0));
+        assert_ne!(keys[0], keys[1]);
+        assert!(Secret::list(" \n").is_err());
     }
 }

@@ -52,7 +52,7 @@ impl Engine {
                 if let Some(holder) = self.durable.member(member).filter(|_| member != self.member)
                 {
                     let elsewhere = holder.card.region != self.card.region;
-                    self.strict.on_holding(id, member, elsewhere, &mut self.out);
+                    self.strict.on_holding(id, holder.card.address, elsewhere, &mut self.out);
                 }
             }
             Message::Council(message) => {

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use super::Action;
 use super::outbox::Outbox;
-use crate::ids::{MILLI, MemberId, Micros, SECOND, TxnId};
+use crate::ids::{MILLI, Micros, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::wire::Message;
 
@@ -33,7 +33,8 @@ pub struct Strict {
 
 #[derive(Debug)]
 struct Confirmation {
-    holders: BTreeSet<MemberId>,
+    /// By address: a machine that comes back as a new member is still one copy.
+    holders: BTreeSet<SocketAddr>,
     needs_other_region: bool,
     rounds: u32,
     ask_at: Micros,
@@ -70,7 +71,7 @@ impl Strict {
         });
     }
 
-    pub fn on_holding(&mut self, id: TxnId, holder: MemberId, elsewhere: bool, out: &mut Outbox) {
+    pub fn on_holding(&mut self, id: TxnId, holder: SocketAddr, elsewhere: bool, out: &mut Outbox) {
         let confirmed = self.confirming.extract_if((id, 0)..=(id, u64::MAX), |_, waiting| {
             waiting.holders.insert(holder);
             waiting.needs_other_region &= !elsewhere;

@@ -1,4 +1,12 @@
 //! Meshrow's deterministic simulator. One seed decides a whole run, so a failure replays.
 
+pub mod disk;
+pub mod history;
 pub mod network;
+pub mod operator;
 pub mod queue;
+pub mod scenario;
+pub mod schema;
+pub mod sweep;
+pub mod verdict;
+pub mod world;

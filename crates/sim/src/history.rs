@@ -1,0 +1,133 @@
+//! Everything that was written and decreed, and what tables must therefore contain.
+//!
+//! Each transaction with rows begins and ends by writing its serial number to two witness rows of
+//! its origin. So the tables alone say which transactions a node holds, and the checks need not
+//! take the ledger's word for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshrow_core::control::Decree;
+use meshrow_core::ids::{MemberId, OriginId, Stamp, TxnId};
+use meshrow_core::rows::{Effect, Op, Row, RowKey, Tables, Value};
+
+use crate::schema::{Schema, WITNESSES};
+
+/// How many transactions with rows a node holds of each origin.
+pub type Holdings = BTreeMap<OriginId, usize>;
+
+/// Which of an origin's two witness rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    First,
+    Last,
+}
+
+fn witness_key(origin: OriginId, end: End) -> Vec<Value> {
+    vec![Value::Integer(origin.0 as i64), Value::Integer(end as i64)]
+}
+
+pub fn witness(origin: OriginId, end: End, serial: usize) -> Effect {
+    let cells = vec![(0, Value::Integer(serial as i64))];
+    Effect { table: WITNESSES, op: Op::Insert, key: witness_key(origin, end), cells }
+}
+
+pub fn holdings(tables: &Tables, end: End) -> Holdings {
+    let witnesses = tables.rows.iter().take_while(|((table, _), _)| *table == WITNESSES);
+    let read = |((_, key), row): (&RowKey, &Row)| match (&key[..], row.get(&0)?) {
+        (&[Value::Integer(origin), Value::Integer(at)], &Value::Integer(serial)) => {
+            (at == end as i64).then_some((OriginId(origin as u64), serial as usize))
+        }
+        _ => None,
+    };
+    witnesses.filter_map(read).collect()
+}
+
+/// How many of one origin's transactions the tables hold.
+pub fn held_of(tables: &Tables, origin: OriginId) -> usize {
+    match tables.rows.get(&(WITNESSES, witness_key(origin, End::First))).and_then(|row| row.get(&0))
+    {
+        Some(&Value::Integer(serial)) => serial as usize,
+        _ => 0,
+    }
+}
+
+/// An origin of which `held` has less than `wanted`.
+pub fn lacking(held: &Holdings, wanted: &Holdings) -> Option<String> {
+    wanted.iter().find_map(|(origin, wanted)| {
+        let held = held.get(origin).copied().unwrap_or(0);
+        (held < *wanted).then(|| format!("it holds {held} of {wanted} writes of origin {origin}"))
+    })
+}
+
+/// Lowers `floor` to what `held` has too.
+pub fn intersect(floor: &mut Holdings, held: &Holdings) {
+    for (origin, count) in floor {
+        *count = held.get(origin).copied().unwrap_or(0).min(*count);
+    }
+}
+
+/// A transaction with rows that reached its origin's disk.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub id: TxnId,
+    pub stamp: Stamp,
+    /// Its place among its origin's writes, from 1.
+    pub serial: usize,
+    pub effects: Vec<Effect>,
+    pub lineage: u64,
+    pub acknowledged: bool,
+    /// The other disks that have held it.
+    pub copies: Vec<Copy>,
+    /// How many of `copies` there were when it was confirmed as strict.
+    pub confirmed: Option<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Copy {
+    pub host: usize,
+    pub lineage: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    pub writes: BTreeMap<Stamp, Write>,
+    pub decrees: BTreeMap<u64, Decree>,
+    /// The schema after each schema decree.
+    pub schemas: BTreeMap<u64, Schema>,
+    /// Schema changes whose clients were told that nothing changed.
+    pub refused: Vec<Decree>,
+    pub retired: BTreeSet<MemberId>,
+    /// Disks that were destroyed, rolled back, or replaced by a snapshot.
+    pub lost: BTreeSet<u64>,
+    /// For each member, the members and disks that recorded it.
+    pub sponsors: BTreeMap<MemberId, Vec<(MemberId, u64)>>,
+}
+
+impl Write {
+    pub fn is_in(&self, held: &Holdings) -> bool {
+        held.get(&self.id.origin).is_some_and(|count| self.serial <= *count)
+    }
+}
+
+impl History {
+    /// The rows of one database that ran the held transactions in stamp order.
+    pub fn replay(&self, held: &Holdings, schema: &Schema) -> BTreeMap<RowKey, Row> {
+        let mut rows = BTreeMap::new();
+        let effects =
+            self.writes.values().filter(|write| write.is_in(held)).flat_map(|w| &w.effects);
+        for effect in effects.filter_map(|effect| schema.fit(effect.clone())) {
+            Tables::replay(&mut rows, &effect);
+        }
+        rows
+    }
+
+    /// Whether the member's record may have been lost with the sponsors that made it.
+    pub fn is_orphan(&self, member: MemberId) -> bool {
+        let gone = |(sponsor, lineage): &(MemberId, u64)| {
+            self.retired.contains(sponsor)
+                || self.lost.contains(lineage)
+                || self.is_orphan(*sponsor)
+        };
+        self.sponsors.get(&member).is_some_and(|sponsors| sponsors.iter().any(gone))
+    }
+}

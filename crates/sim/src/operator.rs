@@ -1,0 +1,112 @@
+//! What an operator does once the faults are over, by the manual.
+
+use meshrow_core::council::Refusal;
+use meshrow_core::ids::{MILLI, MemberId, Micros, SECOND};
+
+use crate::network::Host;
+use crate::verdict::{Check, Violation};
+use crate::world::{Outcome, World};
+
+/// The promised time from healing to identical answers.
+pub const CONVERGE_WITHIN: Micros = 30 * SECOND;
+/// Enough for staged pieces to expire and for several rounds of reports.
+const PRUNE_WITHIN: Micros = 120 * SECOND;
+/// Requests that the operator may repeat before the fleet counts as stuck.
+const SPARE_TRIES: usize = 12;
+
+impl World {
+    /// Heals everything, and checks that the fleet converges, forgets its past and can still decide.
+    /// Gives the time that it took to converge.
+    pub fn settle(&mut self) -> Result<Micros, Violation> {
+        let took = self.converge()?;
+        self.retire_the_absent()?;
+        self.insist("a schema change", Self::change_schema)?;
+        self.await_that(Check::Pruning, PRUNE_WITHIN, |w| {
+            w.leftovers().or_else(|| w.divergence())
+        })?;
+        self.check_outcome();
+        self.run(0).map(|()| took)
+    }
+
+    /// Nodes must agree when the time is up. Agreeing once, earlier, is not enough.
+    pub fn converge(&mut self) -> Result<Micros, Violation> {
+        self.heal();
+        let (healed, mut took) = (self.now(), 0);
+        while self.now() < healed + CONVERGE_WITHIN {
+            self.run(250 * MILLI)?;
+            if self.divergence().is_some() {
+                took = self.now() - healed;
+            }
+        }
+        if let Some(detail) = self.divergence() {
+            self.violate(Check::Converges, detail);
+        }
+        self.run(0).map(|()| took)
+    }
+
+    /// A member, as some node knows it, whose disk is in no machine.
+    fn absent_member(&self) -> Option<MemberId> {
+        let living = self.living();
+        let mut members = living.iter().flat_map(|host| self.disk(*host).ledger.members());
+        members
+            .find(|(id, _)| living.iter().all(|host| self.disk(*host).member != *id))
+            .map(|m| m.0)
+    }
+
+    pub fn retire_the_absent(&mut self) -> Result<(), Violation> {
+        while let Some(member) = self.absent_member() {
+            self.insist("a retirement", |world, host| world.retire(host, member))?;
+            let known = |world: &Self| {
+                let late = world
+                    .living()
+                    .into_iter()
+                    .find(|host| world.disk(*host).ledger.member(member).is_some());
+                late.map(|host| format!("n{host} still counts {member} as a member"))
+            };
+            self.await_that(Check::Decrees, CONVERGE_WITHIN, known)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats a request until it passes. Force is used only when voters are gone for good.
+    fn insist(
+        &mut self,
+        what: &str,
+        ask: impl Fn(&mut Self, Host) -> Option<u64>,
+    ) -> Result<(), Violation> {
+        let mut last = None;
+        for _ in 0..SPARE_TRIES {
+            let host = self.rng.choice(self.living()).expect("a living host");
+            let request = ask(self, host);
+            last = self.reply_to(request)?;
+            match &last {
+                Some(Ok(_)) => return Ok(()),
+                Some(Err(Refusal::Stale)) if what == "a retirement" => return Ok(()),
+                Some(Err(Refusal::NoMajority { silent, .. })) if self.are_gone(silent) => {
+                    let request = self.force(host);
+                    if let Some(Ok(_)) = self.reply_to(request)? {
+                        self.count("decree: forced");
+                    }
+                }
+                _ => self.run(SECOND)?,
+            }
+        }
+        self.violate(Check::Decrees, format!("a healed fleet cannot pass {what}: {last:?}"));
+        self.run(0)
+    }
+
+    fn are_gone(&self, members: &[MemberId]) -> bool {
+        !members.is_empty()
+            && self.living().into_iter().all(|host| !members.contains(&self.disk(host).member))
+    }
+
+    /// Waits for the reply. There is none if the node was not answering, or started afresh.
+    pub fn reply_to(&mut self, request: Option<u64>) -> Result<Option<Outcome>, Violation> {
+        let Some(request) = request else { return Ok(None) };
+        let until = self.now() + 20 * SECOND;
+        while self.now() < until && !self.outcomes.contains_key(&request) {
+            self.run(100 * MILLI)?;
+        }
+        Ok(self.outcomes.remove(&request))
+    }
+}

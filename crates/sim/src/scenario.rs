@@ -1,0 +1,435 @@
+//! A random run: a fleet, its load and its faults, all drawn from one seed.
+//!
+//! Each seed turns on only some kinds of fault. Runs with few kinds go deeper into each than a
+//! uniform mix would.
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use meshrow_core::control::Decree;
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_geo::Region;
+
+use crate::disk::Disk;
+use crate::network::{CutId, Host, Weather};
+use crate::queue::Queue;
+use crate::verdict::{Bug, Check, Violation};
+use crate::world::{Counts, Mode, Restore, Settings, Statement, Trip, World, trace};
+
+const STEP: Micros = 20 * MILLI;
+const HOUR: i64 = 3_600 * SECOND as i64;
+const YEAR: i64 = 365 * 24 * HOUR;
+const MAX_MACHINES: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    CrashAtAMoment,
+    FailedSync,
+    FleetRestart,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    BadWeather,
+    SkewHour,
+    SkewYear,
+    Join,
+    Retire,
+    SchemaChange,
+    Wipe,
+    Destroy,
+    DestroyAfterStrict,
+    DetectedRollback,
+    UndetectedRollback,
+    OriginalReturns,
+    Clone,
+    LoseMostVoters,
+}
+
+/// Each fault with its name in the counts and its weight.
+const FAULTS: [(Fault, &str, usize); 22] = [
+    (Fault::Crash, "fault: crash", 6),
+    (Fault::CrashAtAMoment, "fault: crash at a chosen moment", 4),
+    (Fault::FailedSync, "fault: failed sync", 2),
+    (Fault::FleetRestart, "fault: whole fleet restarts", 1),
+    (Fault::Pause, "fault: pause", 3),
+    (Fault::Partition, "fault: partition", 5),
+    (Fault::OneWayPartition, "fault: one-way partition", 3),
+    (Fault::BrokenLinks, "fault: broken links", 3),
+    (Fault::BadWeather, "fault: loss, duplication and reordering", 3),
+    (Fault::SkewHour, "fault: clock off by an hour", 1),
+    (Fault::SkewYear, "fault: clock off by a year", 1),
+    (Fault::Join, "fault: join", 2),
+    (Fault::Retire, "fault: retirement", 3),
+    (Fault::SchemaChange, "fault: schema change", 8),
+    (Fault::Wipe, "fault: wiped disk", 2),
+    (Fault::Destroy, "fault: destroyed machine", 1),
+    (Fault::DestroyAfterStrict, "fault: destroy after a strict write", 1),
+    (Fault::DetectedRollback, "fault: detected rollback", 2),
+    (Fault::UndetectedRollback, "fault: undetected rollback", 3),
+    (Fault::OriginalReturns, "fault: original disk returns", 3),
+    (Fault::Clone, "fault: disk copied to a new machine", 1),
+    (Fault::LoseMostVoters, "fault: most voters gone for good", 1),
+];
+
+/// The names of all faults in [`Counts`].
+pub fn fault_names() -> impl Iterator<Item = &'static str> {
+    FAULTS.iter().map(|fault| fault.1)
+}
+
+enum Undo {
+    Boot(Host),
+    Resume(Host),
+    Heal(CutId),
+    ClearWeather,
+    SetClock(Host),
+}
+
+/// What came of one seed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    /// On success, the time from healing to identical answers.
+    pub result: Result<Micros, Violation>,
+    pub counts: Counts,
+    pub simulated: Micros,
+}
+
+struct Scenario {
+    world: World,
+    rng: fastrand::Rng,
+    regions: Vec<&'static Region>,
+    /// The kinds of fault that are on, each as often as its weight.
+    deck: Vec<(Fault, &'static str)>,
+    undo: Queue<Undo>,
+    backups: Vec<(Host, Disk)>,
+    /// Disks that a backup took the place of.
+    originals: Vec<(Host, Disk)>,
+    /// Keeps its disk and is never retired, so that the fleet itself is never lost.
+    anchor: Host,
+    /// The one machine whose disk is rolled back unseen. Votes survive one such disk, not two.
+    unreliable: Host,
+    longest_fault: Micros,
+    keys: i64,
+}
+
+/// Runs one seed from founding to the last check.
+pub fn run(seed: u64, bug: Option<Bug>, trace: u8) -> Report {
+    let mut scenario = Scenario::new(seed, bug, trace);
+    let result = catch_unwind(AssertUnwindSafe(|| scenario.play())).unwrap_or_else(|panic| {
+        let text = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        let detail = format!("panic: {}", text.unwrap_or_default());
+        Err(Violation { check: Check::Health, at: scenario.world.now(), detail })
+    });
+    Report { result, simulated: scenario.world.now(), counts: scenario.world.counts }
+}
+
+fn pick<T: Copy>(rng: &mut fastrand::Rng, options: &[T]) -> T {
+    options[rng.usize(..options.len())]
+}
+
+impl Scenario {
+    fn new(seed: u64, bug: Option<Bug>, trace: u8) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let size = if rng.u8(..25) == 0 {
+            rng.usize(13..18)
+        } else {
+            pick(&mut rng, &[2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 9])
+        };
+        let all = meshrow_geo::regions();
+        let regions: Vec<_> = (0..rng.usize(1..5)).map(|_| &all[rng.usize(..all.len())]).collect();
+        let settings = Settings {
+            log_limit: pick(&mut rng, &[30, 200, 10_000]),
+            sync: pick(&mut rng, &[MILLI, 10 * MILLI, 80 * MILLI]),
+            transfer: pick(&mut rng, &[50 * MILLI, 500 * MILLI, 3 * SECOND]),
+            log_travels_with_snapshot: rng.u8(..4) > 0,
+            named_regions: rng.u8(..5) > 0,
+            retire_after: None,
+            bug,
+            trace,
+        };
+        let share = pick(&mut rng, &[0.2, 0.4, 0.8]);
+        let on = FAULTS.iter().filter(|_| rng.f64() < share);
+        let deck = on.flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect();
+        let anchor = rng.usize(..size);
+        if trace > 0 {
+            println!("{size} nodes, anchor n{anchor}, {settings:?}");
+        }
+        Self {
+            world: World::new(rng.u64(..), settings, (0..size).map(|i| regions[i % regions.len()])),
+            regions,
+            deck,
+            undo: Queue::default(),
+            backups: Vec::new(),
+            originals: Vec::new(),
+            anchor,
+            unreliable: (anchor + rng.usize(1..size)) % size,
+            longest_fault: pick(&mut rng, &[2, 8, 30]) * SECOND,
+            keys: pick(&mut rng, &[2, 6, 20]),
+            rng,
+        }
+    }
+
+    fn play(&mut self) -> Result<Micros, Violation> {
+        self.world.await_that(Check::Converges, 30 * SECOND, World::divergence)?;
+        self.world.run(self.rng.u64(..4 * SECOND))?;
+        let write_gap = pick(&mut self.rng, &[100 * MILLI, 200 * MILLI, SECOND]);
+        let fault_gap = pick(&mut self.rng, &[SECOND / 2, 2 * SECOND, 6 * SECOND]);
+        for _ in 0..self.rng.u64(20..90) * SECOND / STEP {
+            let mut due = |gap| self.rng.u64(..gap) < STEP;
+            let (write, read, backup, fault) =
+                (due(write_gap), due(SECOND), due(3 * SECOND), due(fault_gap));
+            let host = self.any_host();
+            if write {
+                self.write(host);
+            }
+            if read {
+                self.world.read(host);
+            }
+            if backup {
+                self.backups.push((host, self.world.disk(host).clone()));
+            }
+            if let Some(&(fault, name)) = self.rng.choice(&self.deck).filter(|_| fault)
+                && self.inflict(fault, host)?
+            {
+                self.world.count(name);
+            }
+            while let Some(undo) = self.undo.next_until(self.world.now()) {
+                self.end(undo);
+            }
+            self.world.run(STEP)?;
+        }
+        trace!(self.world, 1, 0, "and all others are healed");
+        self.world.settle()
+    }
+
+    fn any_host(&mut self) -> Host {
+        pick(&mut self.rng, &self.world.living())
+    }
+
+    /// `host` and a random share of the others.
+    fn some_hosts(&mut self, host: Host) -> Vec<Host> {
+        let share = pick(&mut self.rng, &[0.0, 0.2, 0.5]);
+        self.world
+            .living()
+            .into_iter()
+            .filter(|other| *other == host || self.rng.f64() < share)
+            .collect()
+    }
+
+    fn write(&mut self, host: Host) {
+        let (rng, schema) = (&mut self.rng, &self.world.disk(host).schema);
+        let mut statements = Vec::new();
+        for _ in 0..rng.usize(1..4) {
+            let Some((&table, columns)) = rng.choice(&schema.tables) else { return };
+            let key = rng.i64(0..self.keys);
+            let (upsert, delete) = (Statement::Upsert(table, key), Statement::Delete(table, key));
+            statements.extend(match rng.u8(..8) {
+                0..2 => vec![upsert],
+                2..4 => vec![delete],
+                4 => vec![delete, upsert],
+                _ => vec![Statement::Update(table, key, rng.choice(columns).copied().unwrap_or(0))],
+            });
+        }
+        match rng.u16(..600) {
+            0 => statements.push(Statement::Pad(1_100_000)),
+            1..8 => statements.push(Statement::Pad(rng.usize(60_000..300_000))),
+            _ => {}
+        }
+        let strict = Mode::Strict { other_region: rng.u8(..4) == 0 };
+        let mode = if rng.u8(..5) == 0 { strict } else { Mode::Local };
+        self.world.write(host, statements, mode);
+    }
+
+    fn afterwards(&mut self, undo: Undo) {
+        let duration = (self.rng.f64().powi(2) * self.longest_fault as f64) as Micros;
+        self.undo.at(self.world.now() + duration, undo);
+    }
+
+    fn end(&mut self, undo: Undo) {
+        match undo {
+            Undo::Boot(host) => self.world.boot(host),
+            Undo::Resume(host) => self.world.resume(host),
+            Undo::Heal(cut) => {
+                trace!(self.world, 1, 0, "and others see {cut:?} healed");
+                self.world.network.heal(cut);
+            }
+            Undo::ClearWeather => self.world.network.weather = Weather::default(),
+            Undo::SetClock(host) => self.world.machines[host].skew = 0,
+        }
+    }
+
+    /// Says whether the fault could be inflicted.
+    fn inflict(&mut self, fault: Fault, host: Host) -> Result<bool, Violation> {
+        match fault {
+            Fault::Crash => self.restart(host),
+            Fault::CrashAtAMoment => {
+                let trips =
+                    [Trip::CrashAfterWrite, Trip::CrashAfterVote, Trip::CrashAfterBookkeeping];
+                self.world.machines[host].trip = Some(pick(&mut self.rng, &trips));
+                self.undo.at(self.world.now() + self.longest_fault, Undo::Boot(host));
+            }
+            Fault::FailedSync => {
+                self.write(host);
+                self.world.fail_sync(host);
+            }
+            Fault::FleetRestart => {
+                self.world.living().into_iter().for_each(|host| self.restart(host))
+            }
+            Fault::Pause => {
+                self.world.pause(host);
+                self.afterwards(Undo::Resume(host));
+            }
+            Fault::Partition | Fault::OneWayPartition | Fault::BrokenLinks => self.cut(fault, host),
+            Fault::BadWeather => {
+                let mut chance = || pick(&mut self.rng, &[0.0, 0.05, 0.3]);
+                let (loss, duplication, reordering) = (chance(), chance(), chance());
+                let lateness = pick(&mut self.rng, &[20 * MILLI, SECOND, 10 * SECOND]);
+                self.world.network.weather = Weather { loss, duplication, reordering, lateness };
+                trace!(self.world, 1, host, "and others see {:?}", self.world.network.weather);
+                self.afterwards(Undo::ClearWeather);
+            }
+            Fault::SkewHour | Fault::SkewYear => {
+                let skew = pick(&mut self.rng, &[-1, 1])
+                    * if fault == Fault::SkewHour { HOUR } else { YEAR };
+                trace!(self.world, 1, host, "has its clock {} h ahead", skew / HOUR);
+                self.world.machines[host].skew = skew;
+                if self.rng.bool() {
+                    self.afterwards(Undo::SetClock(host));
+                }
+            }
+            Fault::SchemaChange => {
+                let asked = self
+                    .some_hosts(host)
+                    .into_iter()
+                    .filter_map(|host| self.world.change_schema(host));
+                return Ok(asked.count() > 0);
+            }
+            Fault::Retire => {
+                let members = self.world.disk(host).ledger.members().map(|(id, _)| id);
+                let members: Vec<_> =
+                    members.filter(|id| *id != self.world.disk(self.anchor).member).collect();
+                return Ok(self
+                    .rng
+                    .choice(members)
+                    .and_then(|member| self.world.retire(host, member))
+                    .is_some());
+            }
+            Fault::LoseMostVoters => return self.lose_most_voters(),
+            _ => return Ok(self.tamper(fault, host).is_some()),
+        }
+        Ok(true)
+    }
+
+    fn restart(&mut self, host: Host) {
+        self.world.crash(host);
+        self.afterwards(Undo::Boot(host));
+    }
+
+    fn cut(&mut self, fault: Fault, host: Host) {
+        let near = BTreeSet::from_iter(self.some_hosts(host));
+        let mut far: BTreeSet<_> =
+            (0..MAX_MACHINES).filter(|other| !near.contains(other)).collect();
+        if fault == Fault::BrokenLinks {
+            far.retain(|_| self.rng.bool());
+        }
+        let (from, to) = if self.rng.bool() { (near, far) } else { (far, near) };
+        let shown = |side: &BTreeSet<Host>| Vec::from_iter(side.range(self.world.hosts()).copied());
+        let sides = (shown(&from), shown(&to));
+        if self.world.network.cuts() > 0 {
+            self.world.count("partitions overlap");
+        }
+        let cut = self.world.network.cut(from, to, fault != Fault::OneWayPartition);
+        trace!(self.world, 1, host, "sees {fault:?} {cut:?} {sides:?}");
+        self.afterwards(Undo::Heal(cut));
+    }
+
+    /// The faults that add, swap or take away a disk.
+    fn tamper(&mut self, fault: Fault, host: Host) -> Option<()> {
+        let host = match fault {
+            Fault::Join | Fault::Clone if self.world.machines.len() >= MAX_MACHINES => return None,
+            Fault::Join | Fault::Clone => {
+                self.world.add_machine(pick(&mut self.rng, &self.regions))
+            }
+            Fault::UndetectedRollback | Fault::OriginalReturns => self.unreliable,
+            _ if host == self.anchor => return None,
+            _ => host,
+        };
+        match fault {
+            Fault::Wipe => self.world.wipe(host),
+            Fault::Destroy => drop(self.world.destroy(host)),
+            Fault::DestroyAfterStrict => {
+                self.world.machines[host].trip = Some(Trip::DestroyAfterStrict);
+                self.world.write(
+                    host,
+                    vec![Statement::Upsert(1, 0)],
+                    Mode::Strict { other_region: false },
+                );
+            }
+            Fault::Clone => {
+                let (_, disk) = self.rng.choice(&self.backups)?;
+                self.world.restore(host, disk.clone(), Restore::Detected);
+            }
+            Fault::DetectedRollback | Fault::UndetectedRollback | Fault::OriginalReturns => {
+                let shelf =
+                    if fault == Fault::OriginalReturns { &self.originals } else { &self.backups };
+                let own: Vec<_> = shelf.iter().filter(|(owner, _)| *owner == host).collect();
+                let disk = self.rng.choice(own)?.1.clone();
+                let how = if fault == Fault::DetectedRollback {
+                    Restore::Detected
+                } else {
+                    Restore::Undetected
+                };
+                if how == Restore::Undetected && !self.has_witnesses(&disk) {
+                    return None;
+                }
+                let original = self.world.restore(host, disk, how);
+                self.originals.extend(original.map(|disk| (host, disk)));
+            }
+            _ => {}
+        }
+        self.afterwards(Undo::Boot(host));
+        Some(())
+    }
+
+    /// Whether other voters saw every vote of this disk's member since. A sole voter's disk is the
+    /// only memory of its votes, and the manual says that rolling it back unseen can fork decrees.
+    fn has_witnesses(&self, disk: &Disk) -> bool {
+        let mut seated = disk.ledger.voters().to_vec();
+        let mut later = self.world.history.decrees.range(disk.ledger.decree_number() + 1..);
+        while seated != [disk.member] && !seated.is_empty() {
+            match later.next() {
+                Some((_, Decree::Voters(voters))) => seated.clone_from(voters),
+                Some((_, Decree::Retire { member, .. })) => seated.retain(|v| v != member),
+                Some(_) => {}
+                None => return true,
+            }
+        }
+        false
+    }
+
+    /// Destroys most voters, then has the operator find the way out while all else is well.
+    fn lose_most_voters(&mut self) -> Result<bool, Violation> {
+        let voters = self.world.disk(self.anchor).ledger.voters().to_vec();
+        let is_victim =
+            |host: &Host| *host != self.anchor && voters.contains(&self.world.disk(*host).member);
+        let victims: Vec<_> =
+            self.world.living().into_iter().filter(is_victim).take(voters.len() / 2 + 1).collect();
+        if victims.len() <= voters.len() / 2 || self.world.counts.contains_key("decree: forced") {
+            return Ok(false);
+        }
+        for host in victims {
+            self.world.destroy(host);
+        }
+        self.world.converge()?;
+        // A disk that knows a decree which no survivor does must stay away after force.
+        let known = self.world.disk(self.anchor).ledger.decree_number();
+        for shelf in [&mut self.backups, &mut self.originals] {
+            shelf.retain(|(_, disk)| disk.ledger.decree_number() <= known);
+        }
+        self.world.retire_the_absent().map(|()| true)
+    }
+}

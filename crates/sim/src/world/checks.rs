@@ -1,0 +1,332 @@
+//! The promises, checked against what the tables show and what clients were told.
+
+use std::collections::BTreeSet;
+
+use meshrow_core::control::Decree;
+use meshrow_core::engine::{STRICT_COPIES, State};
+use meshrow_core::ids::{Micros, SECOND, Stamp};
+
+use super::{World, trace};
+use crate::disk::Disk;
+use crate::history::{End, Holdings, holdings, intersect, lacking};
+use crate::network::Host;
+use crate::verdict::{Bug, Check};
+
+/// An intact node that hears from nobody for this long must be answering.
+const ALONE_WITHIN: Micros = 8 * SECOND;
+
+/// What a starting node must reach before it answers.
+pub struct Startup {
+    /// What every peer that has answered clients since this node started held at the time.
+    floor: Option<Holdings>,
+    /// No fault has kept it from such a peer.
+    undisturbed: bool,
+    /// Its member had caught up and started before this run.
+    returning: bool,
+    pub heard_at: Micros,
+}
+
+impl World {
+    fn held(&self, host: Host) -> Holdings {
+        holdings(&self.disk(host).tables, End::First)
+    }
+
+    pub(super) fn startup(&self, host: Host) -> Startup {
+        let ready = self.hosts().filter(|host| self.state(*host) == Some(State::Ready));
+        let floor = ready.map(|host| self.held(host)).reduce(|mut floor, held| {
+            intersect(&mut floor, &held);
+            floor
+        });
+        let Disk { ledger, member, .. } = self.disk(host);
+        let returning = ledger.member(*member).is_some_and(|me| me.started.is_some());
+        Startup { returning, undisturbed: floor.is_some(), floor, heard_at: self.now() }
+    }
+
+    pub(super) fn on_state(&mut self, host: Host, mut state: State) {
+        trace!(self, 1, host, "is {state:?}");
+        let run = self.run_mut(host);
+        let (was, alone) = (run.state, run.engine.status().alone);
+        if self.has_bug(Bug::WaitForPeers) && alone {
+            state = State::Waiting;
+        }
+        self.run_mut(host).state = state;
+        match state {
+            State::Ready => self.on_ready(host, alone),
+            State::CatchingUp if self.has_bug(Bug::AnswerEarly) => self.on_ready(host, alone),
+            State::Outcast => {
+                self.count("node: cast out");
+                self.check_cast_out(host);
+            }
+            _ if was == State::Ready => {
+                self.violate(Check::Local, format!("n{host} stopped answering"))
+            }
+            _ => {}
+        }
+    }
+
+    fn on_ready(&mut self, host: Host, alone: bool) {
+        let held = self.held(host);
+        let startup = &self.run_mut(host).startup;
+        let stale = match &startup.floor {
+            // A disk that looks intact may serve without its peers when it cannot reach them.
+            _ if startup.returning && !startup.undisturbed => None,
+            Some(floor) => lacking(&held, floor),
+
+            None => Some("no peer has been running".to_owned()),
+        };
+        if let Some(detail) = stale {
+            self.violate(Check::NoStaleAnswers, format!("n{host} answers though {detail}"));
+        }
+        self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });
+        self.disk_mut(host).past.served = true;
+        for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
+            intersect(run.startup.floor.get_or_insert_with(|| held.clone()), &held);
+        }
+        self.read(host);
+    }
+
+    /// Runs at each tick of a node.
+    pub(super) fn check_serves_alone(&mut self, host: Host) {
+        if self.run_mut(host).state == State::Ready {
+            return;
+        }
+        let (now, weather) = (self.now(), self.network.weather);
+        let reachable = |peer| {
+            self.answers(peer)
+                && !self.network.is_cut(host, peer)
+                && !self.network.is_cut(peer, host)
+        };
+        let calm = weather.loss + weather.reordering == 0.0
+            && self.living().into_iter().all(|peer| peer == host || reachable(peer));
+        let past = &self.disk(host).past;
+        let intact = past.served && !past.tampered;
+        let run = self.run_mut(host);
+        run.startup.undisturbed &= calm;
+        if intact && run.state != State::Outcast && now > run.startup.heard_at + ALONE_WITHIN {
+            self.violate(
+                Check::Local,
+                format!("n{host} is intact and cut off, and does not answer"),
+            );
+        }
+    }
+
+    /// Reads everything on a host, if it answers.
+    pub fn read(&mut self, host: Host) {
+        if self.answers(host) {
+            self.count("read: checked");
+            self.check_contents(host);
+            self.note_shown(host);
+        }
+    }
+
+    /// Counts all that an answering node holds as shown, since a reader may have looked.
+    pub(super) fn note_shown(&mut self, host: Host) {
+        if self.state(host) == Some(State::Ready) {
+            self.check_forward(host);
+            self.disk_mut(host).past.shown = self.held(host);
+        }
+    }
+
+    fn check_forward(&mut self, host: Host) {
+        let (held, past) = (self.held(host), &self.disk(host).past);
+        let mut own =
+            self.history.writes.values().filter(|w| w.acknowledged && w.lineage == past.lineage);
+        if let Some(lost) = own.find(|write| !write.is_in(&held)) {
+            self.violate(
+                Check::Saved,
+                format!("n{host} lost {}, which it acknowledged", lost.stamp),
+            );
+        } else if let Some(detail) = lacking(&held, &past.shown) {
+            self.violate(Check::Forward, format!("n{host} went backwards: {detail}"));
+        }
+    }
+
+    pub(super) fn check_contents(&mut self, host: Host) {
+        self.check_forward(host);
+        if let Err((check, detail)) = self.judge_contents(self.disk(host)) {
+            self.violate(check, format!("n{host} {detail}"));
+        }
+    }
+
+    fn judge_contents(&self, disk: &Disk) -> Result<(), (Check, String)> {
+        let held = holdings(&disk.tables, End::First);
+        if held != holdings(&disk.tables, End::Last) {
+            return Err((
+                Check::Whole,
+                "shows one end of a transaction without the other".to_owned(),
+            ));
+        }
+        let number = disk.ledger.schema_number();
+        if self.history.schemas.get(&number).is_some_and(|schema| *schema != disk.schema) {
+            return Err((Check::OneSchema, format!("has its own schema after decree {number}")));
+        }
+        let expected = self.history.replay(&held, &disk.schema);
+        let rows = &disk.tables.rows;
+        if let Some(key) = rows.keys().find(|key| !expected.contains_key(key)) {
+            return Err((Check::StaysDeleted, format!("has row {key:?}, which is deleted")));
+        }
+        if let Some((key, row)) = expected.iter().find(|(key, row)| rows.get(key) != Some(row)) {
+            return Err((
+                Check::SameWinner,
+                format!("has {:?} for {key:?}; stamp order gives {row:?}", rows.get(key)),
+            ));
+        }
+        match self.history.writes.values().find(|w| disk.ledger.holds(w.stamp) != w.is_in(&held)) {
+            Some(write) => Err((Check::Tokens, format!("is wrong about holding {}", write.stamp))),
+            None => Ok(()),
+        }
+    }
+
+    /// A strict write has just been confirmed.
+    pub(super) fn check_copies(&mut self, host: Host, stamp: Stamp, other_region: bool) {
+        let write = self.history.writes.get_mut(&stamp).expect("a recorded write");
+        write.confirmed = Some(write.copies.len());
+        let holders: BTreeSet<_> =
+            write.copies.iter().map(|copy| copy.host).filter(|h| *h != host).collect();
+        let elsewhere =
+            holders.iter().any(|peer| self.card(*peer).region != self.card(host).region);
+        if holders.len() < STRICT_COPIES || (other_region && !elsewhere) {
+            self.violate(
+                Check::Strict,
+                format!("n{host} confirmed {stamp}, held only by {holders:?}"),
+            );
+        }
+    }
+
+    /// A transaction that publishes a decree has just been committed.
+    pub(super) fn check_decree(&mut self, host: Host, number: u64, decree: &Decree) {
+        self.forget_lost_decrees(host, number, decree);
+        if let Some(first) = self.history.decrees.get(&number) {
+            if first != decree {
+                self.violate(
+                    Check::OneSchema,
+                    format!("decree {number} is {first:?}, and on n{host} {decree:?}"),
+                );
+            }
+            return;
+        }
+        self.history.decrees.insert(number, decree.clone());
+        self.count(match decree {
+            Decree::Schema { .. } => "decree: schema",
+            Decree::Voters(_) => "decree: voters",
+            Decree::Retire { .. } => "decree: retirement",
+            Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",
+            Decree::Seal(_) => "decree: seal that closes origins",
+        });
+        match decree {
+            Decree::Schema { .. } => {
+                drop(self.history.schemas.insert(number, self.disk(host).schema.clone()))
+            }
+            Decree::Retire { member, .. } => drop(self.history.retired.insert(*member)),
+            _ => {}
+        }
+    }
+
+    /// Force may reuse the number of a decree that went down with every disk that held it.
+    fn forget_lost_decrees(&mut self, host: Host, number: u64, decree: &Decree) {
+        let differs = self.history.decrees.get(&number).is_some_and(|first| first != decree);
+        let forcing =
+            self.machines.iter().filter_map(|machine| machine.run.as_ref()).any(|run| run.forcing);
+        let holds =
+            |other: &Host| *other != host && self.disk(*other).ledger.decree_number() >= number;
+        if differs && forcing && !self.living().iter().any(holds) {
+            self.count("decree: lost with all its disks");
+            self.history.decrees.split_off(&number);
+            self.history.schemas.split_off(&number);
+        }
+    }
+
+    /// A node is about to give up its state, which strands whatever only it holds.
+    pub(super) fn check_cast_out(&mut self, host: Host) {
+        let Disk { member, past, .. } = self.disk(host);
+        let must = past.tampered
+            || self.history.retired.contains(member)
+            || self.history.is_orphan(*member);
+        if past.served && !must {
+            self.violate(
+                Check::Stranding,
+                format!("n{host} is cast out, though it is an intact member"),
+            );
+        }
+    }
+
+    /// `old` has just been replaced by a snapshot.
+    pub(super) fn check_stranded(&mut self, host: Host, old: &Disk) {
+        let (before, after) = (holdings(&old.tables, End::First), self.held(host));
+        let stranded = &self.disk(host).stranded;
+        let mut dropped =
+            self.history.writes.values().filter(|w| w.is_in(&before) && !w.is_in(&after));
+        if let Some(write) = dropped.find(|write| !stranded.contains(&write.stamp)) {
+            self.violate(
+                Check::Saved,
+                format!("n{host} dropped {} without stranding it", write.stamp),
+            );
+        }
+    }
+
+    /// Why the living nodes do not all give the same answers, if they do not.
+    pub fn divergence(&self) -> Option<String> {
+        let living = self.living();
+        let first = self.disk(*living.first()?);
+        living.iter().find_map(|&host| {
+            let disk = self.disk(host);
+            if !self.answers(host) {
+                return Some(format!("n{host} is {:?}", self.state(host)));
+            }
+            (disk.tables.rows != first.tables.rows || disk.schema != first.schema).then(|| {
+                let (ours, theirs) = (self.held(host), self.held(living[0]));
+                let (less, more) = (lacking(&ours, &theirs), lacking(&theirs, &ours));
+                format!("n{host} ({less:?}) differs from n{} ({more:?})", living[0])
+            })
+        })
+    }
+
+    /// What some node still keeps of the past, if anything.
+    pub fn leftovers(&self) -> Option<String> {
+        let living = self.living();
+        living.iter().find_map(|&host| {
+            let (disk, Some(run)) = (self.disk(host), &self.machines[host].run) else {
+                return Some(format!("n{host} is not running"));
+            };
+            let sizes = [
+                ("row versions", disk.tables.versions.len(), 0),
+                ("origins", disk.ledger.origins().len(), living.len()),
+                ("members", disk.ledger.members().count(), living.len()),
+                ("staged transactions", run.staged.len(), 0),
+                ("waiting bytes", run.engine.backlog_bytes(), 0),
+                ("unanswered requests", run.strict.len() + run.proposals.len(), 0),
+            ];
+            let (what, size, due) = sizes.into_iter().find(|(_, size, due)| size != due)?;
+            Some(format!("n{host} has {size} {what}, not {due}"))
+        })
+    }
+
+    /// The checks that need the whole history. The fleet must have converged.
+    pub fn check_outcome(&mut self) {
+        let living = self.living();
+        living.iter().for_each(|host| self.read(*host));
+        let (held, history) = (self.held(living[0]), &self.history);
+        let lost = |lineage| history.lost.contains(lineage);
+        let mut missing = history.writes.values().filter(|w| w.acknowledged && !w.is_in(&held));
+        let broken = missing.find_map(|write| {
+            let copies = &write.copies[..write.confirmed.unwrap_or(0)];
+            if !lost(&write.lineage) {
+                Some((Check::Saved, format!("{} is gone, though its disk is not", write.stamp)))
+            } else if !copies.iter().all(|copy| lost(&copy.lineage)) {
+                Some((
+                    Check::Strict,
+                    format!("{} is gone, though a disk that confirmed it is not", write.stamp),
+                ))
+            } else {
+                None
+            }
+        });
+        let passed =
+            history.refused.iter().find(|refused| history.decrees.values().any(|d| d == *refused));
+        let untrue =
+            passed.map(|decree| (Check::Decrees, format!("{decree:?} was refused, and passed")));
+        if let Some((check, detail)) = broken.or(untrue) {
+            self.violate(check, detail);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! What clients and operators ask of a node, and what they are told.
+
+use meshrow_core::control::Decree;
+use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
+use meshrow_core::engine::Event;
+use meshrow_core::ids::{MemberId, Micros, SECOND};
+use meshrow_core::rows::{self, ColumnId, Effect, Op, TableId, Value};
+use meshrow_core::txn::Txn;
+
+use super::writer::Job;
+use super::{Trip, World, trace};
+use crate::history::{End, Write, held_of, witness};
+use crate::network::Host;
+use crate::verdict::{Bug, Check};
+
+const STRICT_TIMEOUT: Micros = 3 * SECOND;
+const DECREE_TIMEOUT: Micros = 6 * SECOND;
+
+pub type Outcome = Result<u64, Refusal>;
+
+/// As in SQL, what a statement does depends on the rows that its node has.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// Inserts the row, or assigns all its columns.
+    Upsert(TableId, i64),
+    Update(TableId, i64, ColumnId),
+    Delete(TableId, i64),
+    /// Makes the transaction this many bytes longer.
+    Pad(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Local,
+    Strict { other_region: bool },
+}
+
+impl World {
+    /// Sends a transaction to a host. It is dropped if the host does not answer.
+    pub fn write(&mut self, host: Host, statements: Vec<Statement>, mode: Mode) {
+        if self.answers(host) {
+            self.submit(host, Job::Write(statements, mode));
+        }
+    }
+
+    /// Runs statements and records their transaction, which the caller commits.
+    pub(super) fn run_local(
+        &mut self,
+        host: Host,
+        wall: Micros,
+        statements: &[Statement],
+    ) -> Option<Txn> {
+        let value = Value::Integer(self.next_serial() as i64);
+        let machine = &mut self.machines[host];
+        let (run, disk) = (machine.run.as_mut()?, machine.disk.as_ref()?);
+        let stamp = run.author.next_stamp(&disk.ledger, wall).ok()?;
+        let serial = held_of(&disk.tables, run.origin) + 1;
+        let mut effects = vec![witness(run.origin, End::First, serial)];
+        let (mut inserts, mut padding) = (Vec::new(), 0);
+        for statement in statements {
+            let (Statement::Upsert(table, key)
+            | Statement::Update(table, key, _)
+            | Statement::Delete(table, key)) = *statement
+            else {
+                padding += if let Statement::Pad(bytes) = statement { *bytes } else { 0 };
+                continue;
+            };
+            let Some(columns) = disk.schema.tables.get(&table) else { continue };
+            let row = (table, vec![Value::Integer(key)]);
+            let earlier =
+                effects.iter().rfind(|effect| effect.table == table && effect.key == row.1);
+            let exists =
+                earlier.map_or(disk.tables.rows.contains_key(&row), |e| e.op != Op::Delete);
+            let (op, columns) = match statement {
+                Statement::Upsert(..) => {
+                    (if exists { Op::Update } else { Op::Insert }, Vec::from_iter(columns))
+                }
+                Statement::Update(.., column) if exists && columns.contains(column) => {
+                    (Op::Update, vec![column])
+                }
+                Statement::Delete(..) if exists => (Op::Delete, Vec::new()),
+                _ => continue,
+            };
+            inserts.extend(disk.tables.inserted_at(&row).filter(|_| op == Op::Update));
+            let cells = columns.into_iter().map(|column| (*column, value.clone())).collect();
+            effects.push(Effect { table, op, key: row.1, cells });
+        }
+        let last = witness(run.origin, End::Last, serial);
+        // No schema has this table, so every node skips it.
+        let pad = (padding > 0).then(|| Effect {
+            table: TableId::MAX,
+            op: Op::Delete,
+            key: vec![Value::Blob(vec![7; padding])],
+            cells: Vec::new(),
+        });
+        let encoded = rows::encode(effects.iter().cloned().chain(pad).chain([last.clone()]));
+        let txn = run.author.rows(&disk.ledger, stamp, &inserts, encoded.into());
+        let lineage = disk.past.lineage;
+        trace!(self, 2, host, "writes {stamp} v{} #{serial} {:?}", txn.id().version, &effects[1..]);
+        effects.push(last);
+        let (id, copies) = (txn.id(), Vec::new());
+        let write = Write {
+            id,
+            stamp,
+            serial,
+            effects,
+            lineage,
+            acknowledged: false,
+            copies,
+            confirmed: None,
+        };
+        self.history.writes.insert(stamp, write);
+        Some(txn)
+    }
+
+    pub(super) fn acknowledge(&mut self, host: Host, txn: &Txn, mode: Mode) {
+        self.count("write: acknowledged");
+        let write = self.history.writes.get_mut(&txn.stamp()).expect("a recorded write");
+        write.acknowledged = true;
+        let Mode::Strict { other_region } = mode else { return };
+        let request = self.next_serial();
+        self.run_mut(host).strict.insert(request, (txn.stamp(), other_region));
+        if self.has_bug(Bug::ConfirmAtOnce) {
+            return self.on_confirmed(host, request, true);
+        }
+        self.notify(
+            host,
+            Event::Confirm { request, txn: txn.id(), other_region, timeout: STRICT_TIMEOUT },
+        );
+    }
+
+    pub(super) fn on_confirmed(&mut self, host: Host, request: u64, confirmed: bool) {
+        let Some((stamp, other_region)) = self.run_mut(host).strict.remove(&request) else {
+            return self.violate(Check::Strict, format!("n{host} answered a strict write twice"));
+        };
+        if !confirmed {
+            return self.count("strict: unconfirmed");
+        }
+        self.count("strict: confirmed");
+        self.check_copies(host, stamp, other_region);
+        if self.machines[host].trip.take_if(|trip| *trip == Trip::DestroyAfterStrict).is_some() {
+            self.count("strict: origin destroyed at once");
+            self.destroy(host);
+        }
+    }
+
+    /// Asks for a random schema change. The reply comes in [`World::outcomes`].
+    pub fn change_schema(&mut self, host: Host) -> Option<u64> {
+        let nonce = self.next_serial();
+        let disk = self.machines[host].disk.as_ref()?;
+        let change =
+            postcard::to_stdvec(&(nonce, disk.schema.random_change(&mut self.rng))).ok()?;
+        self.propose(
+            host,
+            Decree::Schema { base: disk.ledger.schema_number(), change: change.into() },
+            false,
+        )
+    }
+
+    pub fn retire(&mut self, host: Host, member: MemberId) -> Option<u64> {
+        let disk = self.machines[host].disk.as_ref()?;
+        self.propose(host, disk.ledger.retirement(member, disk.member)?, false)
+    }
+
+    /// Makes the host the only voter, without a majority.
+    pub fn force(&mut self, host: Host) -> Option<u64> {
+        self.propose(host, Decree::Voters(vec![self.disk(host).member]), true)
+    }
+
+    fn propose(&mut self, host: Host, decree: Decree, forced: bool) -> Option<u64> {
+        if !self.answers(host) {
+            return None;
+        }
+        trace!(self, 1, host, "is asked for {decree:?}, forced: {forced}");
+        let request = self.next_serial();
+        self.run_mut(host).proposals.insert(request, decree.clone());
+        self.run_mut(host).forcing |= forced;
+        let event = if forced {
+            Event::Force { request, decree, timeout: FORCE_TIMEOUT }
+        } else {
+            Event::Propose { request, decree, timeout: DECREE_TIMEOUT }
+        };
+        self.notify(host, event);
+        Some(request)
+    }
+
+    pub(super) fn on_decided(&mut self, host: Host, request: u64, result: Outcome) {
+        trace!(self, 1, host, "replies {result:?}");
+        let run = self.run_mut(host);
+        run.forcing &= run.proposals.len() > 1;
+        let Some(decree) = self.run_mut(host).proposals.remove(&request) else {
+            return self.violate(Check::Decrees, format!("n{host} answered a proposal twice"));
+        };
+        self.count(match &result {
+            Ok(_) => "reply: decided",
+            Err(Refusal::NoMajority { .. }) => "reply: no majority",
+            Err(Refusal::Busy) => "reply: busy",
+            Err(Refusal::Stale) => "reply: stale",
+            Err(Refusal::MajorityAnswers) => "reply: force refused",
+            Err(Refusal::Undecided) => "reply: undecided",
+        });
+        match &result {
+            Ok(number) => {
+                let applied = self.disk(host).ledger.decree_number() >= *number;
+                if !applied || self.history.decrees.get(number) != Some(&decree) {
+                    self.violate(
+                        Check::Decrees,
+                        format!("n{host} said that {decree:?} is decree {number}"),
+                    );
+                }
+            }
+            Err(Refusal::Undecided) => {}
+            Err(_) if matches!(decree, Decree::Schema { .. }) => self.history.refused.push(decree),
+            Err(_) => {}
+        }
+        self.outcomes.insert(request, result);
+    }
+}

@@ -1,0 +1,124 @@
+//! What can be done to a machine.
+
+use meshrow_core::ids::{MILLI, MemberId};
+
+use super::{Happening, World, trace};
+use crate::disk::Disk;
+use crate::network::{CutId, Host};
+use crate::verdict::Bug;
+
+/// A fault that waits for its moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trip {
+    /// The write is acknowledged and not yet sent.
+    CrashAfterWrite,
+    CrashAfterVote,
+    /// A join, start or decree is on this disk alone.
+    CrashAfterBookkeeping,
+    DestroyAfterStrict,
+}
+
+/// How an old disk comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restore {
+    /// As copied files, which the node notices. It takes a new member id.
+    Detected,
+    /// From beneath the file system.
+    Undetected,
+}
+
+impl World {
+    /// Cuts the power. Any first part of the unsynced work may have reached the disk.
+    pub fn crash(&mut self, host: Host) {
+        let Some(run) = &mut self.machines[host].run else { return };
+        let mut jobs = std::mem::take(&mut run.jobs);
+        trace!(self, 1, host, "crashes");
+        let kept = self.rng.usize(..=jobs.len());
+        if kept < jobs.len() {
+            self.count("crash: dropped unsynced work");
+        }
+        if kept > 0 {
+            self.count("crash: kept unacknowledged work");
+        }
+        jobs.truncate(kept);
+        self.note_shown(host);
+        self.execute(host, jobs);
+        self.machines[host].run = None;
+        if let Some(older) = self.machines[host].unsynced.take() {
+            let disk = self.disk_mut(host);
+            *disk = Disk { past: disk.past.clone(), ..older };
+        }
+        if self.has_bug(Bug::ForgetVotes) {
+            self.disk_mut(host).vote = None;
+        }
+    }
+
+    /// Fails the next sync: nothing of the batch is acknowledged, and the node reopens its disk.
+    pub fn fail_sync(&mut self, host: Host) {
+        self.crash(host);
+        let delay = self.rng.u64(..500 * MILLI);
+        self.queue.after(delay, (host, Happening::Boot));
+    }
+
+    pub fn pause(&mut self, host: Host) {
+        trace!(self, 1, host, "is paused");
+        if let Some(run) = &mut self.machines[host].run {
+            run.frozen.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, host: Host) {
+        let now = self.now();
+        let Some(run) = &mut self.machines[host].run else { return };
+        let Some(waiting) = run.frozen.take() else { return };
+        run.startup.heard_at = now;
+        trace!(self, 1, host, "resumes");
+        for happening in waiting {
+            self.happen(host, happening);
+        }
+    }
+
+    /// Cuts some hosts off from all others, also from machines that are added later.
+    pub fn isolate(&mut self, hosts: &[Host]) -> CutId {
+        trace!(self, 1, hosts[0], "is cut off with {hosts:?}");
+        let others = (0..self.machines.len() + 64).filter(|host| !hosts.contains(host)).collect();
+        self.network.cut(hosts.iter().copied().collect(), others, true)
+    }
+
+    /// Ends every fault but clock skew, and starts every machine that has a disk.
+    pub fn heal(&mut self) {
+        self.network.heal_all();
+        for host in self.hosts() {
+            self.machines[host].trip = None;
+            self.resume(host);
+            self.boot(host);
+        }
+    }
+
+    /// Takes the disk out, for good unless the caller restores it.
+    pub fn destroy(&mut self, host: Host) -> Option<Disk> {
+        self.crash(host);
+        trace!(self, 1, host, "loses its disk");
+        let disk = self.machines[host].disk.take()?;
+        self.history.lost.insert(disk.past.lineage);
+        Some(disk)
+    }
+
+    /// Gives the machine an empty disk. It is left stopped.
+    pub fn wipe(&mut self, host: Host) {
+        self.destroy(host);
+        self.machines[host].disk = Some(self.empty_disk());
+    }
+
+    /// Gives the machine a disk from the past. It is left stopped, and its own is returned.
+    pub fn restore(&mut self, host: Host, mut disk: Disk, how: Restore) -> Option<Disk> {
+        let original = self.destroy(host);
+        trace!(self, 1, host, "gets an old disk of member {}, {how:?}", disk.member);
+        (disk.past.lineage, disk.past.tampered) = (self.next_serial(), true);
+        if how == Restore::Detected {
+            (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
+        }
+        self.machines[host].disk = Some(disk);
+        original
+    }
+}

@@ -1,0 +1,271 @@
+//! The model of a node's process: it feeds the engine and carries out its actions.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use meshrow_core::author::Author;
+use meshrow_core::control::Decree;
+use meshrow_core::engine::{Action, Boot, Engine, Event, Found, Lane, Now, State};
+use meshrow_core::ids::{MILLI, Micros, OriginId, Stamp, TxnId};
+use meshrow_core::txn::{Piece, Txn};
+use meshrow_core::wire::Envelope;
+
+use super::checks::Startup;
+use super::writer::Job;
+use super::{Happening, Step, World, address, host_at, trace};
+use crate::network::{Fate, Host};
+use crate::verdict::{Bug, Check};
+
+/// How long a message takes from the writer's thread to the engine's.
+const HANDOFF: Micros = 200;
+/// An engine that is still due after this many ticks in a row is spinning.
+const MAX_BUSY_TICKS: u32 = 200;
+
+/// One run of a node, from a start to a crash.
+pub struct Run {
+    pub origin: OriginId,
+    pub engine: Engine,
+    pub author: Author,
+    pub state: State,
+    pub correction: i64,
+    /// Work that the writer has not synced. A sync is scheduled whenever there is any.
+    pub jobs: Vec<Job>,
+    pub staged: BTreeMap<TxnId, BTreeMap<u32, Bytes>>,
+    /// What has come due while the process is paused.
+    pub frozen: Option<Vec<Happening>>,
+    pub strict: BTreeMap<u64, (Stamp, bool)>,
+    pub proposals: BTreeMap<u64, Decree>,
+    /// An operator is using force here.
+    pub forcing: bool,
+    pub startup: Startup,
+    started: Micros,
+    tick_at: Micros,
+    busy_ticks: u32,
+}
+
+impl World {
+    /// Starts the node, unless it is running or destroyed.
+    pub fn boot(&mut self, host: Host) {
+        let machine = &self.machines[host];
+        let (Some(disk), None) = (&machine.disk, &machine.run) else { return };
+        let origin = OriginId(self.rng.u64(..));
+        trace!(self, 1, host, "starts as member {} origin {origin}", disk.member);
+        let boot = Boot {
+            member: disk.member,
+            origin,
+            card: self.card(host),
+            ledger: disk.ledger.clone(),
+            vote: disk.vote.clone(),
+            seeds: self.living().into_iter().map(address).collect(),
+            retire_after: self.settings.retire_after,
+            seed: self.rng.u64(..),
+        };
+        self.machines[host].run = Some(Run {
+            origin,
+            engine: Engine::new(boot, Now { steady: 0, wall: self.wall(host) }),
+            author: Author::new(origin),
+            state: State::Waiting,
+            correction: 0,
+            jobs: Vec::new(),
+            staged: BTreeMap::new(),
+            frozen: None,
+            strict: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            forcing: false,
+            startup: self.startup(host),
+            started: self.now(),
+            tick_at: Micros::MAX,
+            busy_ticks: 0,
+        });
+        self.later(host, 0, Step::Prune);
+        self.drain(host);
+    }
+
+    pub(super) fn run_mut(&mut self, host: Host) -> &mut Run {
+        self.machines[host].run.as_mut().expect("a running node")
+    }
+
+    /// Schedules a step of the host's current run.
+    pub(super) fn later(&mut self, host: Host, delay: Micros, step: Step) {
+        if let Some(run) = &self.machines[host].run {
+            self.queue.after(delay, (host, Happening::InRun(run.origin, step)));
+        }
+    }
+
+    pub(super) fn notify(&mut self, host: Host, event: Event) {
+        self.later(host, HANDOFF, Step::Engine(event));
+    }
+
+    /// Hands a frame to a host as if a peer had sent it.
+    pub fn inject(&mut self, from: Host, to: Host, frame: Bytes) {
+        self.queue.after(0, (to, Happening::Frame { from, frame }));
+    }
+
+    pub(super) fn happen(&mut self, host: Host, happening: Happening) {
+        let now = self.now();
+        let Some(run) = &mut self.machines[host].run else {
+            match happening {
+                Happening::Boot => self.boot(host),
+                Happening::Frame { from, .. } if self.machines[host].disk.is_some() => {
+                    let refused = Step::Engine(Event::Unreachable(address(host)));
+                    self.later(from, self.delay(host, from), refused);
+                }
+                _ => {}
+            }
+            return;
+        };
+        if let Some(waiting) = &mut run.frozen {
+            return waiting.push(happening);
+        }
+        match happening {
+            Happening::Frame { from, frame } => {
+                run.startup.heard_at = now;
+                trace!(
+                    self,
+                    3,
+                    host,
+                    "from n{from}: {:.600}",
+                    format!("{:?}", Envelope::decode(&frame).map(|e| e.message))
+                );
+                self.apply_on_arrival(host, &frame);
+                self.handle(host, Event::Frame { from: address(from), frame });
+            }
+            Happening::InRun(origin, step) if origin == run.origin => self.step(host, step),
+            _ => {}
+        }
+    }
+
+    fn step(&mut self, host: Host, step: Step) {
+        match step {
+            Step::Engine(event) => self.handle(host, event),
+            Step::Tick(at) if at == self.run_mut(host).tick_at => self.tick(host),
+            Step::Tick(_) => {}
+            Step::Sync => self.sync(host),
+            Step::Prune => self.prune(host),
+            Step::Transfer(transfer) => self.continue_transfer(host, transfer),
+        }
+    }
+
+    fn clocks(&mut self, host: Host) -> Now {
+        Now { steady: self.now() - self.run_mut(host).started, wall: self.wall(host) }
+    }
+
+    pub(super) fn handle(&mut self, host: Host, event: Event) {
+        let now = self.clocks(host);
+        self.run_mut(host).engine.handle(now, event);
+        self.drain(host);
+    }
+
+    fn tick(&mut self, host: Host) {
+        let now = self.clocks(host);
+        let run = self.run_mut(host);
+        run.tick_at = Micros::MAX;
+        run.engine.tick(now);
+        run.busy_ticks = if run.engine.deadline() <= now.steady { run.busy_ticks + 1 } else { 0 };
+        if run.busy_ticks > MAX_BUSY_TICKS {
+            self.violate(Check::Health, format!("n{host} keeps asking for a tick at once"));
+        }
+        self.check_serves_alone(host);
+        self.drain(host);
+    }
+
+    /// Carries out the engine's actions and schedules its next tick.
+    fn drain(&mut self, host: Host) {
+        while let Some(action) = self.machines[host].run.as_mut().and_then(|run| run.engine.poll())
+        {
+            self.perform(host, action);
+        }
+        let now = self.now();
+        let Some(run) = &mut self.machines[host].run else { return };
+        let due = run.started.saturating_add(run.engine.deadline()).max(now + 1);
+        if due < run.tick_at {
+            run.tick_at = due;
+            self.later(host, due - now, Step::Tick(due));
+        }
+    }
+
+    fn perform(&mut self, host: Host, action: Action) {
+        match action {
+            Action::Send { to, lane, frame } => self.send(host, to, lane, frame),
+            Action::Apply(txn) => self.submit(host, Job::Apply(txn)),
+            Action::Author(draft) => self.submit(host, Job::Author(draft)),
+            Action::SaveVote(vote) => self.submit(host, Job::SaveVote(vote)),
+            Action::Serve { request, wants, budget_bytes } => {
+                let mut found = self.disk(host).serve(&wants, budget_bytes);
+                if self.has_bug(Bug::NoRepair)
+                    && self.network.cuts() == 0
+                    && self.history.writes.len() > 20
+                {
+                    found = Found::Txns { txns: Vec::new(), remaining_bytes: 0, snapshot_bytes: 0 };
+                }
+                self.count(if matches!(found, Found::Gone) {
+                    "pull: log is gone"
+                } else {
+                    "pull: served"
+                });
+                self.notify(host, Event::Served { request, found });
+            }
+            Action::Stage(Piece { id, index, data, .. }) => {
+                self.run_mut(host).staged.entry(id).or_default().insert(index, data);
+            }
+            Action::Assemble(id) => self.assemble(host, id),
+            Action::Discard(id) => {
+                self.count("pieces: discarded");
+                self.run_mut(host).staged.remove(&id);
+            }
+            Action::Snapshot { donors, outcast } => self.begin_transfer(host, &donors, outcast),
+            Action::State(state) => self.on_state(host, state),
+            Action::CorrectClock(correction) => {
+                self.count("clock: corrected");
+                self.run_mut(host).correction = correction;
+            }
+            Action::Confirmed { request, confirmed, .. } => {
+                self.on_confirmed(host, request, confirmed)
+            }
+            Action::Decided { request, result } => self.on_decided(host, request, result),
+            Action::Deliver { .. } => {}
+            Action::Rejected { from, reason } => {
+                self.violate(Check::Health, format!("n{host} rejected {from}: {reason}"));
+            }
+        }
+    }
+
+    fn assemble(&mut self, host: Host, id: TxnId) {
+        let pieces = self.run_mut(host).staged.remove(&id).unwrap_or_default();
+        let failed = self.rng.u8(..50) == 0;
+        self.count(if failed { "pieces: staging failed" } else { "pieces: assembled" });
+        let whole = pieces.into_values().collect::<Vec<_>>().concat();
+        let txn = Txn::decode(whole.into()).ok().filter(|_| !failed);
+        self.notify(host, Event::Assembled { id, txn });
+    }
+
+    fn send(&mut self, from: Host, to: SocketAddr, lane: Lane, frame: Bytes) {
+        let Some(target) = host_at(to).filter(|host| *host < self.machines.len()) else { return };
+        if let Some(tap) = &mut self.tap {
+            tap.push((from, target, frame.clone()));
+        }
+        // About 300 Mbit/s.
+        let due =
+            self.now() + self.delay(from, target) + self.rng.u64(..MILLI) + frame.len() as u64 / 40;
+        let deliver = |world: &mut Self, at| {
+            world.queue.at(at, (target, Happening::Frame { from, frame: frame.clone() }));
+        };
+        match self.network.route(from, target, lane as u8, due) {
+            Fate::Arrives(at) => deliver(self, at),
+            Fate::Late(at) => {
+                self.count("frame: reordered");
+                deliver(self, at);
+            }
+            Fate::Twice(first, second) => {
+                self.count("frame: duplicated");
+                deliver(self, first);
+                deliver(self, second);
+            }
+            Fate::Lost => self.count("frame: lost"),
+            // Now and then a connection across the cut times out.
+            Fate::Cut if self.rng.u8(..20) == 0 => self.notify(from, Event::Unreachable(to)),
+            Fate::Cut => {}
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! A fleet of real engines on model hosts, driven by one event queue.
+
+mod checks;
+mod clients;
+mod faults;
+mod host;
+mod transfer;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use bytes::Bytes;
+use meshrow_core::author::Author;
+use meshrow_core::control::Card;
+use meshrow_core::engine::{Event, State};
+use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_geo::Region;
+
+pub use self::clients::{Mode, Outcome, Statement};
+pub use self::faults::{Restore, Trip};
+use self::host::Run;
+use crate::disk::{Disk, Past};
+use crate::history::History;
+use crate::network::{Host, Network};
+use crate::queue::Queue;
+use crate::verdict::{Bug, Check, Violation};
+
+/// The wall clock when a run begins.
+const EPOCH: Micros = 1_800_000_000 * SECOND;
+
+/// How often each fault and rare path was reached.
+pub type Counts = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Transactions that a log keeps.
+    pub log_limit: usize,
+    /// The longest sync.
+    pub sync: Micros,
+    /// The longest that a snapshot takes to arrive.
+    pub transfer: Micros,
+    pub log_travels_with_snapshot: bool,
+    /// Whether nodes know their regions. The delays apply either way.
+    pub named_regions: bool,
+    pub retire_after: Option<Micros>,
+    pub bug: Option<Bug>,
+    /// 1 prints faults, states and bookkeeping; 2 adds rows; 3 adds every frame.
+    pub trace: u8,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            log_limit: 10_000,
+            sync: 5 * MILLI,
+            transfer: 500 * MILLI,
+            log_travels_with_snapshot: true,
+            named_regions: true,
+            retire_after: None,
+            bug: None,
+            trace: 0,
+        }
+    }
+}
+
+pub struct Machine {
+    region: &'static Region,
+    /// `None` once destroyed.
+    pub disk: Option<Disk>,
+    /// `None` while the node is not running.
+    run: Option<Run>,
+    /// How far its wall clock is ahead.
+    pub skew: i64,
+    pub trip: Option<Trip>,
+    /// What a crash goes back to, when a planted bug skips a sync.
+    unsynced: Option<Disk>,
+}
+
+/// Something due at one host.
+enum Happening {
+    Frame {
+        from: Host,
+        frame: Bytes,
+    },
+    Boot,
+    /// It is dropped if the run has ended.
+    InRun(OriginId, Step),
+}
+
+enum Step {
+    Engine(Event),
+    Tick(Micros),
+    Sync,
+    Prune,
+    Transfer(transfer::Transfer),
+}
+
+pub struct World {
+    pub rng: fastrand::Rng,
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub history: History,
+    pub counts: Counts,
+    pub settings: Settings,
+    /// The replies to decrees, by request.
+    pub outcomes: BTreeMap<u64, Outcome>,
+    /// When set, the latest frames are kept here.
+    pub tap: Option<Vec<(Host, Host, Bytes)>>,
+    queue: Queue<(Host, Happening)>,
+    serial: u64,
+    violation: Option<Violation>,
+}
+
+macro_rules! trace {
+    ($world:expr, $level:expr, $host:expr, $($text:tt)*) => {
+        if $world.settings.trace >= $level {
+            println!("{:10.6} n{} {}", $world.now() as f64 / 1e6, $host, format_args!($($text)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+pub fn address(host: Host) -> SocketAddr {
+    (Ipv4Addr::from_bits(0x0a00_0000 + host as u32), 7481).into()
+}
+
+fn host_at(address: SocketAddr) -> Option<Host> {
+    let SocketAddr::V4(address) = address else { return None };
+    Some(address.ip().to_bits().checked_sub(0x0a00_0000)? as Host)
+}
+
+impl World {
+    /// A fleet that host 0 has founded. The other hosts have empty disks. All are starting.
+    pub fn new(
+        seed: u64,
+        settings: Settings,
+        regions: impl IntoIterator<Item = &'static Region>,
+    ) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut world = Self {
+            network: Network::new(rng.u64(..)),
+            rng,
+            machines: Vec::new(),
+            history: History::default(),
+            counts: Counts::new(),
+            settings,
+            outcomes: BTreeMap::new(),
+            tap: None,
+            queue: Queue::default(),
+            serial: 0,
+            violation: None,
+        };
+        for region in regions {
+            world.add_machine(region);
+        }
+        let (origin, fleet) = (OriginId(world.rng.u64(..)), FleetId(world.rng.u64(1..)));
+        let found = Author::new(origin).found(EPOCH, fleet, world.disk(0).member, world.card(0));
+        world.disk_mut(0).commit(&found, usize::MAX);
+        world.hosts().for_each(|host| world.boot(host));
+        world
+    }
+
+    /// Adds a machine with an empty disk, not yet running.
+    pub fn add_machine(&mut self, region: &'static Region) -> Host {
+        let disk = Some(self.empty_disk());
+        self.machines.push(Machine {
+            region,
+            disk,
+            run: None,
+            skew: 0,
+            trip: None,
+            unsynced: None,
+        });
+        self.machines.len() - 1
+    }
+
+    pub fn now(&self) -> Micros {
+        self.queue.now()
+    }
+
+    pub fn hosts(&self) -> std::ops::Range<Host> {
+        0..self.machines.len()
+    }
+
+    /// The hosts that are not destroyed.
+    pub fn living(&self) -> Vec<Host> {
+        self.hosts().filter(|host| self.machines[*host].disk.is_some()).collect()
+    }
+
+    /// Panics if the machine is destroyed.
+    pub fn disk(&self, host: Host) -> &Disk {
+        self.machines[host].disk.as_ref().expect("a living machine")
+    }
+
+    fn disk_mut(&mut self, host: Host) -> &mut Disk {
+        self.machines[host].disk.as_mut().expect("a living machine")
+    }
+
+    pub fn state(&self, host: Host) -> Option<State> {
+        self.machines[host].run.as_ref().map(|run| run.state)
+    }
+
+    /// Whether a client gets answers from this host.
+    pub fn answers(&self, host: Host) -> bool {
+        self.machines[host]
+            .run
+            .as_ref()
+            .is_some_and(|run| run.state == State::Ready && run.frozen.is_none())
+    }
+
+    pub fn run(&mut self, duration: Micros) -> Result<(), Violation> {
+        let until = self.now() + duration;
+        while self.violation.is_none()
+            && let Some((host, happening)) = self.queue.next_until(until)
+        {
+            self.happen(host, happening);
+        }
+        self.violation.clone().map_or(Ok(()), Err)
+    }
+
+    /// Runs until `wrong` finds nothing, and fails `check` with what it found if that takes
+    /// longer than `limit`.
+    pub fn await_that(
+        &mut self,
+        check: Check,
+        limit: Micros,
+        wrong: impl Fn(&Self) -> Option<String>,
+    ) -> Result<(), Violation> {
+        let until = self.now() + limit;
+        while let Some(detail) = wrong(self) {
+            if self.now() >= until {
+                self.violate(check, format!("after {} s, {detail}", limit / SECOND));
+            }
+            self.run(100 * MILLI)?;
+        }
+        self.run(0)
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    pub fn violate(&mut self, check: Check, detail: String) {
+        let at = self.now();
+        self.violation.get_or_insert(Violation { check, at, detail });
+    }
+
+    fn has_bug(&self, bug: Bug) -> bool {
+        self.settings.bug == Some(bug)
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn empty_disk(&mut self) -> Disk {
+        let past = Past { lineage: self.next_serial(), ..Past::default() };
+        Disk { member: MemberId(self.rng.u64(..)), past, ..Disk::default() }
+    }
+
+    fn card(&self, host: Host) -> Card {
+        let region = if self.settings.named_regions { self.machines[host].region.name } else { "" };
+        Card {
+            name: format!("n{host}"),
+            region: region.to_owned(),
+            address: address(host),
+            http: String::new(),
+        }
+    }
+
+    fn wall(&self, host: Host) -> Micros {
+        (EPOCH + self.now()).saturating_add_signed(self.machines[host].skew)
+    }
+
+    fn delay(&self, from: Host, to: Host) -> Micros {
+        self.machines[from].region.delay_to(self.machines[to].region).as_micros() as Micros
+    }
+}

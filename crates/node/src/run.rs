@@ -62,7 +62,7 @@ async fn live(config: Config, clients: &Runtime) -> Result<()> {
         advertise: config.advertise,
         name: config.name.clone(),
         region: config.region.clone(),
-        secrets: vec![secret::load(&config)?],
+        secrets: secret::load(&config)?,
         links,
     })
     .await?;

@@ -14,10 +14,10 @@ pub(crate) fn path(config: &Config) -> PathBuf {
     config.dir.join("secret")
 }
 
-/// The secret that was given, or else the directory's.
-pub(crate) fn load(config: &Config) -> Result<Secret> {
+/// The secrets that were given, or else the directory's.
+pub(crate) fn load(config: &Config) -> Result<Vec<Secret>> {
     if let Some(text) = &config.secret {
-        return Ok(Secret::new(text)?);
+        return Ok(Secret::list(text)?);
     }
     let path = path(config);
     ensure!(
@@ -25,7 +25,7 @@ pub(crate) fn load(config: &Config) -> Result<Secret> {
         "this node needs its fleet's secret: give --secret-file or --secret \
          (a fleet founded without one has it in the file `secret` in its first node's directory)"
     );
-    Secret::new(&read_text(&path)?).with_context(|| format!("cannot use {}", path.display()))
+    Secret::list(&read_text(&path)?).with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Writes a new secret to the directory, unless the node has one.

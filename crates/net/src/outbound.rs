@@ -77,8 +77,8 @@ impl Sender<'_> {
         let (mut reader, writer) = stream.split();
         let closed = async {
             // A listener says nothing after the handshake, so any outcome of a read is the end.
-            let error =
-                reader.read_u8().await.err().unwrap_or_else(|| io::ErrorKind::InvalidData.into());
+            let error = reader.read(&mut [0]).await.err();
+            let error = error.unwrap_or_else(|| io::Error::other("it closed the connection"));
             if let Some(path) = &self.path {
                 path.carry_reset(self.shared.timeouts.stall).await;
             }

@@ -1,0 +1,44 @@
+//! The main job from end to end: `meshrow bench` on real processes, with its checks as the oracle.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+/// Runs the benchmark on a fleet of its own, and returns the figures if every check passed.
+fn checked_run(flags: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    bench.args(["bench", "--json", "--dir"]).arg(dir.path()).args(flags.split_whitespace());
+    let output = bench.output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    if !output.status.success() {
+        let (errors, logs) = (String::from_utf8_lossy(&output.stderr), dir.keep());
+        panic!("{errors}seed {}, logs in {logs:?}\n{:#}", report["seed"], report["checks"]);
+    }
+    let checks = report["checks"].as_array().unwrap();
+    let passed = checks.iter().filter(|check| check["passed"] == true).map(|check| &check["name"]);
+    let expected = ["writes", "reads", "settled", "arrived", "identical", "accounted"];
+    assert_eq!(json!(passed.collect::<Vec<_>>()), json!(expected));
+    report["figures"].clone()
+}
+
+#[test]
+fn thirty_nodes_end_identical_with_every_write_after_a_partition_and_kills() {
+    // Every write is followed. Nodes n0, n1 and n2 are cut off with their regions; n1 dies inside
+    // the cut and comes back there, and n7 dies outside it and comes back after it has healed.
+    let figures = checked_run(
+        "--nodes 30 --regions 10 --rows 8k --rate 600 --read-rate 50 --sample-every 1 \
+         --warmup 0 --duration 14 --settle 120 --bulk-at 5 \
+         --fault 2:partition:iad,fra,sin --fault 4:kill:n1,n7 --fault 6:start:n1 \
+         --fault 9:heal --fault 11:start",
+    );
+    let number = |pointer| figures.pointer(pointer).and_then(Value::as_f64).unwrap();
+    assert!(
+        number("/writes/acknowledged") > 500.0 && number("/writes/bulk_edits") >= 1.0,
+        "{figures:#}"
+    );
+    // Each side has an observed node, which can only have waited for a write made on the other.
+    for node in figures["lag"]["nodes"].as_array().unwrap() {
+        assert!(node["ms"]["max"].as_f64().unwrap() > 3000.0, "no write crossed the cut: {node}");
+    }
+}

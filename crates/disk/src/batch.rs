@@ -83,8 +83,8 @@ impl<'a> Batch<'a> {
                 txn.map_or(Ok(()), |txn| self.apply(txn))
             }
             Job::Write(write) if write.reply.is_closed() => Ok(()),
-            Job::Write(Write { statements, key, reply }) => {
-                let (outcome, result) = match self.write(&statements, key.as_ref()) {
+            Job::Write(Write { statements, key, run_time, reply }) => {
+                let (outcome, result) = match self.write(&statements, key.as_ref(), run_time) {
                     Ok(outcome) => (outcome, Ok(())),
                     Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),
                 };
@@ -120,6 +120,7 @@ impl<'a> Batch<'a> {
         &mut self,
         statements: &[Statement],
         key: Option<&Key>,
+        run_time: Duration,
     ) -> Result<Result<Written, ApiError>, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
         if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
@@ -129,7 +130,9 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Err(ApiError::new(Code::NotReady, error))),
         };
-        let local = match db.run_local(statements, stamp, &self.shared.options.limits) {
+        let mut limits = self.shared.options.limits;
+        limits.run_time = limits.run_time.min(run_time);
+        let local = match db.run_local(statements, stamp, &limits) {
             Err(meshrow_store::Error::Client(error)) => return Ok(Err(error)),
             other => other?,
         };

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::engine::Action;
@@ -58,10 +59,21 @@ impl Disk {
         statements: Vec<Statement>,
         idempotency_key: Option<String>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
+        self.write_within(statements, idempotency_key, Duration::MAX)
+    }
+
+    /// Like [`Disk::write`], with a shorter limit on how long the statements may run.
+    pub fn write_within(
+        &self,
+        statements: Vec<Statement>,
+        idempotency_key: Option<String>,
+        run_time: Duration,
+    ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let (reply, answer) = oneshot::channel();
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        let queued = key
-            .and_then(|key| self.shared.queue.lock().push_write(Write { statements, key, reply }));
+        let queued = key.and_then(|key| {
+            self.shared.queue.lock().push_write(Write { statements, key, run_time, reply })
+        });
         self.shared.wake.notify_one();
         async move {
             queued?;

@@ -23,6 +23,7 @@ pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 pub struct Write {
     pub statements: Vec<Statement>,
     pub key: Option<Key>,
+    pub run_time: Duration,
     pub reply: Reply,
 }
 
@@ -158,7 +159,12 @@ mod tests {
     }
 
     fn write(sql: &str) -> Write {
-        Write { statements: vec![sql.into()], key: None, reply: oneshot::channel().0 }
+        Write {
+            statements: vec![sql.into()],
+            key: None,
+            run_time: Duration::MAX,
+            reply: oneshot::channel().0,
+        }
     }
 
     #[test]

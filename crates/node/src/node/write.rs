@@ -66,7 +66,9 @@ impl Node {
         let strict = options.other_region || options.strict.unwrap_or(self.0.config.strict);
         let _slot = strict.then(|| self.strict_slot(options.other_region)).transpose()?;
 
-        let written = self.0.disk.write(statements, options.idempotency_key.clone()).await?;
+        let (key, run_time) = (options.idempotency_key.clone(), options.timeout);
+        let run_time = run_time.unwrap_or(Duration::MAX);
+        let written = self.0.disk.write_within(statements, key, run_time).await?;
         if strict {
             // A write that changed nothing may be the retry of one that is still unconfirmed.
             let txn = written.txn.unwrap_or_else(|| self.latest_of(written.token));

@@ -1,0 +1,9 @@
+//! Real `meshrow node` processes, used over HTTP as a client would.
+
+mod harness;
+mod limits;
+mod members;
+mod process;
+mod restarts;
+mod shapes;
+mod strict;

@@ -1,0 +1,126 @@
+//! One process from start to end: founding, joining, signals and a full disk.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Http, ITEMS, eventually};
+
+/// A node on free ports, which it tells in its log.
+struct Process {
+    child: Child,
+    http: Http,
+    peer: String,
+}
+
+fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args([verb, "--http=127.0.0.1:0", "--peer=127.0.0.1:0", "--dir"]).arg(dir).args(args);
+    command
+}
+
+impl Process {
+    fn start(dir: &Path, args: &[&str]) -> Self {
+        let mut command = meshrow("node", dir, args);
+        let mut child = command.arg("--log-format=json").stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let listening = lines.by_ref().find(|line| line.contains("listening")).unwrap();
+        std::thread::spawn(move || lines.for_each(|line| eprintln!("{line}")));
+        let listening: Value = listening.parse().unwrap();
+        let http = Http::new(listening["http"].as_str().unwrap());
+        Self { child, http, peer: listening["peer"].as_str().unwrap().into() }
+    }
+
+    fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[track_caller]
+fn fails_with(mut command: Command, words: &str) {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains(words), "{message}");
+}
+
+#[test]
+fn a_bare_node_founds_a_fleet_that_another_joins_by_name_with_its_secret() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Process::start(&dir.path().join("a"), &["--name=a"]);
+    first.http.await_health();
+    first.http.migrate(ITEMS).ok();
+    first.http.write("INSERT INTO items VALUES (1, 0)").ok();
+
+    let seed = format!("--seed={}", first.peer.replace("127.0.0.1", "localhost"));
+    fails_with(meshrow("node", &dir.path().join("b"), &[&seed]), "secret");
+    let wrong = Process::start(&dir.path().join("b"), &[&seed, "--secret=wrong"]);
+    eventually("it is told why", || wrong.http.get("/v1/health").body.contains("secret"));
+    assert_eq!(wrong.http.query("", "SELECT 1").status, 503);
+    drop(wrong);
+
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let second = Process::start(&dir.path().join("b"), &["--name=b", &seed, &secret]);
+    second.http.await_health();
+    assert_eq!(second.http.count(), 1);
+}
+
+#[test]
+fn a_directory_is_founded_once_and_run_by_one_process() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(meshrow("init", dir.path(), &[]).output().unwrap().status.success());
+    fails_with(meshrow("init", dir.path(), &[]), "already belongs to a fleet");
+    let node = Process::start(dir.path(), &[]);
+    node.http.await_health();
+    fails_with(meshrow("node", dir.path(), &[]), "in use");
+}
+
+#[test]
+fn a_signal_stops_the_node_cleanly_and_it_starts_again_with_its_data() {
+    let dir = tempfile::tempdir().unwrap();
+    for (rows, signal) in [Signal::TERM, Signal::INT, Signal::TERM].into_iter().enumerate() {
+        let mut node = Process::start(dir.path(), &[]);
+        node.http.await_health();
+        node.http.migrate(&ITEMS.replace("TABLE", "TABLE IF NOT EXISTS")).ok();
+        assert_eq!(node.http.count(), rows as u64);
+        node.http.write(&format!("INSERT INTO items VALUES ({rows}, 0)")).ok();
+        kill_process(node.pid(), signal).unwrap();
+        assert!(node.child.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_full_disk_acknowledges_nothing_keeps_reads_going_and_is_recovered_from() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &[]);
+    let http = &node.http;
+    http.await_health();
+    http.migrate(ITEMS).ok();
+    http.write("INSERT INTO items VALUES (1, 'before')").ok();
+
+    let limit_files = |bytes| {
+        prlimit(Some(node.pid()), Resource::Fsize, Rlimit { current: bytes, maximum: None })
+            .unwrap()
+    };
+    limit_files(Some(0));
+    let reply = http.write_keyed("k", "", "INSERT INTO items VALUES (2, 'during')");
+    assert!(matches!(reply.status, 500 | 503), "{reply:?}");
+    eventually("health fails", || http.get("/v1/health").status == 503);
+    http.write("INSERT INTO items VALUES (3, 'refused')").refused(503, "not_ready", "storage");
+    assert_eq!(http.status()["state"], "read_only");
+    assert_eq!(http.rows("SELECT value FROM items"), json!([["before"]]));
+
+    limit_files(None);
+    http.await_health();
+    http.write_keyed("k", "", "INSERT INTO items VALUES (2, 'during')").ok();
+    assert_eq!(http.rows("SELECT value FROM items"), json!([["before"], ["during"]]));
+}

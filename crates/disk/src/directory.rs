@@ -20,7 +20,14 @@ const STATE: [&str; 4] = [LOG, "data.db-shm", "data.db-wal", DB];
 #[derive(Debug)]
 pub struct Directory {
     path: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Directory {
+    /// Closing the file is not enough while a child process that was just forked shares it.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl Directory {
@@ -35,7 +42,7 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
-        let dir = Self { path, _lock: lock };
+        let dir = Self { path, lock };
         Identity::load(&dir)?;
         remove_if_there(&dir.scratch()).map_err(unusable)?;
         fs::create_dir(dir.scratch()).map_err(unusable)?;

@@ -222,3 +222,32 @@ async fn a_busy_port_is_named_in_the_error() {
             && error.to_string().contains(&a.addr.to_string())
     );
 }
+
+#[tokio::test]
+async fn frames_left_in_a_replaced_connection_never_arrive_after_newer_ones() {
+    let timeouts = Timeouts { stall: Duration::from_millis(300), ..Timeouts::default() };
+    let a = Peer::bind_with(config("a", "iad"), timeouts).await;
+    let mut b = Peer::bind(config("b", "iad")).await;
+    let mut sent = 0;
+    // b reads nothing, so each connection stalls with frames inside it and a dials another.
+    eventually(|| {
+        for _ in 0..200 {
+            sent += u64::from(a.transport.send(b.addr, Lane::Live, numbered(sent, 2000)));
+        }
+        a.transport.counters().dials >= 3
+    })
+    .await;
+
+    let (mut received, mut next) = (Vec::new(), sent);
+    eventually(|| {
+        a.transport.send(b.addr, Lane::Live, numbered(next, 8));
+        next += 1;
+        while let Some(Event::Frame { bytes, .. }) = b.events.try_recv() {
+            received.push(u64::from_le_bytes(*bytes.first_chunk().unwrap()));
+        }
+        received.iter().filter(|number| **number >= sent).count() >= 20
+    })
+    .await;
+    assert!(received.is_sorted_by(|earlier, later| earlier < later));
+    assert!(received.len() < next as usize - 200, "the stalls lost frames");
+}

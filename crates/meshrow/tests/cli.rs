@@ -1,0 +1,218 @@
+//! The commands that talk to a node, through the real binary, against a running fleet.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use meshrow_fleet::{Fleet, Options};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_meshrow");
+const NOTES: &str = "CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT, stars INTEGER)";
+
+struct Shell {
+    fleet: Fleet,
+    _dir: tempfile::TempDir,
+}
+
+struct Outcome {
+    code: i32,
+    out: String,
+    err: String,
+}
+
+impl Outcome {
+    #[track_caller]
+    fn ok(self) -> String {
+        assert_eq!(self.code, 0, "{}", self.err);
+        self.out
+    }
+
+    #[track_caller]
+    fn json(self) -> Value {
+        self.ok().parse().unwrap()
+    }
+
+    /// Gives what was printed before the failure.
+    #[track_caller]
+    fn fails_with(self, words: &str) -> String {
+        assert!(self.code == 1 && self.err.contains(words), "{}: {}", self.code, self.err);
+        self.out
+    }
+}
+
+fn meshrow(url: &str, args: &[&str], input: &str) -> Outcome {
+    let mut command = Command::new(BINARY);
+    command.args(args).env("MESHROW_URL", url);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    let output = child.wait_with_output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Outcome {
+        code: output.status.code().unwrap(),
+        out: text(output.stdout),
+        err: text(output.stderr),
+    }
+}
+
+impl Shell {
+    fn with_nodes(nodes: usize) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut options = Options::new(BINARY, dir.path()).size(nodes, nodes);
+        options.links.delay_scale = Some(0.0);
+        Self { fleet: Fleet::up(options).unwrap(), _dir: dir }
+    }
+
+    fn on(&self, node: &str, args: &[&str]) -> Outcome {
+        meshrow(&self.fleet.node(node).unwrap().http, args, "")
+    }
+
+    fn run(&self, args: &[&str]) -> Outcome {
+        self.on("n0", args)
+    }
+
+    fn feed(&self, args: &[&str], input: &str) -> Outcome {
+        meshrow(&self.fleet.node("n0").unwrap().http, args, input)
+    }
+}
+
+#[test]
+fn a_strict_write_is_read_on_another_node_by_its_token() {
+    let shell = Shell::with_nodes(3);
+    shell.run(&["exec", NOTES]).ok();
+    let insert = "INSERT INTO notes VALUES (?, ?, ?)";
+    let write = ["exec", "--strict", "-f", "json", insert, "-p", "007", "-p", "a,b", "-p", "-5"];
+    let reply = shell.run(&write).json();
+    let read = |format| {
+        let after = reply["token"].as_str().unwrap();
+        shell.on("n2", &["query", "--after", after, "-f", format, "SELECT * FROM notes"])
+    };
+    assert_eq!(read("json").json(), json!([{"id": "007", "body": "a,b", "stars": -5}]));
+    assert_eq!(read("csv").ok(), "id,body,stars\n007,\"a,b\",-5\n");
+    assert_eq!(read("table").ok(), "id   body  stars\n---  ----  -----\n007  a,b      -5\n");
+}
+
+#[test]
+fn a_script_runs_whole_or_not_at_all() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["exec", NOTES]).ok();
+    let script = "\u{feff}BEGIN;\r\nINSERT INTO notes VALUES ('a', ';', 1); -- one\r\n\
+                  INSERT INTO notes VALUES ('b', NULL, 2) RETURNING id;\r\nCOMMIT";
+    let clashing = script.replace("'b'", "'a'");
+    shell.feed(&["exec", "--file", "-"], &clashing).fails_with("UNIQUE");
+    assert_eq!(shell.feed(&["exec", "-f", "csv", "--file", "-"], script).ok(), "id\nb\n");
+
+    let bump = ["exec", "--idempotency-key", "k", "UPDATE notes SET stars = stars + 10"];
+    assert_eq!(shell.run(&bump).ok(), shell.run(&bump).ok());
+    let sum = [
+        "query",
+        "-f",
+        "csv",
+        "--params",
+        r#"{":n": 0.5}"#,
+        "SELECT sum(stars) + :n AS s FROM notes",
+    ];
+    assert_eq!(shell.run(&sum).ok(), "s\n23.5\n");
+}
+
+#[test]
+fn mistakes_fail_with_their_cause() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["exec", NOTES]).ok();
+    shell.run(&["query", "SELECT * FROM nope"]).fails_with("no such table");
+    shell.run(&["query", "DELETE FROM notes"]).fails_with("cannot write");
+    shell.run(&["query", "--after", "soon", "SELECT 1"]).fails_with("token");
+    shell.run(&["exec", "/* nothing */"]).fails_with("no statement");
+    shell.run(&["exec", "DROP TABLE notes; DELETE FROM notes"]).fails_with("in a transaction");
+    shell.run(&["exec", "--strict", "DELETE FROM notes"]).fails_with("3 members");
+    shell.run(&["member", "retire", "a/b?"]).fails_with("a/b?");
+    let endless =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n";
+    shell.run(&["query", "--timeout", "0.1", endless]).fails_with("time limit");
+    shell.fleet.stop("n0").unwrap();
+    shell.run(&["status"]).fails_with("cannot reach a node");
+}
+
+#[test]
+fn a_schema_file_is_planned_and_applied_once() {
+    let shell = Shell::with_nodes(1);
+    let apply =
+        |flags: &[&str], file: &str| shell.feed(&[&["schema", "apply", "-"], flags].concat(), file);
+    assert!(apply(&["--dry-run"], NOTES).ok().starts_with("CREATE TABLE notes"));
+    assert_eq!(shell.run(&["schema", "show"]).ok(), "");
+    assert!(apply(&[], NOTES).ok().contains("Applied 1 step"));
+    assert!(apply(&[], NOTES).ok().contains("already matches"));
+    shell.run(&["exec", "INSERT INTO notes VALUES ('a', 'not json', 1)"]).ok();
+
+    let next = NOTES.replace("stars INTEGER", "title AS (body ->> 'title')");
+    let plan = apply(&[], &next).fails_with("--allow-destructive");
+    assert!(plan.contains("DROP COLUMN \"stars\";  -- DESTRUCTIVE"), "{plan}");
+    assert_eq!(shell.run(&["query", "-f", "csv", "SELECT stars FROM notes"]).ok(), "stars\n1\n");
+    apply(&["--allow-destructive"], &next).ok();
+    let rows = shell.run(&["query", "-f", "json", "SELECT * FROM notes"]).json();
+    assert_eq!(rows, json!([{"id": "a", "body": "not json", "title": null}]));
+
+    let shown = shell.run(&["schema", "show"]).ok();
+    for file in [&shown, &next] {
+        assert!(apply(&[], file).ok().contains("already matches"));
+    }
+    apply(&[], "\nCREATE TABLE t (a UNIQUE)").fails_with("line 2");
+}
+
+#[test]
+fn writes_that_cross_a_schema_change_end_alike_everywhere() {
+    let shell = Shell::with_nodes(3);
+    shell.run(&["exec", NOTES, "CREATE TABLE old (id PRIMARY KEY)"]).ok();
+    shell.run(&["verify", "--wait", "60"]).ok();
+    shell.fleet.partition("n2").unwrap();
+    shell
+        .on("n2", &["exec", "INSERT INTO notes VALUES ('a', '{', 3); INSERT INTO old VALUES (1)"])
+        .ok();
+    let change = "ALTER TABLE notes RENAME body TO text; ALTER TABLE notes DROP stars;
+        ALTER TABLE notes ADD stars INTEGER NOT NULL DEFAULT 9; ALTER TABLE notes RENAME TO memos;
+        CREATE INDEX by_title ON memos (text ->> 'title');
+        DROP TABLE old; CREATE TABLE old (id PRIMARY KEY)";
+    shell.run(&["exec", change]).ok();
+    shell.fleet.heal().unwrap();
+    assert_eq!(
+        shell.run(&["verify", "--wait", "60"]).ok(),
+        "identical on 3 nodes: 2 tables, 1 row\n"
+    );
+    let rows = shell.on("n1", &["query", "-f", "json", "SELECT * FROM memos"]).json();
+    assert_eq!(rows, json!([{"id": "a", "text": "{", "stars": 9}]));
+}
+
+#[test]
+fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
+    let shell = Shell::with_nodes(3);
+    shell.run(&["exec", NOTES]).ok();
+    shell.run(&["verify", "--wait", "60"]).ok();
+
+    let status = shell.on("n1", &["status", "--json"]).json();
+    let path = status["db_path"].as_str().unwrap();
+    assert!(shell.on("n1", &["status"]).ok().contains(path));
+    shell.fleet.stop("n1").unwrap();
+    let file = rusqlite::Connection::open(path).unwrap();
+    file.execute("INSERT INTO notes VALUES ('behind its back', NULL, NULL)", []).unwrap();
+    drop(file);
+    shell.fleet.start("n1").unwrap();
+    let report = shell.run(&["verify"]).fails_with("of 3 nodes");
+    assert!(report.contains("n1    differs in notes") && !report.contains("n0"), "{report}");
+
+    shell.fleet.kill("n1").unwrap();
+    assert!(shell.run(&["verify"]).fails_with("1 of 3").contains("n1    did not answer"));
+    assert!(shell.run(&["member", "list"]).ok().contains("\nn1 "));
+    assert!(shell.run(&["member", "retire", "n1"]).ok().starts_with("retired n1"));
+    assert_eq!(
+        shell.run(&["member", "list", "--json"]).json()["members"].as_array().unwrap().len(),
+        2
+    );
+    shell.run(&["verify", "--wait", "60"]).ok();
+}
+
+#[test]
+fn completions_name_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(meshrow("", &["completions", shell], "").ok().contains("allow-destructive"));
+    }
+}

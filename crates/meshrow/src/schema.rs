@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meshrow_client::Client;
+use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, diff};
 
 use crate::output::count;
@@ -51,6 +52,8 @@ async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
 
 async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
     let file = read_text(&flags.file)?;
+    // A failed export leaves such a file, and its plan would be to drop everything.
+    ensure!(!tokenize(&file).is_empty(), "{} has no statements", flags.file.display());
     let plan = diff(&live_schema(client).await?, &file);
     let plan = plan.with_context(|| flags.file.display().to_string())?;
     if plan.steps.is_empty() {

@@ -40,6 +40,10 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     let (version, uptime) = (&status.version, span(status.uptime_seconds as u64));
     let (received, sent) = (size(counters.peer_bytes_in), size(counters.peer_bytes_out));
     let held_by = names("; held back by", &status.pruning_held_by);
+    let pruned = match status.prune_point {
+        0 => "none pruned yet".to_owned(),
+        point => format!("pruned up to {}", ago(point)),
+    };
     let mut lines = vec![
         ("node", format!("{name}{place}, version {version}, pid {}, up {uptime}", status.pid)),
         ("state", format!("{}{reason}", status.state.name())),
@@ -47,7 +51,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("member", format!("{} of fleet {}", status.member, status.fleet)),
         ("peers", format!("{} up{}", peers.len() - silent.len(), names("; silent:", &silent))),
         ("backlog", count(status.backlog, "transaction")),
-        ("markers", format!("{}, pruned to {}{held_by}", status.markers, ago(status.prune_point))),
+        ("markers", format!("{}, {pruned}{held_by}", status.markers)),
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),
         ("memory", size(counters.rss_anon_bytes)),
     ];

@@ -157,6 +157,7 @@ fn a_schema_file_is_planned_and_applied_once() {
         assert!(apply(&[], file).ok().contains("already matches"));
     }
     apply(&[], "\nCREATE TABLE t (a UNIQUE)").fails_with("line 2");
+    apply(&["--allow-destructive"], "").fails_with("no statements");
 }
 
 #[test]

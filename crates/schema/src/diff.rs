@@ -40,7 +40,7 @@ impl Diff {
 /// Compares `file`, the whole schema that is wanted, with `live`. Case, quoting, comments and the
 /// order of columns make no difference. What the file lacks is dropped.
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
-    let wanted = Catalog::from_ddl(&[without_wrapping(file)])?;
+    let wanted = Catalog::from_ddl(&[tidy(file)])?;
     let mut edits = Vec::new();
     for table in &live.tables {
         if let Some(new) = wanted.table(&table.name) {
@@ -80,15 +80,19 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     Ok(diff)
 }
 
-/// Blanks what `sqlite3 .dump` and migration tools put around DDL, and keeps the line numbers.
-fn without_wrapping(file: &str) -> String {
-    let mut text = file.to_owned();
-    for statement in lexer::statements(&tokenize(file)) {
-        let wraps = statement[0].is_any(&["BEGIN", "COMMIT", "END"]) && statement.len() <= 3;
-        if wraps || starts_with(statement, &["PRAGMA", "foreign_keys"]) {
-            for token in statement {
-                text.replace_range(token.offset..token.end(), &" ".repeat(token.text.len()));
-            }
+/// Undoes what tools and editors do to a file, and keeps the line numbers: statements that
+/// `sqlite3 .dump` puts around DDL, no-break spaces pasted from a page, and lone carriage returns.
+fn tidy(file: &str) -> String {
+    let file = if file.contains('\n') { file.to_owned() } else { file.replace('\r', "\n") };
+    let mut text = file.clone();
+    for statement in lexer::statements(&tokenize(&file)) {
+        let wraps = statement[0].is_any(&["BEGIN", "COMMIT", "END"]) && statement.len() <= 3
+            || starts_with(statement, &["PRAGMA", "foreign_keys"]);
+        for token in statement.iter().filter(|it| !matches!(it.kind, Kind::Quoted | Kind::String)) {
+            // Each replacement is as long as what it replaces.
+            let blank = " ".repeat(token.text.len());
+            let tidied = if wraps { blank } else { token.text.replace('\u{a0}', "  ") };
+            text.replace_range(token.offset..token.end(), &tidied);
         }
     }
     text

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 
 use crate::change::Step;
 use crate::error::refuse;
-use crate::lexer::{self, has_prefix, render, render_with, tokenize};
+use crate::lexer::{self, Kind, has_prefix, render, render_with, tokenize};
 use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
@@ -75,6 +75,11 @@ impl Planner {
     fn statement(&mut self, tokens: Tokens) -> Result<(), Error> {
         if tokens.iter().any(|token| token.text.contains('\0')) {
             refuse!("the statement holds a NUL character. Save the text as UTF-8");
+        }
+        // SQLite would take such a space as a letter, and `a TEXT` as one name.
+        let words = tokens.iter().filter(|token| token.kind == Kind::Word);
+        if let Some(space) = words.flat_map(|it| it.text.chars()).find(|it| it.is_whitespace()) {
+            refuse!("U+{:04X} is no space to SQLite. Use an ordinary one", u32::from(space));
         }
         let mut cursor = Cursor { rest: tokens };
         if cursor.eat(&["CREATE"]) {

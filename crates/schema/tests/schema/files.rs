@@ -36,6 +36,8 @@ fn how_a_file_is_saved_makes_no_difference() {
     let saved =
         format!("\u{feff}/* top */{}", FILE.trim_end_matches([';', '\n']).replace('\n', "\r\n"));
     assert_eq!(converge(&Node::with(""), &saved), clean);
+    assert_eq!(converge(&Node::with(""), &FILE.replace(' ', "\u{a0}")), clean);
+    assert_eq!(converge(&Node::with(""), &FILE.replace('\n', "\r")), clean);
     let dumped = format!("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;{FILE}COMMIT;");
     assert_eq!(converge(&Node::with(""), &dumped), clean);
 }

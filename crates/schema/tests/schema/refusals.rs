@@ -99,6 +99,7 @@ fn invalid_ddl_is_refused_in_sqlites_words() {
         ("CREATE TABLE x (id PRIMARY KEY, a AS (b), b AS (a))", "loop"),
         ("CREATE TABLE x (id PRIMARY KEY, a CHECK (a = \"b\"))", "single-quotes"),
         ("CREATE TABLE x (id PRIMARY KEY COLLATE klingon)", "collation"),
+        ("CREATE TABLE x (id PRIMARY KEY, a\u{a0}TEXT)", "U+00A0"),
         ("DROP TABLE x", "no such table"),
         ("ALTER TABLE t DROP id", "PRIMARY KEY"),
         ("ALTER TABLE t DROP a", "view v"),

@@ -130,11 +130,7 @@ impl Attempt {
             .map(|(id, answer)| (*id, answer.run))
             .collect();
         if ayes.len() < self.quorum {
-            let highest = self.canvass.highest_promise();
-            let may_wait = matches!(self.phase, Phase::Prepare) && !self.forced;
-            let overdue = !may_wait && now >= self.canvass.started + PATIENCE;
-            let failed = highest > ballot || overdue;
-            return if failed { Progress::Failed(highest.max(ballot)) } else { Progress::Waiting };
+            return self.without_quorum(now);
         }
         if let Some(value) = &self.canvass.question.value {
             return Progress::Chosen(value.clone());
@@ -149,6 +145,19 @@ impl Attempt {
         self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), self.acceptors.clone());
         self.phase = Phase::Accept;
         Progress::Offered(value)
+    }
+
+    fn without_quorum(&self, now: Micros) -> Progress {
+        let Canvass { question, answers, started, .. } = &self.canvass;
+        let highest = self.canvass.highest_promise();
+        let outbid = highest > question.ballot;
+        let failed = if matches!(self.phase, Phase::Prepare) && !self.forced {
+            // A minority that bids higher gains nothing, and would keep outbidding a forced attempt.
+            outbid && answers.values().filter(|answer| answer.recovered).count() >= self.quorum
+        } else {
+            outbid || now >= started + PATIENCE
+        };
+        if failed { Progress::Failed(highest.max(question.ballot)) } else { Progress::Waiting }
     }
 
     fn is_aye(&self, id: &MemberId, answer: &Answer) -> bool {

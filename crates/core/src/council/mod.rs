@@ -176,7 +176,7 @@ impl Council {
         let voters: BTreeSet<_> = ledger.voters().iter().copied().collect();
         self.expire(now, &voters, ledger);
         loop {
-            self.voter.recover(now, self.slot, &voters, &mut self.out);
+            self.voter.recover(now, ledger, &mut self.out);
             self.begin(now, &voters, ledger);
             self.advance(now);
             let Some(message) = self.out.to_self.pop_front() else { break };
@@ -334,6 +334,10 @@ impl Council {
                 return;
             }
             Progress::Chosen(decree) => {
+                if attempt.is_forced() && decree == Decree::Voters(vec![self.out.me]) {
+                    // Force has given up on whatever only the missing members know.
+                    self.voter.trust_all();
+                }
                 self.out.push(Output::Publish { number: self.slot, decree });
                 self.rest_until = now + ORPHAN;
             }

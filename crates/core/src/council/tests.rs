@@ -341,6 +341,19 @@ fn a_promise_forgotten_before_it_is_confirmed_does_not_count() {
 }
 
 #[test]
+fn a_restarted_sole_voter_asks_another_member_before_it_decides() {
+    let mut fleet = Fleet::new(10, 2, 1);
+    fleet.stop(1);
+    fleet.start(0);
+    let request = fleet.propose(0);
+    let refusal = Refusal::NoMajority { silent: Vec::new(), recovering: vec![id(0)] };
+    assert_eq!(fleet.outcome(request), Err(refusal));
+    fleet.start(1);
+    let request = fleet.propose(0);
+    assert_eq!(fleet.outcome(request), Ok(2));
+}
+
+#[test]
 fn force_is_refused_while_a_majority_answers() {
     let mut fleet = Fleet::new(7, 3, 3);
     fleet.stop(2);

@@ -7,6 +7,7 @@ use super::message::{Answer, Ballot, Question, Vote};
 use super::{Outbox, Output, majority};
 use crate::control::Decree;
 use crate::ids::{MemberId, Micros};
+use crate::ledger::Ledger;
 
 /// Answers held for a slow disk. Askers repeat their questions, so the rest can be dropped.
 const MAX_HELD: usize = 256;
@@ -97,18 +98,18 @@ impl Voter {
     /// It asks twice. The first pass finds a ballot above any under which we can have accepted.
     /// The second has that ballot promised, so a majority that counts a vote we forgot is either
     /// complete, and we learn its value, or can never be completed.
-    pub fn recover(
-        &mut self,
-        now: Micros,
-        slot: u64,
-        voters: &BTreeSet<MemberId>,
-        out: &mut Outbox,
-    ) {
+    pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
+        let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
             self.recovery = None;
             return;
         }
-        let others: BTreeSet<_> = voters.iter().copied().filter(|id| *id != out.me).collect();
+        // A sole voter has no other to ask, but any member may know a decree that it has lost.
+        let mut others: BTreeSet<_> = match voters {
+            [_] => ledger.members().map(|(id, _)| id).collect(),
+            _ => voters.iter().copied().collect(),
+        };
+        others.remove(&out.me);
         let needed = (voters.len() - majority(voters.len()) + 1).min(others.len());
         let mut canvass = match self.recovery.take() {
             Some(canvass) => canvass,

@@ -32,10 +32,12 @@ impl Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     Overlay(overlay::Message),
-    /// With `answer`, the receiver sends its own back.
+    /// With `ask`, the receiver sends its own back, with that number as `echo`. The number names
+    /// the asker's run, so a starting node can tell an answer from a frame that was long on its way.
     Summary {
         summary: Summary,
-        answer: bool,
+        ask: Option<u32>,
+        echo: Option<u32>,
     },
     Pull(Pull),
     Pulled {

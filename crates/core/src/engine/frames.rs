@@ -27,11 +27,13 @@ impl Engine {
         self.overlay.heard(steady, from);
         match message {
             Message::Overlay(message) => self.on_overlay(now, from, message),
-            Message::Summary { summary, answer } => {
-                if answer {
-                    self.send_summary(from, false);
+            Message::Summary { summary, ask, echo } => {
+                let fresh = echo == Some(self.run_tag());
+                let ask_back = self.gate.is_some() && echo.is_none();
+                if ask.is_some() || ask_back {
+                    self.send_summary(from, ask_back, ask);
                 }
-                self.on_summary(now, from, member, summary);
+                self.on_summary(now, from, member, summary, fresh);
             }
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
@@ -78,14 +80,21 @@ impl Engine {
         });
     }
 
-    fn on_summary(&mut self, now: Now, from: SocketAddr, sender: MemberId, summary: Summary) {
+    fn on_summary(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        sender: MemberId,
+        summary: Summary,
+        fresh: bool,
+    ) {
         if self.durable.is_retired(sender) {
             // It does not know yet. Whatever only it holds stays out of the fleet's history.
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return;
         }
         self.alone &= summary.standing == Standing::Outsider;
-        if let Some(gate) = &mut self.gate {
+        if let Some(gate) = self.gate.as_mut().filter(|_| fresh) {
             gate.on_summary(now.steady, from, &summary, &self.durable);
         }
         let around = surroundings(&self.inbox, &self.nearest, self.state);
@@ -110,11 +119,15 @@ impl Engine {
         self.refresh_nearest(now);
         let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
         for peer in near.chain([ahead]).collect::<Vec<_>>() {
-            self.send_summary(peer, true);
+            self.send_summary(peer, true, None);
         }
     }
 
-    pub(super) fn send_summary(&mut self, to: SocketAddr, answer: bool) {
+    fn run_tag(&self) -> u32 {
+        self.origin.0 as u32
+    }
+
+    pub(super) fn send_summary(&mut self, to: SocketAddr, ask: bool, echo: Option<u32>) {
         let standing = match self.state {
             State::Ready => Standing::Ready,
             State::Outcast => Standing::Outsider,
@@ -122,9 +135,13 @@ impl Engine {
             _ => Standing::Outsider,
         };
         let mut summary = Summary::of(&self.durable, standing);
-        if self.state == State::Outcast {
+        // A retired node may be the only one that holds the decree that retired it. Peers that
+        // know of that decree ignore it.
+        let retired = self.durable.is_retired(self.member) && !self.durable.is_closed_out();
+        if self.state == State::Outcast && !retired {
             summary.held.clear();
         }
-        self.out.send(to, Message::Summary { summary, answer });
+        let ask = ask.then(|| self.run_tag());
+        self.out.send(to, Message::Summary { summary, ask, echo });
     }
 }

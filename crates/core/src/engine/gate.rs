@@ -14,6 +14,8 @@ const ONLY_SEEDS: Micros = SECOND;
 /// After the first running peer answers, others have this long to show that they hold more.
 const SECOND_OPINION: Micros = 300 * MILLI;
 const ENOUGH_OPINIONS: usize = 3;
+/// A starting node looks at its gate far more often than this.
+const STALL: Micros = SECOND;
 /// How long a copied disk waits for the fleet to take its transactions of ended origins.
 const HANDOVER: Micros = 8 * SECOND;
 
@@ -42,6 +44,7 @@ pub struct Gate {
     targets: BTreeMap<SocketAddr, Target>,
     /// When it started, or last heard from a running peer.
     quiet_since: Micros,
+    looked_at: Micros,
     refused_since: Option<Micros>,
 }
 
@@ -70,6 +73,7 @@ impl Gate {
             brought: Summary::of(ledger, Standing::Outsider).held,
             targets: BTreeMap::new(),
             quiet_since: now,
+            looked_at: now,
             refused_since: None,
         }
     }
@@ -117,6 +121,10 @@ impl Gate {
     }
 
     pub fn passage(&mut self, now: Micros, held: &Ledger) -> Passage {
+        if std::mem::replace(&mut self.looked_at, now) + STALL < now {
+            // The process was paused, so the silence was its own.
+            self.quiet_since = now;
+        }
         self.targets.retain(|_, target| now < target.latest_at + ALONE);
         if !self.targets.values().all(|target| target.is_reached(held)) {
             return Passage::CatchingUp;
@@ -168,9 +176,13 @@ impl Gate {
 
 impl Target {
     fn is_reached(&self, held: &Ledger) -> bool {
-        // The rest of an ended origin comes when a member's report asks for it.
+        // The rest of an ended origin comes when a report vouches for it. A running peer soon
+        // writes one, but a starting peer may be waiting for this node.
+        let starting = self.latest.standing == Standing::Starting;
         let reached = |(origin, version): &(OriginId, u64)| {
-            held.version(*origin) >= *version || held.is_ended(*origin) || held.is_closed(*origin)
+            held.version(*origin) >= *version
+                || held.is_closed(*origin)
+                || (starting && held.is_ended(*origin))
         };
         held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
     }

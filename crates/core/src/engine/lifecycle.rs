@@ -54,7 +54,7 @@ impl Engine {
             let period = if self.is_ready() { EXCHANGE } else { ASK };
             self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
             for peer in self.exchange_partners(steady) {
-                self.send_summary(peer, true);
+                self.send_summary(peer, true, None);
             }
         }
     }

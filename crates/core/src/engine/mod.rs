@@ -283,7 +283,7 @@ impl Engine {
             self.on_members_changed();
         }
         for newcomer in sponsored {
-            self.send_summary(newcomer, false);
+            self.send_summary(newcomer, false, None);
         }
         if self.is_ready() && txns.iter().all(|txn| txn.control().is_none()) {
             self.strict.tell(now.steady, &self.durable, &mut self.out);

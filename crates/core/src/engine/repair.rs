@@ -144,7 +144,12 @@ impl Repair {
     ) -> bool {
         // Origins that the peer has closed are not in its summary, and their log may be gone.
         let sealed_off = summary.prune_point > around.inbox.admitted().heard();
-        let needs_snapshot = summary.standing == Standing::Ready && (around.outcast || sealed_off);
+        let needs_snapshot = match summary.standing {
+            Standing::Ready => around.outcast || sealed_off,
+            // It may be waiting for this node's transactions, when a whole fleet starts.
+            Standing::Starting => sealed_off && !around.outcast,
+            Standing::Outsider => false,
+        };
         let grace = if around.ready { SUMMARY_GRACE } else { 0 };
         // A steady flow of summaries must not put off the pull for ever.
         let planned = self.views.get(&from).and_then(|view| view.pull_at);

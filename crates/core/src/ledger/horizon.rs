@@ -83,7 +83,10 @@ impl Ledger {
             if self.prune_point() < held.started && held.started <= point {
                 seal.born.push(Stamp { time: held.started, origin });
             }
-            if self.is_retired(held.member) || self.was_followed_by(origin, point) {
+            // Nothing older than the point is taken after the seal, so an origin that stops short
+            // of it must be closed. A disk that holds more of it can then tell that it is left out.
+            let stops_short = held.time < point && self.is_ended(origin);
+            if self.is_retired(held.member) || stops_short || self.was_followed_by(origin, point) {
                 seal.ends.push(Stamp { time: held.time, origin });
             }
         }

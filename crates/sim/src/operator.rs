@@ -96,7 +96,7 @@ impl World {
     }
 
     fn are_gone(&self, members: &[MemberId]) -> bool {
-        !members.is_empty()
+        self.absent_member().is_some()
             && self.living().into_iter().all(|host| !members.contains(&self.disk(host).member))
     }
 

@@ -326,6 +326,9 @@ impl Scenario {
 
     fn restart(&mut self, host: Host) {
         self.world.crash(host);
+        if self.rng.u8(..4) == 0 {
+            self.backups.push((host, self.world.disk(host).clone()));
+        }
         self.afterwards(Undo::Boot(host));
     }
 

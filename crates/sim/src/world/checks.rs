@@ -8,7 +8,7 @@ use meshrow_core::ids::{Micros, SECOND, Stamp};
 
 use super::{World, trace};
 use crate::disk::Disk;
-use crate::history::{End, Holdings, holdings, intersect, lacking};
+use crate::history::{Copy, End, Holdings, holdings, intersect, lacking};
 use crate::network::Host;
 use crate::verdict::{Bug, Check};
 
@@ -174,6 +174,16 @@ impl World {
         match self.history.writes.values().find(|w| disk.ledger.holds(w.stamp) != w.is_in(&held)) {
             Some(write) => Err((Check::Tokens, format!("is wrong about holding {}", write.stamp))),
             None => Ok(()),
+        }
+    }
+
+    /// Records the writes that a disk has come to hold other than by committing them.
+    pub(super) fn note_copies(&mut self, host: Host, before: &Holdings) {
+        let (lineage, after) = (self.disk(host).past.lineage, self.held(host));
+        for write in
+            self.history.writes.values_mut().filter(|w| w.is_in(&after) && !w.is_in(before))
+        {
+            write.copies.push(Copy { host, lineage });
         }
     }
 

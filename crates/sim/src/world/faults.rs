@@ -4,6 +4,7 @@ use meshrow_core::ids::{MILLI, MemberId};
 
 use super::{Happening, World, trace};
 use crate::disk::Disk;
+use crate::history::Holdings;
 use crate::network::{CutId, Host};
 use crate::verdict::Bug;
 
@@ -119,6 +120,7 @@ impl World {
             (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
         }
         self.machines[host].disk = Some(disk);
+        self.note_copies(host, &Holdings::new());
         original
     }
 }

@@ -9,7 +9,7 @@ use meshrow_core::ledger::Install;
 
 use super::{Step, World, host_at, trace};
 use crate::disk::Disk;
-use crate::history::{Copy, End, holdings};
+use crate::history::{End, holdings};
 use crate::network::Host;
 
 /// How long a donor that does not answer is waited for.
@@ -87,13 +87,7 @@ impl World {
                 self.replace(host, copy);
             }
         }
-        let (lineage, after) =
-            (self.disk(host).past.lineage, holdings(&self.disk(host).tables, End::First));
-        for write in
-            self.history.writes.values_mut().filter(|w| w.is_in(&after) && !w.is_in(&before))
-        {
-            write.copies.push(Copy { host, lineage });
-        }
+        self.note_copies(host, &before);
         if self.settings.log_travels_with_snapshot {
             let limit = self.settings.log_limit;
             let disk = self.disk_mut(host);

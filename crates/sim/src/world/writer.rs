@@ -106,7 +106,10 @@ impl World {
     fn author(&mut self, host: Host, wall: Micros, draft: Draft) -> Option<Txn> {
         let machine = &mut self.machines[host];
         let (run, disk) = (machine.run.as_mut()?, machine.disk.as_ref()?);
-        let txn = run.author.control(&disk.ledger, wall, draft)?;
+        let Some(txn) = run.author.control(&disk.ledger, wall, draft.clone()) else {
+            trace!(self, 1, host, "cannot write {:?}", draft.control);
+            return None;
+        };
         match txn.control() {
             Some(Control::Join { member, .. }) => {
                 let sponsor = (disk.member, disk.past.lineage);

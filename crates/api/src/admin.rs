@@ -76,8 +76,24 @@ pub struct Status {
     pub backlog: u64,
     /// Stranded transactions kept on this node.
     pub stranded: u64,
+    /// The snapshot that this node is getting.
+    pub snapshot: Option<Snapshot>,
+    /// What needs an operator, though the node may go on answering.
+    pub warnings: Vec<String>,
     pub peers: Vec<Peer>,
     pub counters: Counters,
+}
+
+/// How far a snapshot has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Snapshot {
+    /// The rest, in words.
+    pub progress: String,
+    /// Before compression. Both are zero until a peer has offered one.
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+    pub seconds_left: Option<f64>,
 }
 
 /// Another node, as this one sees it.
@@ -106,6 +122,11 @@ pub struct Counters {
     pub disk_write_bytes: u64,
     pub rows_applied: u64,
     pub db_bytes: u64,
+    pub snapshots_made: u64,
+    pub snapshots_installed: u64,
+    pub snapshot_bytes_out: u64,
+    /// Rows that had silently diverged, and were set right from peers.
+    pub rows_mended: u64,
 }
 
 /// The reply to `GET /v1/members`.
@@ -186,6 +207,10 @@ pub struct StrandedTransaction {
     /// When it was written, in microseconds since the Unix epoch.
     pub time: u64,
     pub bytes: u64,
+    /// How many row changes it has.
+    pub rows: u64,
+    /// The first of them, as SQL with long values cut short.
+    pub changes: Vec<String>,
 }
 
 /// The reply to `POST /v1/stranded/replay` and `POST /v1/stranded/discard`.

@@ -9,5 +9,6 @@ pub mod ids;
 pub mod ledger;
 pub mod overlay;
 pub mod rows;
+pub mod transfer;
 pub mod txn;
 pub mod wire;

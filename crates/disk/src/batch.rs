@@ -2,14 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Verdict;
 use meshrow_core::txn::Txn;
+use meshrow_store::{Limits, Local};
 
-use crate::queue::{Job, Reply, Write};
+use crate::queue::{Job, Reply, Work, Write};
 use crate::replica::Replica;
 use crate::replies::{self, Key};
 use crate::shared::Shared;
@@ -83,8 +84,8 @@ impl<'a> Batch<'a> {
                 txn.map_or(Ok(()), |txn| self.apply(txn))
             }
             Job::Write(write) if write.reply.is_closed() => Ok(()),
-            Job::Write(Write { statements, key, run_time, reply }) => {
-                let (outcome, result) = match self.write(&statements, key.as_ref(), run_time) {
+            Job::Write(Write { work, key, reply }) => {
+                let (outcome, result) = match self.write(work, key.as_ref()) {
                     Ok(outcome) => (outcome, Ok(())),
                     Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),
                 };
@@ -116,12 +117,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The inner result is the client's, and the outer the disk's.
-    fn write(
-        &mut self,
-        statements: &[Statement],
-        key: Option<&Key>,
-        run_time: Duration,
-    ) -> Result<Result<Written, ApiError>, Error> {
+    fn write(&mut self, work: Work, key: Option<&Key>) -> Result<Result<Written, ApiError>, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
         if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
             return Ok(earlier);
@@ -130,9 +126,19 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Err(ApiError::new(Code::NotReady, error))),
         };
-        let mut limits = self.shared.options.limits;
-        limits.run_time = limits.run_time.min(run_time);
-        let local = match db.run_local(statements, stamp, &limits) {
+        let local = match work {
+            Work::Statements(statements, run_time) => {
+                let limits = self.shared.options.limits;
+                let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
+                db.run_local(&statements, stamp, &limits)
+            }
+            Work::Rows(rows) => {
+                let row_count = db.apply_rows(stamp, &rows);
+                row_count.map(|row_count| Local { rows, row_count, ..Local::default() })
+            }
+        };
+        let local = match local {
+            Err(error @ meshrow_store::Error::Unappliable(_)) => return Ok(Err(error.into())),
             Err(meshrow_store::Error::Client(error)) => return Ok(Err(error)),
             other => other?,
         };

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use meshrow_api::{ApiError, Code};
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the directory {}: {source}", path.display())]
@@ -67,5 +69,11 @@ impl From<meshrow_store::Error> for Error {
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         meshrow_store::Error::from(error).into()
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        Self::new(Code::Internal, error)
     }
 }

@@ -1,24 +1,20 @@
-//! How other threads reach the disk. Nothing here waits on IO, except starting and stopping.
+//! How other threads reach the disk. Nothing here waits on IO, unless it says so.
 
-use std::fmt;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code, Statement};
-use meshrow_core::engine::Action;
-use meshrow_core::ids::{MemberId, OriginId, Stamp};
+use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
+use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::Ledger;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
-use crate::queue::{Job, Status, Write};
+use crate::queue::{Status, Work};
 use crate::replies::Key;
-use crate::server::Errand;
 use crate::shared::Shared;
-use crate::{Directory, Error, Notice, Options, Stats, Written, recovery, writer};
+use crate::stranded::Stranded;
+use crate::{Directory, Error, Notice, Options, Stats, Written, recovery, supervisor};
 
 /// A running data directory. Clones share it.
 #[derive(Clone)]
@@ -42,7 +38,7 @@ impl Disk {
         let for_writer = shared.clone();
         let writer = thread::Builder::new()
             .name("writer".into())
-            .spawn(move || writer::run(&Arc::new(dir), &for_writer))?;
+            .spawn(move || supervisor::run(&dir, &for_writer))?;
         Ok(Self { shared, writer: Arc::new(Mutex::new(Some(writer))) })
     }
 
@@ -69,14 +65,11 @@ impl Disk {
         idempotency_key: Option<String>,
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        let (reply, answer) = oneshot::channel();
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        let queued = key.and_then(|key| {
-            self.shared.queue.lock().push_write(Write { statements, key, run_time, reply })
-        });
-        self.shared.wake.notify_one();
+        let queued =
+            key.and_then(|key| self.shared.submit(Work::Statements(statements, run_time), key));
         async move {
-            queued?;
+            let answer = queued?;
             let lost = "the writer failed during this write, which may or may not take effect";
             answer.await.unwrap_or_else(|_| Err(ApiError::new(Code::UnknownOutcome, lost)))
         }
@@ -106,6 +99,28 @@ impl Disk {
         Stats { queued, ..self.shared.stats.lock().clone() }
     }
 
+    /// The oldest stranded transactions. This blocks.
+    pub fn stranded(&self) -> Result<Vec<StrandedTransaction>, ApiError> {
+        self.with_stranded(|stranded| Ok(stranded.list()?))
+    }
+
+    /// Writes all stranded transactions again, and gives their number. This blocks.
+    pub fn replay_stranded(&self) -> Result<u64, ApiError> {
+        self.with_stranded(Stranded::replay)
+    }
+
+    /// Forgets all stranded transactions, and gives their number. This blocks.
+    pub fn discard_stranded(&self) -> Result<u64, ApiError> {
+        self.with_stranded(|stranded| Ok(stranded.discard()?))
+    }
+
+    fn with_stranded<'a, T: Default>(
+        &'a self,
+        work: impl FnOnce(Stranded<'a>) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        Stranded::open(&self.shared)?.map_or_else(|| Ok(T::default()), work)
+    }
+
     /// Refuses waiting writes, finishes the open batch, closes the files and unlocks them.
     pub fn stop(&self) {
         self.shared.queue.lock().close(Status::Stopping);
@@ -113,54 +128,5 @@ impl Disk {
         if let Some(writer) = self.writer.lock().take() {
             let _ = writer.join();
         }
-    }
-}
-
-/// The disk as one engine sees it. It ignores that engine once the directory has been reopened.
-#[derive(Clone)]
-pub struct Run {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) member: MemberId,
-    pub(crate) origin: OriginId,
-    pub(crate) errands: mpsc::Sender<Errand>,
-}
-
-impl Run {
-    /// Takes an action if it concerns the disk, and otherwise hands it back.
-    pub fn perform(&self, action: Action) -> Option<Action> {
-        match action {
-            Action::Apply(txn) => self.enqueue(Job::Apply(txn)),
-            Action::Author(draft) => self.enqueue(Job::Author(draft)),
-            Action::CorrectClock(micros) => self.shared.clock_correction.store(micros, Relaxed),
-            Action::Serve { request, wants, budget_bytes } => {
-                self.send(Errand::Serve { request, wants, budget_bytes });
-            }
-            Action::Stage(piece) => self.send(Errand::Stage(piece)),
-            Action::Assemble(id) => self.send(Errand::Assemble(id)),
-            Action::Discard(id) => self.send(Errand::Discard(id)),
-            Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
-            other => return Some(other),
-        }
-        None
-    }
-
-    fn enqueue(&self, job: Job) {
-        let mut queue = self.shared.queue.lock();
-        if queue.is_running(self.origin) {
-            queue.push_replication(job);
-            drop(queue);
-            self.shared.wake.notify_one();
-        }
-    }
-
-    pub(crate) fn send(&self, errand: Errand) {
-        // The receiver is gone only when this run is over.
-        let _ = self.errands.send(errand);
-    }
-}
-
-impl fmt::Debug for Run {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Run({})", self.origin)
     }
 }

@@ -6,6 +6,7 @@
 //! the engine. After a storage error it announces [`Notice::Failed`] and recovers again until that
 //! works.
 
+mod audit;
 mod batch;
 mod directory;
 mod error;
@@ -15,9 +16,13 @@ mod queue;
 mod recovery;
 mod replica;
 mod replies;
+mod run;
 mod server;
 mod shared;
+mod snapshot;
 mod staging;
+mod stranded;
+mod supervisor;
 mod vote;
 mod writer;
 
@@ -29,12 +34,15 @@ use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::transfer::Budget;
 use meshrow_store::Limits;
 
 pub use directory::Directory;
 pub use error::Error;
-pub use handle::{Disk, Run};
+pub use handle::Disk;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT};
+pub use run::Run;
+pub use snapshot::CatchUp;
 
 #[derive(Clone)]
 pub struct Options {
@@ -46,6 +54,8 @@ pub struct Options {
     /// 64 MiB and 1 GiB: replaying more than that is slower than a snapshot.
     pub log_bytes: Option<u64>,
     pub log: meshrow_log::Options,
+    /// How fast snapshots are sent to peers.
+    pub transfer: Budget,
 }
 
 impl Default for Options {
@@ -56,6 +66,7 @@ impl Default for Options {
             clock: Arc::new(move || since_epoch().as_micros() as Micros),
             log_bytes: None,
             log: meshrow_log::Options::default(),
+            transfer: Budget::default(),
         }
     }
 }
@@ -109,6 +120,19 @@ pub struct Stats {
     pub queued: u64,
     /// A peer's transaction that cannot be applied, and why. Its origin waits behind it.
     pub stuck: Option<String>,
+    /// The snapshot that is on its way.
+    pub catch_up: Option<CatchUp>,
+    /// Why the last snapshot could not be made or installed.
+    pub snapshot_error: Option<String>,
+    pub snapshots_made: u64,
+    pub snapshots_installed: u64,
+    pub snapshot_bytes_out: u64,
+    /// Transactions that the fleet lacks, and that wait for an operator.
+    pub stranded: u64,
+    /// Rows that were found to differ from two peers' for no reason, and were set right.
+    pub rows_mended: u64,
+    /// A row that differs from a peer's, when no third node can say which is right.
+    pub divergence: Option<String>,
 }
 
 /// A fresh id. Never zero, which means none.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use meshrow_api::{ApiError, Code, Params, Statement, Value};
 use meshrow_core::author::Draft;
 use meshrow_core::ids::OriginId;
@@ -10,6 +11,7 @@ use meshrow_core::txn::Txn;
 use tokio::sync::oneshot;
 
 use crate::replies::Key;
+use crate::writer::Writer;
 use crate::{Error, Written};
 
 /// Clients' writes are refused past any of these.
@@ -19,11 +21,20 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 
+/// Work for the writer between batches. An error is a failure of the disk.
+pub type Task = Box<dyn FnOnce(&mut Writer) -> Result<(), Error> + Send>;
+
+pub enum Work {
+    /// With the longest that they may run.
+    Statements(Vec<Statement>, Duration),
+    /// Encoded effects, to be written again under a new stamp.
+    Rows(Bytes),
+}
+
 /// A client's transaction.
 pub struct Write {
-    pub statements: Vec<Statement>,
+    pub work: Work,
     pub key: Option<Key>,
-    pub run_time: Duration,
     pub reply: Reply,
 }
 
@@ -49,6 +60,7 @@ pub struct Queue {
     pub status: Status,
     /// A failure on another thread, for the writer to act on.
     pub failure: Option<Error>,
+    pub tasks: VecDeque<Task>,
     writes: VecDeque<(Write, Instant, usize)>,
     write_bytes: usize,
     /// The engine bounds these.
@@ -75,7 +87,11 @@ impl Queue {
         if !matches!(self.status, Status::Running(_)) {
             return Err(self.refusal());
         }
-        let (now, bytes) = (Instant::now(), write.statements.iter().map(size).sum());
+        let now = Instant::now();
+        let bytes = match &write.work {
+            Work::Statements(statements, _) => statements.iter().map(size).sum(),
+            Work::Rows(_) => 0,
+        };
         let full = self.writes.front().is_some_and(|(_, since, _)| {
             self.writes.len() >= MAX_WRITES
                 || self.write_bytes + bytes > MAX_WRITE_BYTES
@@ -121,6 +137,7 @@ impl Queue {
             let _ = write.reply.send(Err(refusal.clone()));
         }
         self.replication.clear();
+        self.tasks.clear();
         (self.write_bytes, self.client_lead) = (0, 0.0);
     }
 
@@ -160,9 +177,8 @@ mod tests {
 
     fn write(sql: &str) -> Write {
         Write {
-            statements: vec![sql.into()],
+            work: Work::Statements(vec![sql.into()], Duration::MAX),
             key: None,
-            run_time: Duration::MAX,
             reply: oneshot::channel().0,
         }
     }

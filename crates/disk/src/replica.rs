@@ -8,6 +8,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
 use meshrow_store::Database;
+use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -27,6 +28,13 @@ pub struct SavedLedger<L = Ledger> {
     pub log_id: u64,
     pub position: Position,
     pub ledger: L,
+}
+
+/// A read of the SQLite file, held open at a moment when it held exactly `ledger`.
+pub struct Frozen {
+    pub conn: Connection,
+    pub ledger: Ledger,
+    pub position: Position,
 }
 
 impl Bookmarks {
@@ -132,6 +140,41 @@ impl Replica {
         self.save = true;
         self.begin()?;
         self.commit()
+    }
+
+    /// Opens a read that another thread can keep while the writer goes on.
+    pub fn freeze(&mut self) -> Result<Frozen, Error> {
+        self.save_ledger()?;
+        let conn = Connection::open_with_flags(self.db.path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        conn.execute_batch("BEGIN")?;
+        meshrow_store::read_meta(&conn, APPLIED)?;
+        Ok(Frozen { conn, ledger: self.ledger.clone(), position: self.applied })
+    }
+
+    /// Ties a staged file, which holds exactly `ledger`, to this log as it is now.
+    pub fn prepare(&self, staged: &mut Database, ledger: &Ledger) -> Result<(), Error> {
+        staged.begin()?;
+        Bookmarks::write(staged, &self.log, ledger)?;
+        Ok(staged.commit()?)
+    }
+
+    /// Makes a prepared file the live one. `recent` are transactions that it holds, which go into
+    /// the log only to be served.
+    pub fn install(
+        &mut self,
+        staged: &Database,
+        ledger: Ledger,
+        recent: &[Txn],
+    ) -> Result<(), Error> {
+        self.db.replace_with(staged)?;
+        (self.ledger, self.applied, self.saved) = (ledger, self.log.end(), self.log.end());
+        for txn in recent.iter().filter(|txn| self.ledger.contains(txn.id())) {
+            if self.log.reader().last_version(txn.id().origin) < Some(txn.id().version) {
+                self.log.append(txn.id(), &txn.encoded(), &[])?;
+            }
+        }
+        self.sync()?;
+        self.save_ledger()
     }
 
     /// Makes the SQLite file stand without any of the log so far, even after a power cut.

@@ -9,7 +9,7 @@ use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::ids::{Stamp, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_store::Database;
-use rusqlite::OptionalExtension;
+use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -100,4 +100,15 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         vec![REPLIES_KEPT.into()],
     )?;
     Ok(())
+}
+
+/// Gives a staged file this node's replies in place of its donor's.
+pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
+    let txn = to.connection().unchecked_transaction()?;
+    txn.execute("DELETE FROM _meshrow_replies", [])?;
+    let mut select = from.prepare("SELECT number, key, note FROM _meshrow_replies")?;
+    for reply in select.query_map([], |row| <(i64, String, Vec<u8>)>::try_from(row))? {
+        txn.prepare_cached("INSERT INTO _meshrow_replies VALUES (?, ?, ?)")?.execute(reply?)?;
+    }
+    Ok(txn.commit()?)
 }

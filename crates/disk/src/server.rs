@@ -4,13 +4,14 @@ use std::sync::mpsc::Receiver;
 
 use meshrow_core::council::Vote;
 use meshrow_core::engine::{Event, Found, Want};
-use meshrow_core::ids::{MemberId, OriginId, TxnId};
+use meshrow_core::ids::{MemberId, TxnId};
 use meshrow_core::txn::{Piece, Txn};
 use meshrow_log::Reader;
 
 use crate::shared::Shared;
+use crate::snapshot::Context;
 use crate::staging::Staging;
-use crate::{Directory, vote};
+use crate::vote;
 
 pub enum Errand {
     Serve { request: u64, wants: Vec<Want>, budget_bytes: usize },
@@ -21,14 +22,9 @@ pub enum Errand {
     Stop,
 }
 
-/// Runs the errands of the engine with `origin`.
-pub fn run(
-    dir: &Directory,
-    shared: &Shared,
-    origin: OriginId,
-    log: &Reader,
-    errands: Receiver<Errand>,
-) {
+pub fn run(context: &Context, errands: Receiver<Errand>) {
+    let Context { dir, run, log } = context;
+    let (shared, origin) = (&*run.shared, run.origin);
     let mut staging = Staging::new(dir.scratch());
     for errand in errands {
         match errand {

@@ -1,16 +1,18 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
+use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::queue::{Queue, Status};
-use crate::{Error, Notice, Options, Stats};
+use crate::queue::{Queue, Status, Work, Write};
+use crate::replies::Key;
+use crate::{Error, Notice, Options, Stats, Written};
 
 pub struct Shared {
     pub db_path: PathBuf,
@@ -21,6 +23,10 @@ pub struct Shared {
     pub committed: Mutex<Committed>,
     pub stats: Mutex<Stats>,
     pub clock_correction: AtomicI64,
+    /// Whether the engine has said that the node answers clients.
+    pub is_ready: AtomicBool,
+    /// Held while the stranded transactions are listed, replayed or discarded.
+    pub stranded: Mutex<()>,
     host: Mutex<Host>,
 }
 
@@ -47,8 +53,22 @@ impl Shared {
             committed: Mutex::default(),
             stats: Mutex::default(),
             clock_correction: AtomicI64::new(0),
+            is_ready: AtomicBool::new(false),
+            stranded: Mutex::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }
+    }
+
+    /// Queues a client's transaction.
+    pub fn submit(
+        &self,
+        work: Work,
+        key: Option<Key>,
+    ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        self.queue.lock().push_write(Write { work, key, reply })?;
+        self.wake.notify_one();
+        Ok(answer)
     }
 
     /// The corrected wall clock.
@@ -60,6 +80,7 @@ impl Shared {
     pub fn announce(&self, origin: Option<OriginId>, notice: Notice) {
         let mut host = self.host.lock();
         host.origin = origin;
+        self.is_ready.store(false, Relaxed);
         (host.notify)(notice);
     }
 

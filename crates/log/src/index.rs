@@ -62,6 +62,13 @@ impl Part {
         }
     }
 
+    pub fn offsets(&self) -> Vec<u32> {
+        let runs = self.runs.values().flatten();
+        let mut offsets: Vec<_> = runs.flat_map(|run| &run.offsets).copied().collect();
+        offsets.sort_unstable();
+        offsets
+    }
+
     pub fn last_version(&self, origin: OriginId) -> Option<u64> {
         self.runs.get(&origin)?.iter().map(Run::last).max()
     }

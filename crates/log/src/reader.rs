@@ -94,6 +94,14 @@ impl Reader {
         Ok(Replay { ahead: ahead.map(|part| (part.segment.clone(), part.len)).collect(), at: from })
     }
 
+    /// Every record that was found when the log was opened or added since, stepping over damage.
+    pub fn intact(&self) -> impl Iterator<Item = Result<Record, Error>> + use<> {
+        let stops: Vec<_> = self.parts().iter().map(|p| (p.segment.clone(), p.offsets())).collect();
+        stops.into_iter().flat_map(|(segment, offsets)| {
+            offsets.into_iter().map(move |offset| Ok(segment.read(offset.into())?.0))
+        })
+    }
+
     /// The records of the newest segments that together have at least `bytes`.
     pub fn recent(&self, bytes: u64) -> Replay {
         let from = self.end().saturating_sub(bytes);

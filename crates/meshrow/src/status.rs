@@ -55,6 +55,8 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),
         ("memory", size(counters.rss_anon_bytes)),
     ];
+    lines.extend(status.snapshot.iter().map(|it| ("snapshot", it.progress.clone())));
+    lines.extend(status.warnings.iter().map(|it| ("warning", it.clone())));
     if status.stranded > 0 {
         let stranded = count(status.stranded, "transaction");
         lines.push(("stranded", format!("{stranded}; see `meshrow stranded list`")));

@@ -3,7 +3,7 @@
 use meshrow_client::Value;
 use meshrow_client::api::{Stranded, StrandedTransaction};
 
-use crate::output::{Format, Printer, ago, count, print_json, size};
+use crate::output::{Format, Printer, ago, count, print_json};
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -50,7 +50,10 @@ fn list(stranded: Stranded, json: bool) -> anyhow::Result<()> {
         println!("no stranded transactions");
         return Ok(());
     }
-    let row = |it: StrandedTransaction| [it.token, ago(it.time), size(it.bytes)].map(Value::Text);
-    let printer = Printer::stdout(Format::Table, &["token", "written", "size"])?;
+    let row = |it: StrandedTransaction| {
+        let more = if it.rows > it.changes.len() as u64 { "; …" } else { "" };
+        [it.token, ago(it.time), it.rows.to_string(), it.changes.join("; ") + more].map(Value::Text)
+    };
+    let printer = Printer::stdout(Format::Table, &["token", "written", "rows", "changes"])?;
     Ok(printer.finish(stranded.transactions.into_iter().map(row).map(Vec::from))?)
 }

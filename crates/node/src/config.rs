@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
+use meshrow_core::transfer::Budget;
 use serde::Deserialize;
 
 use crate::seeds::Seed;
@@ -75,6 +76,14 @@ pub struct Options {
     #[arg(long, env = "MESHROW_RETIRE_AFTER_SECONDS", value_name = "SECONDS")]
     pub retire_after_seconds: Option<NonZeroU32>,
 
+    /// The most Mbit/s at which to send snapshots, or 0 for no limit [default: 800]
+    #[arg(long, env = "MESHROW_SNAPSHOT_MBIT", value_name = "MBIT")]
+    pub snapshot_mbit: Option<u32>,
+
+    /// How much of that may go to other regions, or 0 for all of it [default: 240]
+    #[arg(long, env = "MESHROW_SNAPSHOT_WAN_MBIT", value_name = "MBIT")]
+    pub snapshot_wan_mbit: Option<u32>,
+
     /// Threads that serve clients [default: the cores, up to 8]
     #[arg(long, env = "MESHROW_CLIENT_THREADS", value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
@@ -113,6 +122,7 @@ pub struct Config {
     pub secret: Option<String>,
     pub strict: bool,
     pub retire_after: Option<Duration>,
+    pub snapshot_budget: Budget,
     pub client_threads: usize,
     pub log_format: LogFormat,
     pub links: Option<PathBuf>,
@@ -127,6 +137,7 @@ impl Options {
             secret => secret,
         };
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let (budget, bytes) = (Budget::default(), |mbit| u64::from(mbit) * 125_000);
         let config = Config {
             dir: std::path::absolute(self.dir.or(file.dir).unwrap_or_else(|| DEFAULT_DIR.into()))
                 .context("`dir` is not a usable path")?,
@@ -140,6 +151,10 @@ impl Options {
             strict: self.strict.or(file.strict).unwrap_or(false),
             retire_after: (self.retire_after_seconds.or(file.retire_after_seconds))
                 .map(|seconds| Duration::from_secs(seconds.get().into())),
+            snapshot_budget: Budget {
+                total: self.snapshot_mbit.or(file.snapshot_mbit).map_or(budget.total, bytes),
+                far: self.snapshot_wan_mbit.or(file.snapshot_wan_mbit).map_or(budget.far, bytes),
+            },
             client_threads: (self.client_threads.or(file.client_threads))
                 .map_or(cores.min(MAX_DEFAULT_THREADS), NonZeroUsize::get),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),

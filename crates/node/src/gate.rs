@@ -22,6 +22,11 @@ impl Gate {
         self.engine = Some(engine::State::Waiting);
     }
 
+    /// The directory is a new member, so its file may lack what the node has shown.
+    pub fn start_over(&mut self) {
+        self.caught_up = false;
+    }
+
     pub fn failed(&mut self, cause: String) {
         self.engine = None;
         self.failure = Some(cause);

@@ -75,7 +75,7 @@ async fn live(config: Config, clients: &Runtime) -> Result<()> {
     tracing::info!(name = card.name, http = card.http, peer = %card.address, "listening");
 
     let (link, inputs) = Link::channel();
-    let disk = start_disk(directory, clock.clone(), link.clone())?;
+    let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
     let node = Node::new(config.clone(), disk.clone(), link.clone(), transport.clone());
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     let serving = clients.spawn(http::serve(listener, node.clone()));
@@ -112,9 +112,12 @@ fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
     Card { name, region, address, http: format!("http://{http}") }
 }
 
-fn start_disk(directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
-    let options =
-        meshrow_disk::Options { clock: Arc::new(move || clock.wall()), ..Default::default() };
+fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
+    let options = meshrow_disk::Options {
+        clock: Arc::new(move || clock.wall()),
+        transfer: config.snapshot_budget,
+        ..Default::default()
+    };
     Ok(Disk::start(directory, options, move |notice| link.send(Input::Disk(notice)))?)
 }
 

@@ -5,12 +5,13 @@ use std::collections::hash_map::Entry;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::rows::{Effect, Value};
+use meshrow_core::rows::{Effect, RowVersions, TableId, Value};
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
@@ -21,7 +22,7 @@ use crate::prepared::Prepared;
 use crate::replica::Replica;
 use crate::sandbox::Sandbox;
 use crate::versions::Versions;
-use crate::{Collected, Error, Limits, Result, file};
+use crate::{Collected, Error, Limits, Result, copy, file};
 
 const MARKERS: &str = "markers";
 
@@ -85,8 +86,25 @@ impl Database {
         Ok(database)
     }
 
-    /// Reads the schema and the counts again. Call it after replacing the file's pages.
-    pub fn reload(&mut self) -> Result<()> {
+    /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.
+    pub fn open_scratch(path: &Path) -> Result<Self> {
+        let database = Self::open(path)?;
+        database.conn.execute_batch(copy::UNSAFE_AND_FAST)?;
+        Ok(database)
+    }
+
+    /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
+    /// and the new only once it is durable.
+    pub fn replace_with(&mut self, other: &Self) -> Result<()> {
+        self.capture.detach(&self.conn)?;
+        self.conn.execute_batch("PRAGMA synchronous = FULL")?;
+        copy::copy_pages(&other.conn, &mut self.conn, &AtomicBool::new(false))?;
+        self.conn.execute_batch("PRAGMA synchronous = NORMAL")?;
+        self.reload()
+    }
+
+    /// Reads the schema and the counts again.
+    fn reload(&mut self) -> Result<()> {
         self.reload_versions()?;
         let catalog = Catalog::load(&self.conn).map_err(|e| Error::from(e).blame_storage())?;
         self.capture.detach(&self.conn)?;
@@ -101,8 +119,7 @@ impl Database {
     }
 
     fn adopt(&mut self, catalog: Catalog) -> Result<()> {
-        let layouts = catalog.tables.iter().map(|table| Layout::of(table).map(Arc::new));
-        let layouts = layouts.collect::<Result<Vec<_>>>()?;
+        let layouts = Layout::all(&catalog)?;
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
         self.replica.set_layouts(&layouts);
         self.sandbox.forget();
@@ -136,6 +153,12 @@ impl Database {
     pub fn make_durable(&mut self) -> Result<()> {
         // What has left the WAL was synced by its checkpoint. SQLite keeps no lock on this file.
         Ok(File::open(wal_path(&self.path))?.sync_data()?)
+    }
+
+    /// Moves the WAL into the file, unless a read is in the way, so that a stopped node's file can
+    /// be copied or replaced by itself.
+    pub fn empty_wal(&mut self) -> Result<()> {
+        Ok(self.conn.query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
     }
 
     /// Runs a client's statements as one transaction. `stamp` must be later than all that the
@@ -251,14 +274,20 @@ impl Database {
         Ok(self.needs_pruning(point))
     }
 
-    /// Gives effects that stand for the unpruned transactions that are `wanted`, less what has
-    /// since been overwritten. With [`apply_effect`](Self::apply_effect) this merges two files.
-    pub fn for_each_remembered(
+    /// One key's stored columns, if it has a row, and what is remembered of its changes.
+    pub fn inspect(
         &mut self,
-        wanted: impl FnMut(Stamp) -> bool,
-        visit: impl FnMut(Stamp, &Effect) -> Result<()>,
-    ) -> Result<()> {
-        self.replica.for_each_remembered(&self.conn, wanted, visit)
+        table: TableId,
+        key: &[Value],
+    ) -> Result<(Option<Vec<Value>>, RowVersions)> {
+        self.replica.inspect(&self.conn, table, key)
+    }
+
+    /// Sets a row to what `inspect` should have given, and leaves its versions alone. Any later
+    /// failure loses the whole batch.
+    pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
+        self.batch.push(Step::Unrepeatable);
+        self.replica.mend(&self.conn, table, key, row)
     }
 
     /// Merges one effect. Any later failure loses the whole batch.
@@ -274,6 +303,10 @@ impl Database {
         self.replica.versions.markers
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
     }
@@ -286,11 +319,6 @@ impl Database {
     /// For reads, and for work between batches. Writes through it are neither captured nor redone.
     pub fn connection(&self) -> &Connection {
         &self.conn
-    }
-
-    /// For copying a snapshot's pages in, between batches. Then call [`reload`](Self::reload).
-    pub fn connection_mut(&mut self) -> &mut Connection {
-        &mut self.conn
     }
 
     fn own(&mut self, sql: &'static str, values: &[Value]) -> Result<u64> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use meshrow_api::{Digest, TableDigest};
+use meshrow_core::rows::ValueRef;
 use meshrow_schema::quote;
 use rusqlite::Connection;
 use xxhash_rust::xxh3::xxh3_128;
@@ -34,13 +35,18 @@ fn scan(conn: &Connection, sql: &str) -> Result<TableDigest> {
     while run.step()? {
         row.clear();
         for index in 0..run.column_count() {
-            let (kind, bits, bytes) = run.get(index).identity();
-            row.push(kind);
-            row.extend_from_slice(&(bits | bytes.len() as u64).to_le_bytes());
-            row.extend_from_slice(bytes);
+            put_cell(&mut row, run.get(index));
         }
         sum = sum.wrapping_add(xxh3_128(&row));
         rows += 1;
     }
     Ok(TableDigest { rows, hash: format!("{sum:032x}") })
+}
+
+/// Appends all that tells a value apart.
+pub(crate) fn put_cell(out: &mut Vec<u8>, value: ValueRef<'_>) {
+    let (kind, bits, bytes) = value.identity();
+    out.push(kind);
+    out.extend_from_slice(&(bits | bytes.len() as u64).to_le_bytes());
+    out.extend_from_slice(bytes);
 }

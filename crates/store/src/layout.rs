@@ -1,5 +1,7 @@
 //! A table as effects see it: its stored columns and its key.
 
+use std::sync::Arc;
+
 use meshrow_core::rows::{ColumnId, TableId, Value};
 
 use crate::key::{self, Collation};
@@ -26,6 +28,10 @@ pub(crate) struct KeyPart {
 }
 
 impl Layout {
+    pub fn all(catalog: &meshrow_schema::Catalog) -> Result<Vec<Arc<Self>>> {
+        catalog.tables.iter().map(|table| Self::of(table).map(Arc::new)).collect()
+    }
+
     pub fn of(table: &meshrow_schema::Table) -> Result<Self> {
         let stored = table.columns.iter().filter(|column| column.generated.is_none());
         let columns =

@@ -9,6 +9,7 @@
 
 mod capture;
 mod checkpoint;
+mod copy;
 mod database;
 mod digest;
 mod error;
@@ -18,6 +19,7 @@ mod layout;
 mod limits;
 mod policy;
 mod prepared;
+mod range;
 mod readers;
 mod replica;
 mod results;
@@ -26,11 +28,13 @@ mod spool;
 mod table;
 mod versions;
 
+pub use copy::{copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use digest::digest;
 pub use error::{Error, Result};
 pub use file::read_meta;
 pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
+pub use range::{Bound, Ranges, hash_row};
 pub use readers::Readers;
 pub use results::{Collected, Column, RowSink};
 pub use spool::Spool;

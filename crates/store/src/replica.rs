@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use meshrow_core::ids::Stamp;
-use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Write};
+use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
 use rusqlite::Connection;
 
 use crate::layout::Layout;
@@ -90,6 +90,40 @@ impl Replica {
             self.versions.put(&self.key, &versions, was_marker)?;
         }
         Ok(deps.into_values().collect())
+    }
+
+    fn table_for(&mut self, id: TableId, key: &[Value]) -> Result<&mut Table> {
+        let table = self.tables.get_mut(&id).filter(|table| table.layout.key.len() == key.len());
+        table.ok_or_else(|| Error::Unappliable("a key fits no table".into()))
+    }
+
+    pub fn inspect(
+        &mut self,
+        conn: &Connection,
+        id: TableId,
+        key: &[Value],
+    ) -> Result<(Option<Vec<Value>>, RowVersions)> {
+        let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
+        table.layout.encode_key(key, &mut encoded);
+        let row = table.read(conn, key)?;
+        Ok((row, self.versions.get(&encoded)?.unwrap_or_default()))
+    }
+
+    pub fn mend(
+        &mut self,
+        conn: &Connection,
+        id: TableId,
+        key: &[Value],
+        row: Option<Vec<Value>>,
+    ) -> Result<()> {
+        let table = self.table_for(id, key)?;
+        table.write(conn, Op::Delete, key, &[])?;
+        if let Some(row) = row.filter(|row| row.len() == table.layout.columns.len()) {
+            let key = table.layout.key_of(&row);
+            let cells: Vec<_> = table.layout.columns.iter().map(|c| c.id).zip(row).collect();
+            table.write(conn, Op::Insert, &key, &cells)?;
+        }
+        Ok(())
     }
 
     /// Gives effects that stand for all the changes whose versions are still kept.

@@ -81,6 +81,15 @@ pub enum Found {
     Gone,
 }
 
+/// Where a node stands, for choosing the sources of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub address: SocketAddr,
+    pub region: String,
+    /// The live peers of its region.
+    pub neighbours: Vec<SocketAddr>,
+}
+
 /// Whether a node may answer clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -115,6 +124,8 @@ pub enum Event {
     Installed(Box<Ledger>),
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
+    /// A donor's ledger shows that the fleet has left this node's state out of its history.
+    LeftOut,
     /// The answer to an [`Action::Serve`].
     Served {
         request: u64,
@@ -187,6 +198,7 @@ pub enum Action {
     Snapshot {
         donors: Vec<SocketAddr>,
         outcast: bool,
+        site: Site,
     },
     /// The state changed. It starts as `Waiting`.
     State(State),

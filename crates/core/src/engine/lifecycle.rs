@@ -114,6 +114,10 @@ impl Engine {
         } else {
             self.approach(now.steady)
         };
+        self.move_to(state);
+    }
+
+    pub(super) fn move_to(&mut self, state: State) {
         if state != self.state {
             self.state = state;
             self.out.act(Action::State(state));

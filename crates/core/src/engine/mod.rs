@@ -22,7 +22,7 @@ use std::net::SocketAddr;
 
 use self::gate::Gate;
 use self::inbox::Inbox;
-pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, State, Status, Want};
+pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
 use self::seen::Seen;
@@ -167,6 +167,7 @@ impl Engine {
                 self.on_progress(now);
                 self.timers.exchange_now();
             }
+            Event::LeftOut => self.move_to(State::Outcast),
             Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
             Event::Served { request, found } => {
                 self.server.on_served(request, found, &mut self.out)
@@ -204,6 +205,10 @@ impl Engine {
             self.refresh_nearest(steady);
             let around = surroundings(&self.inbox, &self.nearest, self.state);
             self.repair.tick(steady, &around, &mut self.out);
+            if let Some(donors) = self.repair.take_donors() {
+                let (outcast, site) = (self.state == State::Outcast, self.site());
+                self.out.act(Action::Snapshot { donors, outcast, site });
+            }
         }
         if due(self.strict.deadline()) {
             self.tick_strict(steady);
@@ -238,6 +243,13 @@ impl Engine {
         seeds.retain(|seed| *seed != self.card.address);
         self.overlay.set_seeds(seeds.clone());
         self.seeds = seeds;
+    }
+
+    fn site(&self) -> Site {
+        let Card { address, region, .. } = self.card.clone();
+        let peers = self.overlay.peers().into_iter();
+        let near = peers.filter(|peer| peer.alive && peer.region == region && peer.addr != address);
+        Site { neighbours: near.map(|peer| peer.addr).collect(), address, region }
     }
 
     fn tick_strict(&mut self, now: Micros) {

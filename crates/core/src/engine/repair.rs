@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use super::Want;
 use super::inbox::{Inbox, Needs};
 use super::outbox::Outbox;
 use super::serve::MAX_PULL_BYTES;
-use super::{Action, Want};
 use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::ledger::Ledger;
 use crate::wire::{Message, Pull, Rest, Standing, Summary};
 
 /// What a summary shows may still be on its way by push for this long.
@@ -30,6 +31,8 @@ const PULL_PATIENCE: Micros = 600 * MILLI;
 const GONE_GRACE: Micros = SECOND;
 /// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
 const DONOR_GRACE: Micros = 50 * MILLI;
+/// How long pulls may bring a node no nearer to the fleet's prune point.
+const TRAILING_PATIENCE: Micros = 3 * SECOND;
 const SNAPSHOT_RETRY: Micros = SECOND;
 /// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
 const SHORT_GAP: u64 = 64;
@@ -53,6 +56,10 @@ pub struct Repair {
     pulls: BTreeMap<u64, Outstanding>,
     budget: u32,
     snapshot: Snapshot,
+    /// For a snapshot that the host is yet to be asked for.
+    donors: Option<Vec<SocketAddr>>,
+    /// While behind the fleet's seals: how far it has heard, and since when.
+    trailing: Option<(Micros, Micros)>,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
 }
@@ -101,6 +108,8 @@ impl Repair {
             pulls: BTreeMap::new(),
             budget: FIRST_BUDGET,
             snapshot: Snapshot::Unneeded(0),
+            donors: None,
+            trailing: None,
             scan_at: None,
             rng,
         }
@@ -108,6 +117,11 @@ impl Repair {
 
     pub fn deadline(&self) -> Option<Micros> {
         self.scan_at
+    }
+
+    /// The donors of a snapshot that `tick` has decided on, nearest first.
+    pub fn take_donors(&mut self) -> Option<Vec<SocketAddr>> {
+        self.donors.take()
     }
 
     pub fn is_snapshot_running(&self) -> bool {
@@ -142,8 +156,7 @@ impl Repair {
         summary: Summary,
         around: &Surroundings,
     ) -> bool {
-        // Origins that the peer has closed are not in its summary, and their log may be gone.
-        let sealed_off = summary.prune_point > around.inbox.admitted().heard();
+        let sealed_off = self.is_sealed_off(now, &summary, around.inbox.admitted());
         let needs_snapshot = match summary.standing {
             Standing::Ready => around.outcast || sealed_off,
             // It may be waiting for this node's transactions, when a whole fleet starts.
@@ -163,6 +176,20 @@ impl Repair {
         }
         self.scan_by(now + grace);
         needs_snapshot && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
+    }
+
+    /// Whether the peer has sealed history that pulls do not bring. Origins that it has closed are
+    /// not in its summary. Pulls get a chance all the same, since the fleet goes on sealing while a
+    /// snapshot travels, and the next would arrive just as late.
+    fn is_sealed_off(&mut self, now: Micros, summary: &Summary, held: &Ledger) -> bool {
+        let heard = held.heard();
+        if summary.prune_point <= heard {
+            return false;
+        }
+        let since =
+            self.trailing.filter(|(then, _)| *then == heard).map_or(now, |(_, since)| since);
+        self.trailing = Some((heard, since));
+        held.is_empty() || now >= since + TRAILING_PATIENCE
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
@@ -199,6 +226,7 @@ impl Repair {
         self.budget = FIRST_BUDGET;
         self.pulls.clear();
         self.gaps.clear();
+        self.trailing = None;
         self.scan_by(now);
     }
 
@@ -228,7 +256,7 @@ impl Repair {
         if self.pulls.extract_if(.., |_, pull| pull.expires <= now).count() > 0 {
             self.budget = FIRST_BUDGET;
         }
-        self.start_snapshot(now, around, out);
+        self.start_snapshot(now, around);
 
         let paused = around.outcast || (self.is_snapshot_running() && !around.ready);
         if paused {
@@ -320,7 +348,7 @@ impl Repair {
         self.pulls.insert(request, Outstanding { peer, wants, expires });
     }
 
-    fn start_snapshot(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
+    fn start_snapshot(&mut self, now: Micros, around: &Surroundings) {
         let Snapshot::Due { at, ahead, unless } = &self.snapshot else { return };
         if now < *at {
             return;
@@ -346,7 +374,7 @@ impl Repair {
             self.views.iter().filter(|(peer, view)| *peer != ahead && suits(&view.summary));
         let donors = others.map(|(peer, _)| *peer).chain([*ahead]).collect();
         let donors = by_distance(donors, around.nearest);
-        out.act(Action::Snapshot { donors, outcast: around.outcast });
+        self.donors = Some(donors);
         self.snapshot = Snapshot::Running;
     }
 }

@@ -43,6 +43,12 @@ impl Ledger {
         Install::Replace
     }
 
+    /// Whether this node holds any transaction that the other lacks.
+    pub fn is_ahead_anywhere(&self, other: &Self) -> bool {
+        self.decree_number() > other.decree_number()
+            || self.origins.iter().any(|(origin, held)| held.version > other.version(*origin))
+    }
+
     /// Whether this node holds something that the other's seals left out.
     fn is_left_out_by(&self, other: &Self) -> bool {
         self.origins.iter().any(|(&origin, held)| match other.decreed.closed.get(&origin) {

@@ -158,7 +158,10 @@ impl Host {
     }
 
     fn on_opened(&mut self, opened: Opened) {
-        let Opened { run, member, origin, ledger, vote, warning, .. } = opened;
+        let Opened { run, member, origin, ledger, vote, warning, new_member } = opened;
+        if new_member {
+            self.node.change_gate(Gate::start_over);
+        }
         if let Some(warning) = warning {
             tracing::warn!(warning, "recovered the data directory");
         }

@@ -31,6 +31,9 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/verify", get(verify))
         .route("/v1/members", get(members))
         .route("/v1/members/{who}/retire", post(retire))
+        .route("/v1/stranded", get(stranded))
+        .route("/v1/stranded/replay", post(replay_stranded))
+        .route("/v1/stranded/discard", post(discard_stranded))
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
         .with_state(App { node, bodies: Budget::default() })
@@ -107,6 +110,18 @@ async fn members(State(app): State<App>) -> Reply {
 async fn retire(State(app): State<App>, Path(who): Path<String>, uri: Uri) -> Reply {
     let force = Params::of(&uri, &["force"])?.flag("force")?.unwrap_or(false);
     Ok(json(&app.node.retire(&who, force).await?))
+}
+
+async fn stranded(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.stranded().await?))
+}
+
+async fn replay_stranded(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.replay_stranded().await?))
+}
+
+async fn discard_stranded(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.discard_stranded().await?))
 }
 
 async fn unknown_path(uri: Uri) -> Failure {

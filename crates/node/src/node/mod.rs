@@ -4,6 +4,7 @@ mod decree;
 mod pace;
 mod read;
 mod status;
+mod stranded;
 mod verify;
 mod write;
 
@@ -126,11 +127,17 @@ impl Node {
         ApiError::new(Code::NotReady, format!("this node is not ready: {reason}"))
     }
 
-    /// The gate's view, with any refusal by a peer that explains it.
+    /// The gate's view, with any refusal by a peer or snapshot under way that explains it.
     fn described_health(&self) -> Health {
         let mut health = self.0.gate.borrow().health();
         if let (Some(reason), Some(refusal)) = (&mut health.reason, self.0.transport.refusal()) {
             *reason = format!("{reason} ({refusal})");
+        }
+        if let Some(reason) = &mut health.reason {
+            let disk = self.0.disk.stats();
+            for detail in disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error) {
+                *reason = format!("{reason}; {detail}");
+            }
         }
         health
     }

@@ -26,6 +26,9 @@ impl Node {
             pid: std::process::id(),
             uptime_seconds: self.0.started.elapsed().as_secs_f64(),
             markers: disk.markers,
+            stranded: disk.stranded,
+            snapshot: disk.catch_up.map(Into::into),
+            warnings: disk.divergence.into_iter().chain(disk.snapshot_error).collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {
                 peer_bytes_in: links.bytes_in,
@@ -34,6 +37,10 @@ impl Node {
                 peer_frames_out: links.frames_out,
                 rows_applied: disk.rows_applied,
                 db_bytes: disk.db_bytes,
+                snapshots_made: disk.snapshots_made,
+                snapshots_installed: disk.snapshots_installed,
+                snapshot_bytes_out: disk.snapshot_bytes_out,
+                rows_mended: disk.rows_mended,
                 ..process_counters()
             },
             ..fleet

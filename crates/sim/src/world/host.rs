@@ -214,7 +214,7 @@ impl World {
                 self.count("pieces: discarded");
                 self.run_mut(host).staged.remove(&id);
             }
-            Action::Snapshot { donors, outcast } => self.begin_transfer(host, &donors, outcast),
+            Action::Snapshot { donors, outcast, .. } => self.begin_transfer(host, &donors, outcast),
             Action::State(state) => self.on_state(host, state),
             Action::CorrectClock(correction) => {
                 self.count("clock: corrected");

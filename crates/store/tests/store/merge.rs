@@ -154,6 +154,11 @@ fn markers_are_counted_across_restarts_and_go_only_at_the_prune_point() {
         assert_eq!(a.db.markers(), markers, "at {point}");
         assert!(!a.db.needs_pruning(point));
     }
-    a.db.for_each_remembered(|_| true, |stamp, _| panic!("{stamp} is remembered")).unwrap();
+    meshrow_store::for_each_remembered(
+        a.db.connection(),
+        |_| true,
+        |stamp, _| panic!("{stamp} is remembered"),
+    )
+    .unwrap();
     assert_eq!(a.rows("t").len(), 3);
 }

@@ -249,7 +249,9 @@ impl World {
         let [ours, theirs] = self.nodes.get_disjoint_mut([at, from]).unwrap();
         let lacking = |stamp| !self.held[at].contains(&stamp);
         ours.batch(|db| {
-            theirs.db.for_each_remembered(lacking, |s, effect| db.apply_effect(s, effect))
+            meshrow_store::for_each_remembered(theirs.db.connection(), lacking, |s, effect| {
+                db.apply_effect(s, effect)
+            })
         })
         .unwrap();
         self.held[from].clone().into_iter().for_each(|stamp| self.hold(at, stamp));

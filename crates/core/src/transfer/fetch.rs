@@ -1,0 +1,360 @@
+//! Finding a source for an image, and fetching its chunks in order.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use super::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Output, Outputs, Presence};
+use crate::engine::Site;
+use crate::ids::{MILLI, Micros, SECOND};
+
+/// How long the region's nodes have to say what they could give, and how many are asked.
+const CANVASS: Micros = 200 * MILLI;
+const CANVASSED: usize = 32;
+const REPEAT_ASK: Micros = 300 * MILLI;
+/// A candidate is given up after this long without a word. A new connection takes two round trips.
+const ASK_SILENCE: Micros = 2 * SECOND;
+/// ...or after this long without an offer.
+const ASK_PATIENCE: Micros = 120 * SECOND;
+/// Chunks are asked for again after this long without one.
+const REPEAT_FETCH: Micros = SECOND;
+/// A source is given up after this long without a word, or the longer time without a chunk.
+const SOURCE_SILENCE: Micros = 3 * SECOND;
+const SOURCE_STALL: Micros = 20 * SECOND;
+/// An image whose chunk fails its check this often in a row is damaged at its source.
+const MAX_BAD_CHUNKS: u32 = 3;
+
+/// Where a node is with the snapshot that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Looking,
+    /// Sizes are before compression.
+    Fetching {
+        from: SocketAddr,
+        done: u64,
+        total: u64,
+        left: Option<Micros>,
+    },
+    Installing {
+        total: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    address: SocketAddr,
+    far: bool,
+    relay: bool,
+    insist: bool,
+}
+
+/// The node that is being asked or fetched from.
+struct Contact {
+    to: Candidate,
+    heard_at: Micros,
+    /// When it was first asked, or last gave a chunk.
+    gained_at: Micros,
+    repeat_at: Micros,
+}
+
+enum Stage {
+    Canvassing { until: Micros, answers: BTreeMap<SocketAddr, Presence>, asked: usize },
+    Asking(Contact),
+    Downloading(Contact),
+    Installing,
+    Exhausted,
+}
+
+struct Download {
+    image: ImageId,
+    chunks: u64,
+    total_bytes: u64,
+    have: u64,
+    began: Micros,
+    bad_chunks: u32,
+    /// Whether the chunk after `have` has been asked for again.
+    rewound: bool,
+}
+
+pub struct Fetch {
+    pub outcast: bool,
+    /// Whether any running node's image would do, since this node has nothing to keep.
+    takes_any: bool,
+    site: Site,
+    donors: Vec<SocketAddr>,
+    candidates: VecDeque<Candidate>,
+    tried: BTreeSet<Candidate>,
+    /// Those who pointed elsewhere, the latest last. They hold the image too.
+    referrers: Vec<Candidate>,
+    stage: Stage,
+    download: Option<Download>,
+}
+
+impl Fetch {
+    pub fn new(
+        now: Micros,
+        donors: Vec<SocketAddr>,
+        site: Site,
+        outcast: bool,
+        takes_any: bool,
+        out: &mut Outputs,
+    ) -> Self {
+        let has_near_donor = donors.iter().any(|donor| site.neighbours.contains(donor));
+        let asked = if has_near_donor { 0 } else { site.neighbours.len().min(CANVASSED) };
+        out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, Message::Who)));
+        Self {
+            outcast,
+            takes_any,
+            site,
+            donors,
+            candidates: VecDeque::new(),
+            tried: BTreeSet::new(),
+            referrers: Vec::new(),
+            stage: Stage::Canvassing { until: now + CANVASS, answers: BTreeMap::new(), asked },
+            download: None,
+        }
+    }
+
+    pub fn presence(&self) -> Presence {
+        match &self.stage {
+            Stage::Downloading(_) | Stage::Installing => Presence::Fetching,
+            Stage::Asking(contact) if !contact.to.relay || contact.to.far => Presence::Asking,
+            _ => Presence::Looking,
+        }
+    }
+
+    pub fn image(&self) -> Option<ImageId> {
+        self.download.as_ref().map(|download| download.image)
+    }
+
+    pub fn is_downloading(&self, image: ImageId) -> bool {
+        self.image() == Some(image) && !matches!(self.stage, Stage::Installing)
+    }
+
+    pub fn is_asking(&self, peer: SocketAddr) -> bool {
+        matches!(&self.stage, Stage::Asking(contact) if contact.to.address == peer)
+    }
+
+    /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
+    /// lowest address goes outside for it, unless another already has.
+    fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {
+        let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
+        near.retain(|(presence, peer)| match presence {
+            Presence::Fetching | Presence::Asking => true,
+            Presence::Ready => self.takes_any,
+            Presence::Looking => *peer < self.site.address,
+            Presence::Nothing => false,
+        });
+        near.sort();
+        let near = near.into_iter().map(|(presence, address)| Candidate {
+            address,
+            far: false,
+            relay: presence != Presence::Ready,
+            insist: false,
+        });
+        let donors = self.donors.iter().map(|&address| Candidate {
+            address,
+            far: !self.site.neighbours.contains(&address),
+            relay: false,
+            insist: false,
+        });
+        let mut all: Vec<_> = near.chain(donors).collect();
+        all.sort_by_key(|candidate| candidate.far);
+        self.candidates = all.into();
+    }
+
+    fn ask_next(&mut self, now: Micros) {
+        let next =
+            std::iter::from_fn(|| self.candidates.pop_front()).find(|c| self.tried.insert(*c));
+        self.stage = next.map_or(Stage::Exhausted, |to| {
+            Stage::Asking(Contact { to, heard_at: now, gained_at: now, repeat_at: now })
+        });
+    }
+
+    pub fn on_reply(&mut self, now: Micros, from: SocketAddr, reply: Message, out: &mut Outputs) {
+        let contact = match (&mut self.stage, &reply) {
+            (Stage::Canvassing { answers, .. }, Message::Here(presence)) => {
+                answers.insert(from, *presence);
+                return;
+            }
+            (Stage::Asking(contact) | Stage::Downloading(contact), _) => contact,
+            _ => return,
+        };
+        if contact.to.address != from {
+            return;
+        }
+        contact.heard_at = now;
+        let (to, asking) = (contact.to, self.is_asking(from));
+        match reply {
+            Message::No if asking => self.ask_next(now),
+            Message::No => self.lose_source(now, to),
+            Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
+            Message::Chunk { image, index, data } if !asking && self.image() == Some(image) => {
+                let have = self.download.as_ref().map_or(0, |download| download.have);
+                if index == have {
+                    out.push_back(Output::Store { image, index, data });
+                } else if index > have && self.download.as_ref().is_some_and(|d| !d.rewound) {
+                    self.confirm(now, true, out);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A pointer into the region is followed at once. Otherwise another donor, with a link of its
+    /// own, comes before a relay abroad, and that before burdening the referrer.
+    fn follow(&mut self, now: Micros, by: Candidate, near: Vec<SocketAddr>, far: Vec<SocketAddr>) {
+        let relay = |far| move |address| Candidate { address, far, relay: true, insist: false };
+        let insisting = Candidate { insist: true, ..by };
+        if by.far {
+            self.candidates.extend(far.into_iter().map(relay(true)).chain([insisting]));
+        } else {
+            self.candidates.push_front(insisting);
+        }
+        near.into_iter().rev().map(relay(false)).for_each(|next| self.candidates.push_front(next));
+        self.referrers.push(insisting);
+        self.ask_next(now);
+    }
+
+    /// Goes back up the chain for the rest of the image, and then to the donors for any.
+    fn lose_source(&mut self, now: Micros, lost: Candidate) {
+        self.choose(&BTreeMap::new());
+        self.candidates.retain(|candidate| candidate.address != lost.address);
+        self.referrers.iter().for_each(|referrer| self.candidates.push_front(*referrer));
+        self.candidates.push_back(lost);
+        // Starting afresh is allowed only after progress, or two sources could take turns for ever.
+        if self.download.as_ref().is_some_and(|download| download.have > 0 && !download.rewound) {
+            self.tried.clear();
+        }
+        self.download.iter_mut().for_each(|download| download.rewound = true);
+        self.ask_next(now);
+    }
+
+    /// The offer is of no use. Its donor is asked once more, since it may make a fresh image.
+    pub fn decline(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
+        if let Stage::Asking(Contact { to, .. }) = self.stage {
+            out.push_back(Output::Send(to.address, Message::Leave(image)));
+            if !to.relay {
+                self.candidates.push_front(Candidate { insist: true, ..to });
+            }
+            self.ask_next(now);
+        }
+    }
+
+    /// Starts to fetch from the node that was being asked. Says whether the image is a new one.
+    pub fn accept(&mut self, now: Micros, offer: &Manifest, out: &mut Outputs) -> bool {
+        let Stage::Asking(Contact { to, .. }) = self.stage else { return false };
+        self.stage =
+            Stage::Downloading(Contact { to, heard_at: now, gained_at: now, repeat_at: now });
+        let is_new = self.image() != Some(offer.id);
+        if is_new {
+            self.download = Some(Download {
+                image: offer.id,
+                chunks: offer.chunks(),
+                total_bytes: offer.total_bytes,
+                have: 0,
+                began: now,
+                bad_chunks: 0,
+                rewound: false,
+            });
+        }
+        self.confirm(now, true, out);
+        is_new
+    }
+
+    fn confirm(&mut self, now: Micros, rewind: bool, out: &mut Outputs) {
+        if let (Stage::Downloading(contact), Some(download)) = (&mut self.stage, &mut self.download)
+        {
+            (contact.repeat_at, download.rewound) = (now + REPEAT_FETCH, rewind);
+            let fetch = Message::Fetch { image: download.image, have: download.have, rewind };
+            out.push_back(Output::Send(contact.to.address, fetch));
+        }
+    }
+
+    pub fn on_stored(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
+        let Some(download) = self.download.as_mut().filter(|d| d.image == image) else { return };
+        (download.have, download.bad_chunks) = (download.have + 1, 0);
+        let is_whole = download.have == download.chunks;
+        self.confirm(now, false, out);
+        if is_whole {
+            self.stage = Stage::Installing;
+            out.push_back(Output::Install(image));
+        } else if let Stage::Downloading(contact) = &mut self.stage {
+            contact.gained_at = now;
+        }
+    }
+
+    /// Asks for a bad chunk again, unless it has been bad too often.
+    pub fn retry_chunk(&mut self, now: Micros, out: &mut Outputs) -> bool {
+        self.confirm(now, true, out);
+        self.download.as_mut().is_some_and(|download| {
+            download.bad_chunks += 1;
+            download.bad_chunks < MAX_BAD_CHUNKS
+        })
+    }
+
+    /// Returns false when nobody is left to ask.
+    pub fn tick(&mut self, now: Micros, avoid: Option<ImageId>, out: &mut Outputs) -> bool {
+        match &mut self.stage {
+            Stage::Canvassing { until, answers, asked }
+                if now >= *until || answers.len() >= *asked =>
+            {
+                let answers = std::mem::take(answers);
+                self.choose(&answers);
+                self.ask_next(now);
+            }
+            Stage::Asking(c)
+                if now >= (c.heard_at + ASK_SILENCE).min(c.gained_at + ASK_PATIENCE) =>
+            {
+                self.ask_next(now);
+            }
+            Stage::Downloading(contact) => {
+                let Contact { to, heard_at, gained_at, repeat_at } = *contact;
+                if now >= (heard_at + SOURCE_SILENCE).min(gained_at + SOURCE_STALL) {
+                    self.lose_source(now, to);
+                } else if now >= repeat_at {
+                    let rewound = self.download.as_ref().is_some_and(|download| download.rewound);
+                    self.confirm(now, true, out);
+                    // Only silence prompted this, so it says nothing about progress.
+                    self.download.iter_mut().for_each(|download| download.rewound = rewound);
+                }
+            }
+            _ => {}
+        }
+        if let Stage::Asking(contact) = &mut self.stage
+            && now >= contact.repeat_at
+        {
+            contact.repeat_at = now + REPEAT_ASK;
+            let Candidate { address, far, relay, insist } = contact.to;
+            let resume = self.download.as_ref().map(|download| (download.image, download.have));
+            let ask = Ask { region: self.site.region.clone(), far, relay, insist, avoid, resume };
+            out.push_back(Output::Send(address, Message::Ask(ask)));
+        }
+        !matches!(self.stage, Stage::Exhausted)
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        match &self.stage {
+            Stage::Canvassing { until, .. } => Some(*until),
+            Stage::Asking(contact) | Stage::Downloading(contact) => Some(contact.repeat_at),
+            Stage::Installing => None,
+            Stage::Exhausted => Some(0),
+        }
+    }
+
+    pub fn progress(&self, now: Micros) -> Progress {
+        match (&self.stage, &self.download) {
+            (Stage::Downloading(contact), Some(download)) => Progress::Fetching {
+                from: contact.to.address,
+                done: download.have * CHUNK_BYTES as u64,
+                total: download.total_bytes,
+                left: (now - download.began)
+                    .saturating_mul(download.chunks - download.have)
+                    .checked_div(download.have),
+            },
+            (Stage::Installing, Some(download)) => {
+                Progress::Installing { total: download.total_bytes }
+            }
+            _ => Progress::Looking,
+        }
+    }
+}

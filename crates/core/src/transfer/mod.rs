@@ -1,0 +1,300 @@
+//! Who sends a snapshot to whom, and how fast.
+//!
+//! A donor makes one *image* of itself for all who ask. A node that fetches an image keeps the
+//! compressed chunks and passes them on as they come. Each source feeds one node of a region and
+//! sends later askers to that node, so a region's nodes form a chain behind one WAN copy, and all
+//! finish at about the same time.
+//!
+//! The host gives a [`Transfer`] each message and each result of its own work, calls
+//! [`Transfer::tick`] when [`Transfer::deadline`] comes, and after each call carries out every
+//! [`Output`].
+
+mod fetch;
+mod message;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+
+use self::fetch::Fetch;
+pub use self::fetch::Progress;
+pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
+use self::source::{Pacer, Source};
+use crate::engine::{Site, State};
+use crate::ids::{MemberId, Micros};
+use crate::ledger::{Install, Ledger};
+
+/// The most that a node sends of images, in bytes a second. Zero means no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    pub total: u64,
+    /// The part of it that may go to other regions.
+    pub far: u64,
+}
+
+impl Default for Budget {
+    /// Four fifths of a 1 Gbit/s link that carries 300 Mbit/s between regions.
+    fn default() -> Self {
+        Self { total: 100_000_000, far: 30_000_000 }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Output {
+    Send(SocketAddr, Message),
+    /// Send a stored chunk as a [`Message::Chunk`].
+    SendChunk {
+        to: SocketAddr,
+        image: ImageId,
+        index: u64,
+    },
+    /// Make an image of this node. Call [`Transfer::on_made`], then [`Transfer::on_stored`] for
+    /// each chunk, or [`Transfer::on_broken`].
+    Make(ImageId),
+    /// Get ready to store this image's chunks, or call [`Transfer::on_broken`].
+    Receive(Box<Manifest>),
+    /// Check and store the next chunk. Call [`Transfer::on_stored`], [`Transfer::on_bad_chunk`]
+    /// or [`Transfer::on_broken`].
+    Store {
+        image: ImageId,
+        index: u64,
+        data: Bytes,
+    },
+    /// The image shows that this node's state cannot be kept, so it must stop answering.
+    LeftOut,
+    /// Every chunk is stored. Install the image, then call [`Transfer::on_finished`].
+    Install(ImageId),
+    /// No donor gave an image.
+    Failed,
+    /// Delete the image, and stop making it.
+    Drop(ImageId),
+}
+
+type Outputs = VecDeque<Output>;
+
+pub struct Transfer {
+    me: MemberId,
+    state: State,
+    /// This node's image of itself.
+    own: Option<Source>,
+    /// Another node's image.
+    fetched: Option<Source>,
+    fetch: Option<Fetch>,
+    /// The last image that was installed or found useless.
+    avoid: Option<ImageId>,
+    pacer: Pacer,
+    rng: fastrand::Rng,
+    out: Outputs,
+}
+
+impl Transfer {
+    pub fn new(me: MemberId, budget: Budget, seed: u64) -> Self {
+        Self {
+            me,
+            state: State::Waiting,
+            own: None,
+            fetched: None,
+            fetch: None,
+            avoid: None,
+            pacer: Pacer::new(budget),
+            rng: fastrand::Rng::with_seed(seed),
+            out: Outputs::new(),
+        }
+    }
+
+    pub fn set_state(&mut self, state: State) {
+        self.state = state;
+    }
+
+    /// Starts to look for an image, as the engine's `Action::Snapshot` asks.
+    pub fn start(
+        &mut self,
+        now: Micros,
+        donors: Vec<SocketAddr>,
+        site: Site,
+        outcast: bool,
+        held: &Ledger,
+    ) {
+        let takes_any = outcast || held.is_empty();
+        self.fetch = Some(Fetch::new(now, donors, site, outcast, takes_any, &mut self.out));
+        self.tick(now);
+    }
+
+    pub fn on_message(&mut self, now: Micros, from: SocketAddr, message: Message, held: &Ledger) {
+        match message {
+            Message::Who => self.out.push_back(Output::Send(from, Message::Here(self.presence()))),
+            Message::Ask(ask) => {
+                let answer = self.on_ask(now, from, ask, held);
+                self.out.push_back(Output::Send(from, answer));
+            }
+            Message::Fetch { image, have, rewind } => {
+                let source = self.source(image);
+                let answer =
+                    source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, rewind));
+                self.out.extend(answer.map(|answer| Output::Send(from, answer)));
+            }
+            Message::Leave(image) => self.source(image).into_iter().for_each(|s| s.leave(from)),
+            Message::Offer(manifest) => self.on_offer(now, from, manifest, held),
+            reply => {
+                if let Some(fetch) = &mut self.fetch {
+                    fetch.on_reply(now, from, reply, &mut self.out);
+                }
+            }
+        }
+        self.tick(now);
+    }
+
+    fn presence(&self) -> Presence {
+        match (&self.fetch, &self.fetched) {
+            (Some(fetch), _) => fetch.presence(),
+            (None, Some(_)) => Presence::Fetching,
+            (None, None) if self.state == State::Ready => Presence::Ready,
+            (None, None) => Presence::Nothing,
+        }
+    }
+
+    fn source(&mut self, image: ImageId) -> Option<&mut Source> {
+        self.own.iter_mut().chain(&mut self.fetched).find(|source| source.id == image)
+    }
+
+    fn on_ask(&mut self, now: Micros, from: SocketAddr, ask: Ask, held: &Ledger) -> Message {
+        if let Some((image, have)) = ask.resume {
+            let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
+            match self.source(image) {
+                Some(source) if is_own || source.stored() > have => {
+                    return source.admit(now, from, Ask { insist: true, ..ask });
+                }
+                // It has no more than the asker, and may be fed by it.
+                Some(_) if ask.relay => return Message::No,
+                _ => {}
+            }
+        }
+        if ask.relay {
+            let pending = matches!(self.presence(), Presence::Looking | Presence::Asking);
+            return match &mut self.fetched {
+                _ if pending => Message::Wait,
+                Some(source) if source.suits(now, &ask) => source.admit(now, from, ask),
+                _ => Message::No,
+            };
+        }
+        // A member that is still starting gives one too, or a whole fleet might never restart.
+        if self.state == State::Outcast || held.member(self.me).is_none() {
+            return Message::No;
+        }
+        let unfit = |own: &mut Source| !own.suits(now, &ask) && own.feeds_none_but(from);
+        self.out.extend(self.own.take_if(unfit).map(|own| Output::Drop(own.id)));
+        let own = self.own.get_or_insert_with(|| {
+            let id = self.rng.u64(..);
+            self.out.push_back(Output::Make(id));
+            Source::new(now, id)
+        });
+        if own.suits(now, &ask) || own.feeds(from) {
+            own.admit(now, from, ask)
+        } else {
+            Message::No
+        }
+    }
+
+    fn on_offer(&mut self, now: Micros, from: SocketAddr, offer: Box<Manifest>, held: &Ledger) {
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
+        let useful = match held.plan_install(&offer.ledger, self.me, fetch.outcast) {
+            _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
+            Install::Refuse(_) => false,
+            Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
+            Install::Replace => {
+                self.out.extend((!fetch.outcast).then_some(Output::LeftOut));
+                fetch.outcast = true;
+                true
+            }
+        };
+        if !useful {
+            self.avoid = Some(offer.id);
+            return fetch.decline(now, offer.id, &mut self.out);
+        }
+        if fetch.accept(now, &offer, &mut self.out) {
+            let mut source = Source::new(now, offer.id);
+            source.describe(*offer.clone(), &mut self.out);
+            self.out.extend(self.fetched.replace(source).map(|old| Output::Drop(old.id)));
+            self.out.push_back(Output::Receive(offer));
+        }
+    }
+
+    /// The image of an [`Output::Make`] has been copied, and its chunks follow.
+    pub fn on_made(&mut self, manifest: Manifest) {
+        if let Some(own) = self.own.as_mut().filter(|own| own.id == manifest.id) {
+            own.describe(manifest, &mut self.out);
+        }
+    }
+
+    /// The image's next chunk is stored, and has `bytes` when compressed.
+    pub fn on_stored(&mut self, now: Micros, image: ImageId, bytes: usize) {
+        self.source(image).into_iter().for_each(|source| source.add_chunk(bytes));
+        if let Some(fetch) = &mut self.fetch {
+            fetch.on_stored(now, image, &mut self.out);
+        }
+        self.tick(now);
+    }
+
+    /// The chunk of an [`Output::Store`] failed its check.
+    pub fn on_bad_chunk(&mut self, now: Micros, image: ImageId) {
+        if self.fetch.as_mut().is_some_and(|fetch| !fetch.retry_chunk(now, &mut self.out)) {
+            self.avoid = Some(image);
+            self.on_broken(image);
+        }
+    }
+
+    /// This node cannot make, store or read the image.
+    pub fn on_broken(&mut self, image: ImageId) {
+        for slot in [&mut self.own, &mut self.fetched] {
+            slot.take_if(|source| source.id == image);
+        }
+        self.out
+            .retain(|output| !matches!(output, Output::Store { image: of, .. } if *of == image));
+        self.out.push_back(Output::Drop(image));
+        if self.fetch.take_if(|fetch| fetch.is_downloading(image)).is_some() {
+            self.out.push_back(Output::Failed);
+        }
+    }
+
+    /// An [`Output::Install`] has ended, well or badly.
+    pub fn on_finished(&mut self, image: ImageId) {
+        (self.fetch, self.avoid) = (None, Some(image));
+        // It lacks what was just installed.
+        self.own.iter_mut().for_each(Source::retire);
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        let (avoid, out) = (self.avoid, &mut self.out);
+        if self.fetch.take_if(|fetch| !fetch.tick(now, avoid, out)).is_some() {
+            out.push_back(Output::Failed);
+        }
+        let needed = self.fetch.as_ref().and_then(Fetch::image);
+        for slot in [&mut self.own, &mut self.fetched] {
+            let Some(source) = slot else { continue };
+            source.tick(now, needed == Some(source.id), &mut self.pacer, out);
+            out.extend(slot.take_if(|source| source.is_unused(now)).map(|s| Output::Drop(s.id)));
+        }
+        // The start of an image that will never be finished would only stall those who took it.
+        let abandoned =
+            self.fetched.take_if(|source| needed != Some(source.id) && !source.is_whole());
+        out.extend(abandoned.map(|source| Output::Drop(source.id)));
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        let sources = self.own.iter().chain(&self.fetched).map(|s| s.deadline(&self.pacer));
+        sources.chain(self.fetch.as_ref().and_then(Fetch::deadline)).min()
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.out.pop_front()
+    }
+
+    /// How far the snapshot that this node needs has come.
+    pub fn progress(&self, now: Micros) -> Option<Progress> {
+        self.fetch.as_ref().map(|fetch| fetch.progress(now))
+    }
+}

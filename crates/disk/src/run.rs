@@ -1,0 +1,124 @@
+//! The disk as one engine sees it.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+
+use meshrow_core::engine::{Action, Channel, Event, Lane, State};
+use meshrow_core::ids::{MemberId, OriginId};
+use serde::Serialize;
+
+use crate::queue::{Job, Queue};
+use crate::server::Errand;
+use crate::shared::Shared;
+use crate::writer::Writer;
+use crate::{Error, audit, snapshot};
+
+/// Takes one engine's actions. It ignores them once the directory has been opened again.
+#[derive(Clone)]
+pub struct Run {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) member: MemberId,
+    pub(crate) origin: OriginId,
+    pub(crate) errands: mpsc::Sender<Errand>,
+    pub(crate) snapshots: mpsc::Sender<snapshot::Input>,
+    pub(crate) audits: mpsc::SyncSender<audit::Input>,
+}
+
+impl Run {
+    /// Takes an action if it concerns only the disk, and otherwise hands it back. It never blocks.
+    pub fn perform(&self, action: Action) -> Option<Action> {
+        match action {
+            Action::Apply(txn) => self.enqueue(|queue| queue.push_replication(Job::Apply(txn))),
+            Action::Author(draft) => {
+                self.enqueue(|queue| queue.push_replication(Job::Author(draft)))
+            }
+            Action::CorrectClock(micros) => self.shared.clock_correction.store(micros, Relaxed),
+            Action::Serve { request, wants, budget_bytes } => {
+                self.send(Errand::Serve { request, wants, budget_bytes });
+            }
+            Action::Stage(piece) => self.send(Errand::Stage(piece)),
+            Action::Assemble(id) => self.send(Errand::Assemble(id)),
+            Action::Discard(id) => self.send(Errand::Discard(id)),
+            Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
+            Action::Snapshot { donors, outcast, site } => {
+                self.tell_snapshots(snapshot::Input::Start { donors, outcast, site });
+            }
+            Action::Deliver { from, channel: Channel::Transfer, payload } => {
+                self.tell_snapshots(snapshot::Input::Frame(from, payload));
+            }
+            // A question that finds no room goes unanswered, which its sender expects.
+            Action::Deliver { from, channel: Channel::Audit, payload } => {
+                let _ = self.audits.try_send(audit::Input::Frame(from, payload));
+            }
+            Action::State(state) => {
+                self.shared.is_ready.store(state == State::Ready, Relaxed);
+                self.tell_snapshots(snapshot::Input::State(state));
+                return Some(action);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn enqueue(&self, push: impl FnOnce(&mut Queue)) {
+        let mut queue = self.shared.queue.lock();
+        if queue.is_running(self.origin) {
+            push(&mut queue);
+            drop(queue);
+            self.shared.wake.notify_one();
+        }
+    }
+
+    // A receiver is gone only when this run is over.
+    fn send(&self, errand: Errand) {
+        let _ = self.errands.send(errand);
+    }
+
+    pub(crate) fn tell_snapshots(&self, input: snapshot::Input) {
+        let _ = self.snapshots.send(input);
+    }
+
+    /// Ends the threads that serve this run.
+    pub(crate) fn stop(&self) {
+        self.send(Errand::Stop);
+        self.tell_snapshots(snapshot::Input::Stop);
+        let _ = self.audits.send(audit::Input::Stop);
+    }
+
+    /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
+    /// failure of the disk.
+    pub(crate) fn on_writer<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, outcome) = mpsc::channel();
+        let task = move |writer: &mut Writer| task(writer).map(|value| drop(done.send(value)));
+        self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
+        outcome.recv().map_err(|_| Error::Storage("the writer has stopped".into()))
+    }
+
+    pub(crate) fn emit(&self, event: Event) {
+        self.shared.emit(self.origin, event);
+    }
+
+    /// Sends a message to the same channel of a peer.
+    pub(crate) fn carry(
+        &self,
+        to: SocketAddr,
+        lane: Lane,
+        channel: Channel,
+        what: &impl Serialize,
+    ) {
+        if let Ok(payload) = postcard::to_stdvec(what) {
+            self.emit(Event::Carry { to, lane, channel, payload: payload.into() });
+        }
+    }
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Run({})", self.origin)
+    }
+}

@@ -1,0 +1,325 @@
+//! The thread that carries out what [`meshrow_core::transfer`] decides.
+
+mod install;
+mod make;
+mod progress;
+mod receive;
+mod shelf;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread::{self, Scope};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use bytes::Bytes;
+use meshrow_core::engine::{Channel, Event, Lane, Site, State};
+use meshrow_core::ids::Micros;
+use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
+
+pub use self::progress::CatchUp;
+use self::receive::Receiving;
+use self::shelf::Shelf;
+use crate::{Directory, Error, Run, random_id, stranded};
+
+/// How often progress is logged.
+const REPORT_EVERY: Duration = Duration::from_secs(5);
+
+pub enum Input {
+    Start { donors: Vec<SocketAddr>, outcast: bool, site: Site },
+    Frame(SocketAddr, Bytes),
+    State(State),
+    Made(Box<Manifest>),
+    Packed(ImageId, usize),
+    MakeFailed(ImageId, Error),
+    Installed(ImageId, Result<(), Error>),
+    Stop,
+}
+
+/// What work beside the writer needs.
+pub struct Context<'a> {
+    pub dir: &'a Directory,
+    pub run: &'a Run,
+    pub log: &'a meshrow_log::Reader,
+}
+
+/// A name in the scratch directory. The file goes when this is dropped.
+struct ScratchFile(PathBuf);
+
+impl ScratchFile {
+    fn new(dir: &Directory) -> io::Result<Self> {
+        Ok(Self(dir.scratch().join(format!("{:016x}.db", random_id()?))))
+    }
+
+    fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Drop for ScratchFile {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+struct Image {
+    shelf: Shelf,
+    /// Stops the work of making or installing it.
+    cancel: AtomicBool,
+}
+
+struct Snapshots<'scope, 'env> {
+    context: &'env Context<'env>,
+    scope: &'scope Scope<'scope, 'env>,
+    transfer: Transfer,
+    images: HashMap<ImageId, Arc<Image>>,
+    receiving: Option<Receiving>,
+    state: State,
+    outcast: bool,
+    /// An image that waits for the node to stop answering.
+    awaits_outcast: Option<ImageId>,
+    epoch: Instant,
+    began: Instant,
+    reported_at: Instant,
+}
+
+pub fn run(context: &Context, inputs: Receiver<Input>) {
+    let (run, epoch) = (context.run, Instant::now());
+    thread::scope(|scope| {
+        let mut snapshots = Snapshots {
+            context,
+            scope,
+            transfer: Transfer::new(run.member, run.shared.options.transfer, run.origin.0),
+            images: HashMap::new(),
+            receiving: None,
+            state: State::Waiting,
+            outcast: false,
+            awaits_outcast: None,
+            epoch,
+            began: epoch,
+            reported_at: epoch,
+        };
+        while snapshots.step(&inputs) {}
+        snapshots.images.values().for_each(|image| image.cancel.store(true, Relaxed));
+    });
+    run.shared.stats.lock().catch_up = None;
+}
+
+impl<'scope, 'env> Snapshots<'scope, 'env> {
+    fn now(&self) -> Micros {
+        self.epoch.elapsed().as_micros() as Micros
+    }
+
+    /// Returns false once the run is over.
+    fn step(&mut self, inputs: &Receiver<Input>) -> bool {
+        let wait = self.transfer.deadline().map(|due| due.saturating_sub(self.now()));
+        match inputs.recv_timeout(wait.map_or(Duration::MAX, Duration::from_micros)) {
+            Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => return false,
+            Ok(input) => self.on_input(input),
+            Err(RecvTimeoutError::Timeout) => self.transfer.tick(self.now()),
+        }
+        while let Some(output) = self.transfer.poll() {
+            self.carry_out(output);
+        }
+        self.report();
+        true
+    }
+
+    fn on_input(&mut self, input: Input) {
+        let (now, shared) = (self.now(), &self.context.run.shared);
+        match input {
+            Input::Start { donors, outcast, site } => {
+                (self.outcast, self.began) = (outcast, Instant::now());
+                self.transfer.start(now, donors, site, outcast, &shared.committed.lock().ledger);
+            }
+            Input::Frame(from, frame) => match postcard::from_bytes(&frame) {
+                Ok(message) => {
+                    self.transfer.on_message(now, from, message, &shared.committed.lock().ledger);
+                }
+                Err(error) => tracing::debug!("{from} sent a malformed snapshot frame: {error}"),
+            },
+            Input::State(state) => self.on_state(state),
+            Input::Made(manifest) => self.transfer.on_made(*manifest),
+            Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
+            Input::MakeFailed(image, error) => self.give_up(image, "make", &error),
+            Input::Installed(image, outcome) => self.on_installed(image, outcome),
+            Input::Stop => {}
+        }
+    }
+
+    fn on_state(&mut self, state: State) {
+        self.state = state;
+        self.transfer.set_state(state);
+        if state == State::Ready && stranded::awaits_salvage(self.context.dir) {
+            let context = self.context;
+            self.spawn("salvage", move || stranded::salvage(context));
+        }
+        if let Some(image) = self.awaits_outcast.take() {
+            self.install(image);
+        }
+    }
+
+    fn on_installed(&mut self, image: ImageId, outcome: Result<(), Error>) {
+        self.transfer.on_finished(image);
+        match outcome {
+            Ok(()) => {
+                tracing::info!("installed a snapshot in {:.1?}", self.began.elapsed());
+                let mut stats = self.context.run.shared.stats.lock();
+                (stats.snapshots_installed, stats.snapshot_error) =
+                    (stats.snapshots_installed + 1, None);
+            }
+            Err(error) => {
+                self.complain("install", &error);
+                self.context.run.emit(Event::SnapshotFailed);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Send(to, message) => self.send(to, &message),
+            Output::SendChunk { to, image, index } => {
+                match self.images.get(&image).map(|kept| kept.shelf.get(index as usize)) {
+                    Some(Ok(data)) => {
+                        self.context.run.shared.stats.lock().snapshot_bytes_out +=
+                            data.len() as u64;
+                        self.send(to, &Message::Chunk { image, index, data });
+                    }
+                    Some(Err(error)) => self.give_up(image, "read", &error.into()),
+                    None => {}
+                }
+            }
+            Output::Make(image) => {
+                self.make(image).unwrap_or_else(|error| self.give_up(image, "make", &error));
+            }
+            Output::Receive(manifest) => {
+                let image = manifest.id;
+                self.receive(*manifest).unwrap_or_else(|error| self.give_up(image, "keep", &error));
+            }
+            Output::Store { image, index, data } => {
+                let stored = self.store(image, index, &data);
+                stored.unwrap_or_else(|error| self.give_up(image, "keep", &error));
+            }
+            Output::LeftOut => {
+                self.outcast = true;
+                self.context.run.emit(Event::LeftOut);
+            }
+            Output::Install(image) => self.install(image),
+            Output::Failed => {
+                self.receiving = None;
+                self.context.run.emit(Event::SnapshotFailed);
+            }
+            Output::Drop(image) => {
+                self.images.remove(&image).inspect(|kept| kept.cancel.store(true, Relaxed));
+            }
+        }
+    }
+
+    fn send(&self, to: SocketAddr, message: &Message) {
+        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
+        self.context.run.carry(to, lane, Channel::Transfer, message);
+    }
+
+    fn add_image(&mut self, id: ImageId) -> Result<Arc<Image>, Error> {
+        let shelf = Shelf::new(&self.context.dir.scratch())?;
+        let image = Arc::new(Image { shelf, cancel: AtomicBool::new(false) });
+        self.images.insert(id, image.clone());
+        Ok(image)
+    }
+
+    fn make(&mut self, id: ImageId) -> Result<(), Error> {
+        let (context, image) = (self.context, self.add_image(id)?);
+        tracing::info!("making a snapshot for a peer");
+        context.run.shared.stats.lock().snapshots_made += 1;
+        self.spawn("snapshot-make", move || {
+            // A donor is a healthy node, whose own clients come first. On Linux this call
+            // concerns only the calling thread.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(10);
+            if let Err(error) = make::make(context, id, &image.shelf, &image.cancel)
+                && !image.cancel.load(Relaxed)
+            {
+                context.run.tell_snapshots(Input::MakeFailed(id, error));
+            }
+        });
+        Ok(())
+    }
+
+    fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
+        self.receiving = None;
+        self.add_image(manifest.id)?;
+        let own_db_bytes = self.context.run.shared.stats.lock().db_bytes;
+        self.receiving = Some(Receiving::new(self.context.dir, manifest, own_db_bytes)?);
+        Ok(())
+    }
+
+    fn store(&mut self, image: ImageId, index: u64, chunk: &[u8]) -> Result<(), Error> {
+        let (Some(receiving), Some(kept)) = (&mut self.receiving, self.images.get(&image)) else {
+            return Ok(());
+        };
+        if receiving.take(index, chunk)? {
+            kept.shelf.push(chunk)?;
+            self.transfer.on_stored(self.now(), image, chunk.len());
+        } else {
+            tracing::warn!("a snapshot's chunk failed its check, and is fetched again");
+            self.transfer.on_bad_chunk(self.now(), image);
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, id: ImageId) {
+        // What a replaced node has shown may vanish, so it must have stopped answering.
+        if self.outcast && self.state != State::Outcast {
+            self.awaits_outcast = Some(id);
+            return;
+        }
+        let (Some(receiving), Some(image)) = (self.receiving.take(), self.images.get(&id).cloned())
+        else {
+            return self.on_installed(id, Err(Error::Storage("its chunks were lost".into())));
+        };
+        let (context, outcast) = (self.context, self.state == State::Outcast);
+        tracing::debug!("fetched a snapshot in {:.1?}", self.began.elapsed());
+        self.spawn("snapshot-merge", move || {
+            let outcome = install::install(context, receiving.finish(), outcast, &image.cancel);
+            context.run.tell_snapshots(Input::Installed(id, outcome));
+        });
+    }
+
+    fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'scope) {
+        if let Err(error) = thread::Builder::new().name(name.into()).spawn_scoped(self.scope, work)
+        {
+            self.context.run.shared.fail(self.context.run.origin, error.into());
+        }
+    }
+
+    fn give_up(&mut self, image: ImageId, verb: &str, error: &Error) {
+        self.complain(verb, error);
+        self.transfer.on_broken(image);
+    }
+
+    fn complain(&self, verb: &str, error: &Error) {
+        let complaint = format!("cannot {verb} a snapshot: {error}");
+        let mut stats = self.context.run.shared.stats.lock();
+        if stats.snapshot_error.as_ref() != Some(&complaint) {
+            tracing::warn!("{complaint}");
+            stats.snapshot_error = Some(complaint);
+        }
+    }
+
+    fn report(&mut self) {
+        let mut stats = self.context.run.shared.stats.lock();
+        let before = stats.catch_up.take();
+        stats.catch_up = self.transfer.progress(self.now()).map(|now| CatchUp::new(now, before));
+        if let Some(catch_up) = stats.catch_up.filter(|catch_up| catch_up.is_under_way())
+            && (self.reported_at.elapsed() >= REPORT_EVERY || catch_up.is_new_stage(before))
+        {
+            tracing::info!("{catch_up}");
+            self.reported_at = Instant::now();
+        }
+    }
+}

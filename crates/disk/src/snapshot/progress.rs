@@ -1,0 +1,81 @@
+//! How far a snapshot has come, in an operator's words.
+
+use std::fmt;
+use std::mem::discriminant;
+use std::time::{Duration, Instant};
+
+use meshrow_core::transfer::Progress;
+
+/// About how many bytes a second an install gets through, when there is little to merge.
+const INSTALL_RATE: f64 = 250e6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUp {
+    pub progress: Progress,
+    /// When this stage began.
+    since: Instant,
+}
+
+impl CatchUp {
+    pub(super) fn new(progress: Progress, before: Option<Self>) -> Self {
+        let fresh = Self { progress, since: Instant::now() };
+        let same_stage = before.filter(|_| !fresh.is_new_stage(before));
+        same_stage.map_or(fresh, |before| Self { progress, ..before })
+    }
+
+    pub(super) fn is_new_stage(&self, before: Option<Self>) -> bool {
+        before.is_none_or(|before| discriminant(&before.progress) != discriminant(&self.progress))
+    }
+
+    pub(super) fn is_under_way(&self) -> bool {
+        self.progress != Progress::Looking
+    }
+
+    /// An estimate of the time until the snapshot is live.
+    pub fn time_left(&self) -> Option<Duration> {
+        let install = |total| Duration::from_secs_f64(total as f64 / INSTALL_RATE);
+        match self.progress {
+            Progress::Looking => None,
+            Progress::Fetching { total, left, .. } => {
+                Some(Duration::from_micros(left?) + install(total))
+            }
+            Progress::Installing { total } => install(total).checked_sub(self.since.elapsed()),
+        }
+    }
+}
+
+impl From<CatchUp> for meshrow_api::Snapshot {
+    fn from(catch_up: CatchUp) -> Self {
+        let (done_bytes, total_bytes) = match catch_up.progress {
+            Progress::Looking => (0, 0),
+            Progress::Fetching { done, total, .. } => (done, total),
+            Progress::Installing { total } => (total, total),
+        };
+        let seconds_left = catch_up.time_left().map(|left| left.as_secs_f64());
+        Self { progress: catch_up.to_string(), done_bytes, total_bytes, seconds_left }
+    }
+}
+
+impl fmt::Display for CatchUp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let megabytes = |bytes: u64| bytes.div_ceil(1_000_000);
+        match self.progress {
+            Progress::Looking => write!(f, "waiting for a peer to give a snapshot")?,
+            Progress::Fetching { from, done, total, .. } => {
+                let percent = done.saturating_mul(100) / total.max(1);
+                write!(
+                    f,
+                    "fetching a snapshot from {from}: {percent}% of {} MB",
+                    megabytes(total)
+                )?;
+            }
+            Progress::Installing { total } => {
+                write!(f, "merging and installing a snapshot of {} MB", megabytes(total))?;
+            }
+        }
+        match self.time_left() {
+            Some(left) => write!(f, ", about {} s left", left.as_secs() + 1),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Writes that this node held and the fleet lacks, kept in `stranded.db` until an operator replays
+//! or discards them.
+//!
+//! They are taken from the versions in the SQLite file, which stay until the fleet has sealed
+//! them. So they do not depend on how much of the log is left.
+
+pub mod describe;
+
+use std::io::Write as _;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use bytes::Bytes;
+use meshrow_api::{ApiError, Code, StrandedTransaction};
+use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::rows::{self, Effect, EffectReader, EffectWriter};
+use meshrow_core::txn::Txn;
+use meshrow_log::Log;
+use meshrow_schema::Catalog;
+use meshrow_store::Spool;
+use rusqlite::{Connection, OpenFlags, Row};
+
+use crate::directory::remove_if_there;
+use crate::queue::Work;
+use crate::replies::Key;
+use crate::shared::Shared;
+use crate::snapshot::Context;
+use crate::{Directory, Error};
+
+const FILE: &str = "stranded.db";
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS effects (
+        time INTEGER NOT NULL, origin INTEGER NOT NULL, sql TEXT NOT NULL, effect BLOB NOT NULL);
+    CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
+/// Marks a set-aside folder that could not be read in full, and is left for the operator.
+const SALVAGED: &str = "salvaged";
+/// A listing shows this many transactions, and this many row changes of each.
+const LISTED: i64 = 10_000;
+const SHOWN: i64 = 10;
+/// Replayed transactions that may wait for the writer together.
+const REPLAY_GROUP: i64 = 256;
+
+fn path(shared: &Shared) -> PathBuf {
+    shared.db_path.with_file_name(FILE)
+}
+
+fn open(path: &Path) -> Result<Connection, Error> {
+    let conn = Connection::open(path).map_err(plain)?;
+    conn.execute_batch(SCHEMA).map_err(plain)?;
+    Ok(conn)
+}
+
+/// A fault of this file must not pass for damage to the node's own.
+fn plain(error: rusqlite::Error) -> Error {
+    Error::Storage(format!("{FILE}: {error}"))
+}
+
+fn columns(stamp: Stamp) -> (i64, i64) {
+    (stamp.time.cast_signed(), stamp.origin.0.cast_signed())
+}
+
+fn stamp_of(row: &Row) -> rusqlite::Result<Stamp> {
+    let word = |at| row.get(at).map(i64::cast_unsigned);
+    Ok(Stamp { time: word(0)?, origin: OriginId(word(1)?) })
+}
+
+type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
+
+/// Durably keeps the effects that `find` adds, except those of transactions already kept.
+fn keep(
+    dir: &Directory,
+    catalog: &Catalog,
+    find: impl FnOnce(Add) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut conn = open(&dir.path().join(FILE))?;
+    conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
+    let txn = conn.transaction().map_err(plain)?;
+    let earlier: i64 = (txn
+        .query_row("SELECT ifnull(max(rowid), 0) FROM effects", [], |r| r.get(0)))
+    .map_err(plain)?;
+    let insert = "INSERT INTO effects SELECT ?1, ?2, ?3, ?4 WHERE NOT EXISTS
+        (SELECT 1 FROM effects WHERE time = ?1 AND origin = ?2 AND rowid <= ?5)";
+    find(&mut |stamp, effect| {
+        let ((time, origin), sql) = (columns(stamp), describe::effect(catalog, effect));
+        let values = (time, origin, sql, rows::encode([effect.clone()]), earlier);
+        txn.prepare_cached(insert).and_then(|mut i| i.execute(values)).map(drop).map_err(plain)
+    })?;
+    txn.commit().map_err(plain)
+}
+
+/// Whether the fleet surely has the transaction. `holds` alone also vouches for origins that
+/// were closed too long ago to be remembered.
+fn is_kept_by(fleet: &Ledger, stamp: Stamp) -> bool {
+    fleet.holds(stamp) && fleet.version(stamp.origin) > 0
+}
+
+/// Keeps what a node's SQLite file holds and `fleet` does not.
+pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
+    let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
+    keep(dir, &catalog, |add| {
+        let add = |stamp, effect: &Effect| {
+            add(stamp, effect).map_err(|error| meshrow_store::Error::Storage(error.to_string()))
+        };
+        Ok(meshrow_store::for_each_remembered(file, |stamp| !is_kept_by(fleet, stamp), add)?)
+    })
+}
+
+/// Gives false if the log is damaged, having kept what could be read.
+fn keep_from_log(context: &Context, log: &Path, fleet: &Ledger) -> Result<bool, Error> {
+    let Some((log, findings)) = Log::open(log, meshrow_log::Options::default())? else {
+        return Ok(true);
+    };
+    let live =
+        Connection::open_with_flags(context.dir.db_path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let mut whole = findings.damage.is_empty();
+    keep(context.dir, &Catalog::load(&live).unwrap_or_default(), |add| {
+        for record in log.reader().intact() {
+            let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
+            whole &= txn.is_some();
+            let Some(txn) = txn.filter(|txn| !is_kept_by(fleet, txn.stamp())) else { continue };
+            let mut effects = EffectReader::new(txn.rows());
+            while let Ok(Some(effect)) = effects.read() {
+                add(txn.stamp(), effect)?;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(whole)
+}
+
+/// Whether [`salvage`] has anything to look at.
+pub fn awaits_salvage(dir: &Directory) -> bool {
+    dir.path().join(FILE).exists() || dir.set_aside_states().is_ok_and(|states| !states.is_empty())
+}
+
+/// Once the node has caught up, takes what the fleet lacks from files that were set aside.
+pub fn salvage(context: &Context) {
+    let (Context { dir, run, .. }, shared) = (context, &context.run.shared);
+    let fleet = shared.committed.lock().ledger.clone();
+    let states = dir.set_aside_states().unwrap_or_default();
+    for state in states.iter().filter(|state| !state.join(SALVAGED).exists()) {
+        // The log goes first, because it has whole transactions.
+        let log = keep_from_log(context, &state.join("log"), &fleet);
+        let db = state.join("data.db");
+        let file = match db.exists() {
+            true => Connection::open(db)
+                .map_err(Error::from)
+                .and_then(|conn| keep_from_file(dir, &conn, &fleet)),
+            false => Ok(()),
+        };
+        let tidied = match (log, file) {
+            (Ok(true), Ok(())) => remove_if_there(state),
+            (Err(Error::Storage(why)), _) | (_, Err(Error::Storage(why))) => {
+                Err(io::Error::other(why))
+            }
+            _ => {
+                tracing::warn!("{} could be read only in part, so it is kept", state.display());
+                fs::write(state.join(SALVAGED), "")
+            }
+        };
+        if let Err(error) = tidied {
+            tracing::warn!("cannot salvage {} until the next start: {error}", state.display());
+        }
+    }
+    match Stranded::open(&run.shared).map(|_| shared.stats.lock().stranded) {
+        Ok(0) => {}
+        Ok(count) => {
+            tracing::warn!("{count} transactions are stranded: see `meshrow stranded list`")
+        }
+        Err(error) => tracing::warn!("cannot count the stranded transactions: {error}"),
+    }
+}
+
+/// The stranded transactions of a running node.
+pub struct Stranded<'a> {
+    shared: &'a Shared,
+    conn: Connection,
+    _turn: parking_lot::MutexGuard<'a, ()>,
+}
+
+impl<'a> Stranded<'a> {
+    /// Opens the file, if there is one, and forgets what has reached the fleet by another way.
+    pub fn open(shared: &'a Shared) -> Result<Option<Self>, Error> {
+        let turn = shared.stranded.lock();
+        if !path(shared).exists() {
+            return Ok(None);
+        }
+        let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
+        let fleet = shared.committed.lock().ledger.clone();
+        let mut arrived = stranded.stamps(-1).map_err(plain)?;
+        arrived.retain(|stamp| is_kept_by(&fleet, *stamp));
+        stranded.forget(&arrived).map_err(plain)?;
+        Ok(Some(stranded))
+    }
+
+    fn stamps(&self, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
+        let sql = "SELECT DISTINCT time, origin FROM effects ORDER BY 1, 2 LIMIT ?";
+        self.conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
+    }
+
+    fn forget(&self, stamps: &[Stamp]) -> rusqlite::Result<()> {
+        let txn = self.conn.unchecked_transaction()?;
+        for stamp in stamps {
+            let sql = "DELETE FROM effects WHERE time = ? AND origin = ?";
+            txn.prepare_cached(sql)?.execute(columns(*stamp))?;
+        }
+        let count = "SELECT count(*) FROM (SELECT DISTINCT time, origin FROM effects)";
+        let left = txn.query_row(count, [], |row| row.get(0).map(i64::cast_unsigned))?;
+        txn.commit()?;
+        self.shared.stats.lock().stranded = left;
+        Ok(())
+    }
+
+    /// The oldest of them.
+    pub fn list(&self) -> Result<Vec<StrandedTransaction>, Error> {
+        let describe = |stamp| {
+            let (time, origin) = columns(stamp);
+            let of_stamp = "FROM effects WHERE time = ? AND origin = ?";
+            let sizes = format!("SELECT count(*), sum(length(effect)) {of_stamp}");
+            let (rows, bytes): (i64, i64) = self
+                .conn
+                .prepare_cached(&sizes)?
+                .query_row([time, origin], |row| row.try_into())?;
+            let mut shown = self.conn.prepare_cached(&format!("SELECT sql {of_stamp} LIMIT ?"))?;
+            let changes = shown.query_map([time, origin, SHOWN], |row| row.get(0))?;
+            Ok(StrandedTransaction {
+                token: stamp.to_string(),
+                time: stamp.time,
+                bytes: bytes.cast_unsigned(),
+                rows: rows.cast_unsigned(),
+                changes: changes.collect::<Result<_, _>>()?,
+            })
+        };
+        let stamps = self.stamps(LISTED);
+        stamps.and_then(|stamps| stamps.into_iter().map(describe).collect()).map_err(plain)
+    }
+
+    pub fn discard(self) -> Result<u64, Error> {
+        let stamps = self.stamps(-1).map_err(plain)?;
+        self.forget(&stamps).map_err(plain)?;
+        Ok(stamps.len() as u64)
+    }
+
+    /// Writes each again as a new transaction, oldest first. An idempotency key keeps a crash from
+    /// making any count twice.
+    pub fn replay(self) -> Result<u64, ApiError> {
+        let mut replayed = 0;
+        loop {
+            let stamps = self.stamps(REPLAY_GROUP).map_err(plain)?;
+            if stamps.is_empty() {
+                return Ok(replayed);
+            }
+            let (mut answers, mut bytes) = (Vec::new(), 0);
+            for &stamp in &stamps {
+                let rows = self.rows(stamp)?;
+                bytes += rows.len();
+                let key = Key::new(format!("meshrow-stranded-{stamp}"), &[])?;
+                answers.push(self.shared.submit(Work::Rows(rows), Some(key))?);
+                if bytes > 4 << 20 {
+                    break;
+                }
+            }
+            let unknown = || ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
+            let count = answers.len();
+            for answer in answers {
+                answer.blocking_recv().map_err(|_| unknown())??;
+            }
+            self.forget(&stamps[..count]).map_err(plain)?;
+            replayed += count as u64;
+        }
+    }
+
+    fn rows(&self, stamp: Stamp) -> Result<Bytes, Error> {
+        let sql = "SELECT effect FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
+        let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
+        let mut spool = Spool::new(self.shared.db_path.with_file_name("tmp"));
+        let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
+        for bytes in
+            select.query_map(columns(stamp), |row| row.get::<_, Vec<u8>>(0)).map_err(plain)?
+        {
+            let effects = rows::decode(&bytes.map_err(plain)?).map_err(io::Error::other)?;
+            effects.into_iter().for_each(|effect| writer.write(effect, &mut buffer));
+            spool.write_all(&buffer)?;
+            buffer.clear();
+        }
+        Ok(spool.finish()?)
+    }
+}

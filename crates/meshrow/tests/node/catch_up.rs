@@ -1,0 +1,249 @@
+//! Snapshots, stranded writes and mending, on real processes.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use meshrow_fleet::Verb;
+use rusqlite::Connection;
+use serde_json::json;
+
+use crate::harness::{Http, TestFleet, eventually, numbers};
+
+/// Inserts rows after `first`, in `parts` transactions of 100 rows that are too large to be pushed.
+/// A peer takes a snapshot rather than replay 28 of them, and if it lacks over 64 it does not
+/// replay any meanwhile.
+fn write_much(node: &Http, first: u64, parts: u64) {
+    let insert = format!("{} INSERT INTO items (id, value) SELECT", numbers(100));
+    for first in (0..parts).map(|part| first + part * 100) {
+        node.write(&format!("{insert} {first} + i, randomblob(11000) FROM n")).ok();
+    }
+}
+
+fn counter(node: &Http, name: &str) -> u64 {
+    node.status()["counters"][name].as_u64().unwrap()
+}
+
+fn db_path(fleet: &TestFleet, name: &str) -> PathBuf {
+    fleet.node(name).unwrap().dir.join("data.db")
+}
+
+fn await_seal(node: &Http) {
+    eventually("the markers are pruned", || {
+        let status = node.status();
+        status["markers"] == 0 && status["prune_point"] != 0
+    });
+}
+
+#[test]
+fn an_empty_node_joins_a_fleet_that_has_sealed_its_history() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(0).write(&format!("{} INSERT INTO items SELECT i, i FROM n", numbers(1000))).ok();
+    fleet.n(0).write("DELETE FROM items WHERE id > 600").ok();
+    await_seal(&fleet.n(0));
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    assert_eq!((fleet.n(2).count(), counter(&fleet.n(2), "snapshots_installed")), (600, 1));
+    let token = fleet.n(2).write("UPDATE items SET value = 'new' WHERE id = 1").token();
+    assert_eq!(fleet.n(0).rows_after(&token, "SELECT value FROM items LIMIT 1"), json!([["new"]]));
+}
+
+#[test]
+fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
+    let fleet = TestFleet::up(3, 1);
+    let (major, minor) = (fleet.n(0), fleet.n(2));
+    let token = major.write("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0), (4, 0)").token();
+    minor.rows_after(&token, "SELECT 1");
+    fleet.partition("n2").unwrap();
+    eventually("the schema changes", || {
+        major.migrate("ALTER TABLE items ADD COLUMN note DEFAULT 'none'").status == 200
+    });
+    major.write("UPDATE items SET note = 'major' WHERE id IN (1, 2)").ok();
+    major.write("DELETE FROM items WHERE id = 3").ok();
+    minor.write("UPDATE items SET value = 'minor' WHERE id IN (1, 3)").ok();
+    minor.write("DELETE FROM items WHERE id = 2").ok();
+    let bump = "UPDATE items SET value = value + 1 WHERE id = 4";
+    let keyed = minor.write_keyed("once", "", bump).token();
+    write_much(&minor, 10_000, 75);
+    write_much(&major, 20_000, 75);
+
+    let (healed, file) = (AtomicBool::new(false), Connection::open(db_path(&fleet, "n2")).unwrap());
+    let bumps = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut bumps = 1;
+            while !healed.load(Relaxed) {
+                let reply = minor.write(bump);
+                assert!(matches!(reply.status, 200 | 429), "{reply:?}");
+                bumps += u64::from(reply.status == 200);
+                assert_eq!(minor.rows("SELECT value FROM items WHERE id = 4"), json!([[bumps]]));
+            }
+            bumps
+        });
+        fleet.heal().unwrap();
+        let mut seen = 0;
+        let watch = std::panic::AssertUnwindSafe(|| {
+            eventually("the halves merge", || {
+                let sql = "SELECT count(*) FROM items WHERE id > 4";
+                let rows: i64 = file.query_row(sql, [], |row| row.get(0)).unwrap();
+                assert!(rows >= seen && rows % 100 == 0, "{rows} after {seen}");
+                seen = rows;
+                seen == 15_000 && major.count() == 15_002
+            });
+        });
+        let watched = std::panic::catch_unwind(watch);
+        healed.store(true, Relaxed);
+        watched.map(|()| writer.join().unwrap()).unwrap()
+    });
+    fleet.converge();
+    let expected = json!([[1, "minor", "major"], [4, bumps, "none"]]);
+    assert_eq!(major.rows("SELECT * FROM items WHERE id <= 4"), expected);
+    eventually("each half has counted its snapshot", || {
+        [&minor, &major].iter().all(|node| counter(node, "snapshots_installed") > 0)
+    });
+    assert_eq!(file.query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_owned()));
+
+    fleet.kill("n2").unwrap();
+    fleet.start("n2").unwrap();
+    minor.await_health();
+    assert_eq!(minor.write_keyed("once", "", bump).token(), keyed);
+    assert_eq!(minor.rows("SELECT * FROM items WHERE id <= 4"), expected);
+}
+
+#[test]
+fn a_transfer_outlives_its_donor_and_its_receiver_and_shows_its_progress() {
+    let fleet = TestFleet::up_with(3, 1, &["--snapshot-mbit", "60"]);
+    fleet.kill("n2").unwrap();
+    write_much(&fleet.n(0), 0, 28);
+    eventually("n1 has it all", || fleet.n(1).count() == 2800);
+    let receiver = fleet.n(2);
+    let start_and_await_chunks = || {
+        fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
+        eventually("health tells of the transfer", || {
+            let health = receiver.get("/v1/health");
+            assert_ne!(health.status, 200);
+            health.body.contains("fetching a snapshot") && health.body.contains(" s left")
+        });
+    };
+    start_and_await_chunks();
+    fleet.kill("n2").unwrap();
+    start_and_await_chunks();
+    let progress = receiver.status()["snapshot"]["progress"].as_str().unwrap().to_owned();
+    let is_donor = |name: &&str| progress.contains(&fleet.node(name).unwrap().peer.to_string());
+    fleet.kill(["n0", "n1"].into_iter().find(is_donor).unwrap()).unwrap();
+    receiver.await_health();
+    assert_eq!(receiver.count(), 2800);
+}
+
+#[test]
+fn a_region_of_empty_nodes_takes_one_copy_from_abroad() {
+    let fleet = TestFleet::up_with(8, 2, &["--snapshot-wan-mbit", "60"]);
+    write_much(&fleet.n(0), 0, 28);
+    fleet.converge();
+    let sent_from_abroad = || -> u64 {
+        [0, 2, 4, 6].map(|index| counter(&fleet.n(index), "snapshot_bytes_out")).iter().sum()
+    };
+    let before = sent_from_abroad();
+    fleet.wipe("n1,n3,n5,n7").unwrap();
+    for index in [1, 3, 5, 7] {
+        fleet.n(index).await_health();
+        assert_eq!(fleet.n(index).count(), 2800);
+    }
+    let copies = (sent_from_abroad() - before) as f64 / (2800.0 * 11000.0);
+    assert!((1.0..1.9).contains(&copies), "{copies} copies");
+}
+
+#[test]
+fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed() {
+    let fleet = TestFleet::up(3, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let token = peer.write("INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c')").token();
+    node.rows_after(&token, "SELECT 1");
+    fleet.partition("n2").unwrap();
+    peer.write("DELETE FROM items WHERE id = 1").ok();
+    let first = node.write("UPDATE items SET value = 'it''s mine' WHERE id < 3").token();
+    node.write("INSERT INTO items VALUES (4, x'04')").ok();
+    node.write("DELETE FROM items WHERE id = 3").ok();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);
+    await_seal(&peer);
+    fleet.heal().unwrap();
+
+    eventually("its writes are stranded", || node.status()["stranded"] == 3);
+    fleet.kill("n2").unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[2, "b"], [3, "c"]]));
+    let listed = &node.get("/v1/stranded").ok()["transactions"];
+    assert_eq!((&listed[0]["token"], &listed[0]["rows"]), (&json!(first), &json!(2)));
+    assert_eq!(listed[0]["changes"][0], "UPDATE items SET value = 'it''s mine' WHERE id = 1");
+    assert_eq!(listed[1]["changes"], json!(["INSERT INTO items (id, value) VALUES (4, x'04')"]));
+
+    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 3);
+    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 0);
+    fleet.converge();
+    assert_eq!(
+        peer.rows("SELECT id, quote(value) FROM items"),
+        json!([[2, "'it''s mine'"], [4, "X'04'"]])
+    );
+    assert_eq!(node.status()["stranded"], 0);
+}
+
+#[test]
+fn unsent_writes_outlive_a_ruined_sqlite_file_and_can_be_discarded() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.rows_after(&fleet.n(0).write("INSERT INTO items VALUES (1, 1)").token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    let token = node.write("INSERT INTO items VALUES (2, 2)").token();
+    fleet.stop("n2").unwrap();
+    std::fs::write(db_path(&fleet, "n2"), [7; 9000]).unwrap();
+    fleet.heal().unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    eventually("the write is stranded", || node.status()["stranded"] == 1);
+    assert_eq!(node.get("/v1/stranded").ok()["transactions"][0]["token"], token);
+    assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 1);
+    assert_eq!((node.count(), &node.status()["stranded"]), (1, &json!(0)));
+}
+
+#[test]
+fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
+    let fleet = TestFleet::up(3, 1);
+    let peer = fleet.n(0);
+    let key = "PRIMARY KEY (name COLLATE NOCASE, n DESC)";
+    peer.migrate(&format!("CREATE TABLE tags (name TEXT, n INTEGER, v, {key})")).ok();
+    peer.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(6000))).ok();
+    peer.write("INSERT INTO tags VALUES ('a', 1, 1), ('B', 1, 2), ('b', 2, 3)").ok();
+    fleet.converge();
+    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
+    file.execute_batch(
+        "UPDATE items SET value = 'wrong' WHERE id = 5000; DELETE FROM items WHERE id = 300;
+         INSERT INTO items VALUES (9000, 'extra'); UPDATE tags SET name = 'A' WHERE name = 'a'",
+    )
+    .unwrap();
+    let mut bumps = 0;
+    eventually("the rows are mended", || {
+        peer.write("UPDATE items SET value = value + 1 WHERE id <= 200").ok();
+        bumps += 1;
+        counter(&fleet.n(1), "rows_mended") >= 4
+    });
+    fleet.converge();
+    assert_eq!(
+        fleet.all().iter().map(|n| counter(n, "rows_mended")).collect::<Vec<_>>(),
+        [0, 4, 0]
+    );
+    let sums = fleet.n(1).rows("SELECT count(*), sum(value) FROM items");
+    assert_eq!(sums, json!([[6000, 200 * bumps]]));
+}
+
+#[test]
+fn two_nodes_that_differ_say_so_and_change_nothing() {
+    let fleet = TestFleet::up(2, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
+    fleet.converge();
+    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
+    file.execute("UPDATE items SET value = 'wrong'", []).unwrap();
+    eventually("it is reported", || {
+        fleet.n(0).status()["warnings"].to_string().contains("rows of items differ")
+    });
+    assert_eq!(fleet.n(0).rows("SELECT value FROM items"), json!([["right"]]));
+}

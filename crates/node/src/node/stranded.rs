@@ -1,0 +1,24 @@
+//! Writes that this node held and the fleet lacks.
+
+use meshrow_api::{ApiError, Stranded, StrandedOutcome};
+
+use super::{Node, unblock};
+use crate::gate::Gate;
+
+impl Node {
+    pub async fn stranded(&self) -> Result<Stranded, ApiError> {
+        let disk = self.0.disk.clone();
+        Ok(Stranded { transactions: unblock(move || disk.stranded()).await? })
+    }
+
+    pub async fn replay_stranded(&self) -> Result<StrandedOutcome, ApiError> {
+        self.admit(Gate::admits_writes)?;
+        let disk = self.0.disk.clone();
+        Ok(StrandedOutcome { transactions: unblock(move || disk.replay_stranded()).await? })
+    }
+
+    pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
+        let disk = self.0.disk.clone();
+        Ok(StrandedOutcome { transactions: unblock(move || disk.discard_stranded()).await? })
+    }
+}

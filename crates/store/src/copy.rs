@@ -1,0 +1,58 @@
+//! Whole files at a time, for snapshots.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use meshrow_core::ids::Stamp;
+use meshrow_core::rows::Effect;
+use meshrow_schema::Catalog;
+use rusqlite::Connection;
+use rusqlite::backup::{Backup, StepResult};
+
+use crate::layout::Layout;
+use crate::replica::Replica;
+use crate::versions::Versions;
+use crate::{Error, Result};
+
+/// For a file that is thrown away after any failure.
+pub(crate) const UNSAFE_AND_FAST: &str = "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF;";
+const PAGES_PER_STEP: i32 = 1024;
+
+/// Copies the pages that `from` sees into a new file. Hold a read open on `from`, or a writer
+/// makes the copy start again.
+pub fn copy_to_file(from: &Connection, path: &Path, cancel: &AtomicBool) -> Result<()> {
+    let mut to = Connection::open(path)?;
+    to.execute_batch(UNSAFE_AND_FAST)?;
+    copy_pages(from, &mut to, cancel)
+}
+
+/// Replaces all of `to` in one transaction.
+pub(crate) fn copy_pages(
+    from: &Connection,
+    to: &mut Connection,
+    cancel: &AtomicBool,
+) -> Result<()> {
+    let backup = Backup::new(from, to)?;
+    loop {
+        match backup.step(PAGES_PER_STEP)? {
+            StepResult::Done => return Ok(()),
+            StepResult::More if !cancel.load(Ordering::Relaxed) => {}
+            StepResult::More => return Err(Error::Storage("the copy was cancelled".into())),
+            _ => return Err(Error::Storage("another program has locked the file".into())),
+        }
+    }
+}
+
+/// Gives effects that stand for the unpruned transactions that are `wanted`, less what has since
+/// been overwritten. With [`Database::apply_effect`](crate::Database::apply_effect) this merges
+/// two files.
+pub fn for_each_remembered(
+    conn: &Connection,
+    wanted: impl FnMut(Stamp) -> bool,
+    visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+) -> Result<()> {
+    let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
+    let mut replica = Replica::new(Versions::open(conn, 0)?);
+    replica.set_layouts(&Layout::all(&catalog)?);
+    replica.for_each_remembered(conn, wanted, visit)
+}

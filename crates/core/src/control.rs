@@ -78,9 +78,10 @@ pub enum Decree {
 }
 
 impl Decree {
-    /// Tells decrees apart. It is FNV-1a, so it is the same on every node.
-    pub fn digest(&self) -> u64 {
-        let encoded = postcard::to_stdvec(self).expect("a decree always encodes");
+    /// Names the sequence of decrees that this one ends, given the digest of those before it. It
+    /// is FNV-1a, so it is the same on every node.
+    pub fn digest_after(&self, before: u64) -> u64 {
+        let encoded = postcard::to_stdvec(&(before, self)).expect("a decree always encodes");
         encoded.iter().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
             (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3)
         })

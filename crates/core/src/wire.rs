@@ -52,6 +52,12 @@ pub enum Message {
     Holding(TxnId),
     Council(council::Message),
     Host(Channel, Bytes),
+    /// Answers a summary from `member`, which the sender knows to be retired, or else to have
+    /// passed other decrees than the sender.
+    Disowned {
+        member: MemberId,
+        retired: bool,
+    },
 }
 
 /// How far a summary's sender can be relied on.
@@ -69,6 +75,8 @@ pub enum Standing {
 pub struct Summary {
     pub standing: Standing,
     pub decree: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub decree_digest: u64,
     /// It stands for the closed origins, which `held` leaves out.
     pub prune_point: Micros,
     /// The highest version of each origin that is not closed, in the order of their ids.
@@ -78,7 +86,13 @@ pub struct Summary {
 impl Summary {
     pub fn of(ledger: &Ledger, standing: Standing) -> Self {
         let held = ledger.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
-        Self { standing, decree: ledger.decree_number(), prune_point: ledger.prune_point(), held }
+        Self {
+            standing,
+            decree: ledger.decree_number(),
+            decree_digest: ledger.latest_digest(),
+            prune_point: ledger.prune_point(),
+            held,
+        }
     }
 
     pub fn version(&self, origin: OriginId) -> u64 {

@@ -7,6 +7,7 @@ use super::message::{Answer, Ballot};
 use super::{Outbox, majority};
 use crate::control::Decree;
 use crate::ids::{MemberId, Micros, SECOND};
+use crate::ledger::Ledger;
 
 /// A phase that needs particular members to answer gives up on them after this long.
 const PATIENCE: Micros = 3 * SECOND;
@@ -80,10 +81,16 @@ impl Attempt {
     }
 
     /// Moves on if the answers allow. `own` is the value to offer if the slot is free.
-    pub fn step(&mut self, now: Micros, own: Option<&Decree>, out: &mut Outbox) -> Progress {
+    pub fn step(
+        &mut self,
+        now: Micros,
+        own: Option<&Decree>,
+        ledger: &Ledger,
+        out: &mut Outbox,
+    ) -> Progress {
         let progress = match self.phase {
             Phase::Survey => self.survey(now, out),
-            _ => self.vote(now, own, out),
+            _ => self.vote(now, own, ledger, out),
         };
         if matches!(progress, Progress::Waiting | Progress::Offered(_)) {
             out.ask(now, &mut self.canvass);
@@ -123,7 +130,13 @@ impl Attempt {
         Progress::Waiting
     }
 
-    fn vote(&mut self, now: Micros, own: Option<&Decree>, out: &mut Outbox) -> Progress {
+    fn vote(
+        &mut self,
+        now: Micros,
+        own: Option<&Decree>,
+        ledger: &Ledger,
+        out: &mut Outbox,
+    ) -> Progress {
         let (slot, ballot) = (self.canvass.question.slot, self.canvass.question.ballot);
         let ayes: BTreeMap<_, _> = (self.canvass.answers.iter())
             .filter(|(id, answer)| self.is_aye(id, answer))
@@ -141,6 +154,8 @@ impl Attempt {
             return Progress::Waiting;
         }
         let found = self.canvass.latest_accepted().map(|(_, value)| value);
+        // A seal whose contents went down with the missing voters could never be applied.
+        let found = found.filter(|value| !self.forced || ledger.is_due(slot, value));
         let Some(value) = found.or_else(|| own.cloned()) else { return Progress::NothingToDo };
         self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), self.acceptors.clone());
         self.phase = Phase::Accept;

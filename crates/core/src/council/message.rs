@@ -43,6 +43,8 @@ pub enum Message {
 pub struct Question {
     pub(super) nonce: u64,
     pub(super) slot: u64,
+    /// The digest of the decrees before the slot.
+    pub(super) after: u64,
     pub(super) ballot: Ballot,
     pub(super) value: Option<Decree>,
 }

@@ -114,7 +114,7 @@ impl Council {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (outputs, to_self) = Default::default();
         Self {
-            out: Outbox { me, run: rng.u64(..), rng, outputs, to_self },
+            out: Outbox { me, run: rng.u64(..), after: 0, rng, outputs, to_self },
             slot: ledger.decree_number() + 1,
             voter: Voter::new(saved),
             requests: VecDeque::new(),
@@ -155,7 +155,8 @@ impl Council {
     /// should unseat those. It is refused while a majority answers, and it first waits for any
     /// newer decree that a member holds and finishes any value that a survivor accepted.
     ///
-    /// If the missing voters are only cut off, they can decide the same number differently.
+    /// If the missing voters are only cut off, they can decide the same number differently. The
+    /// two sides then ignore each other until one retires the other's members.
     pub fn force(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
         self.enqueue(request, decree, now.saturating_add(timeout), true);
     }
@@ -178,7 +179,7 @@ impl Council {
         loop {
             self.voter.recover(now, ledger, &mut self.out);
             self.begin(now, &voters, ledger);
-            self.advance(now);
+            self.advance(now, ledger);
             let Some(message) = self.out.to_self.pop_front() else { break };
             self.receive(now, self.out.me, message);
         }
@@ -220,15 +221,15 @@ impl Council {
     fn follow(&mut self, ledger: &Ledger) {
         let (decided, slot) = (self.slot, ledger.decree_number() + 1);
         self.voter.enter(slot);
+        self.out.after = ledger.latest_digest();
         if slot == decided {
             return;
         }
         (self.slot, self.attempt, self.finish_at) = (slot, None, None);
         (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
-        let winner = ledger.decree_digest(decided);
-        self.end_requests(|request| match winner {
+        self.end_requests(|request| match ledger.was_decreed(decided, &request.decree) {
             _ if !std::mem::take(&mut request.offered) => None,
-            Some(digest) => (digest == request.decree.digest()).then_some(Ok(decided)),
+            Some(won) => won.then_some(Ok(decided)),
             None => Some(Err(Refusal::Undecided)),
         });
     }
@@ -272,6 +273,9 @@ impl Council {
 
     fn receive(&mut self, now: Micros, from: MemberId, message: Message) {
         match message {
+            // It comes from the other side of a fork.
+            Message::Ask(question)
+                if question.slot == self.slot && question.after != self.out.after => {}
             Message::Ask(question) => {
                 if question.slot == self.slot && question.ballot > self.voter.vote.promised {
                     self.finish_at = None;
@@ -320,10 +324,10 @@ impl Council {
         });
     }
 
-    fn advance(&mut self, now: Micros) {
+    fn advance(&mut self, now: Micros, ledger: &Ledger) {
         let Some(attempt) = &mut self.attempt else { return };
         let own = self.requests.front().map(|request| &request.decree);
-        match attempt.step(now, own, &mut self.out) {
+        match attempt.step(now, own, ledger, &mut self.out) {
             Progress::Waiting => return,
             Progress::Offered(value) => {
                 // One request at a time, or two equal ones would both claim the same decree.
@@ -370,6 +374,8 @@ fn majority(voters: usize) -> usize {
 struct Outbox {
     me: MemberId,
     run: u64,
+    /// The digest of the decrees before the current slot.
+    after: u64,
     rng: fastrand::Rng,
     outputs: VecDeque<Output>,
     to_self: VecDeque<Message>,
@@ -402,7 +408,11 @@ impl Outbox {
         value: Option<Decree>,
         asked: BTreeSet<MemberId>,
     ) -> Canvass {
-        Canvass::new(now, Question { nonce: self.rng.u64(..), slot, ballot, value }, asked)
+        Canvass::new(
+            now,
+            Question { nonce: self.rng.u64(..), slot, after: self.after, ballot, value },
+            asked,
+        )
     }
 
     /// A ballot above `other` that this run has never used.

@@ -62,7 +62,7 @@ impl Voter {
     }
 
     pub fn on_question(&mut self, from: MemberId, question: Question, out: &mut Outbox) {
-        let Question { nonce, slot, ballot, value } = question;
+        let Question { nonce, slot, ballot, value, .. } = question;
         if slot == self.vote.slot && ballot >= self.vote.promised {
             self.raise(ballot, value.map(|value| (ballot, value)).as_ref(), out);
         }

@@ -11,6 +11,9 @@ use crate::wire::{Envelope, Message, Standing, Summary};
 /// How many of the nearest peers are asked whether they could give a snapshot.
 const DONORS_ASKED: usize = 6;
 
+/// Why a peer on the other side of a fork is ignored.
+pub const FORKED: &str = "it has passed other decrees than this node, because force was used during a partition; on the side to keep, retire the other side's members";
+
 impl Engine {
     pub(super) fn on_frame(&mut self, now: Now, from: SocketAddr, frame: &[u8]) {
         let Ok(Envelope { fleet, member, message }) = Envelope::decode(frame) else {
@@ -28,12 +31,20 @@ impl Engine {
         match message {
             Message::Overlay(message) => self.on_overlay(now, from, message),
             Message::Summary { summary, ask, echo } => {
+                if !self.may_exchange(now, from, member, &summary) {
+                    return;
+                }
                 let fresh = echo == Some(self.run_tag());
                 let ask_back = self.gate.is_some() && echo.is_none();
                 if ask.is_some() || ask_back {
                     self.send_summary(from, ask_back, ask);
                 }
                 self.on_summary(now, from, member, summary, fresh);
+            }
+            Message::Disowned { member: disowned, retired } => {
+                if disowned == self.member && !self.durable.is_retired(member) {
+                    self.on_disowned(now, from, retired);
+                }
             }
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
@@ -80,6 +91,36 @@ impl Engine {
         });
     }
 
+    /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick
+    /// the side to keep: either may be a month of the fleet's work, or one forgotten disk.
+    fn may_exchange(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        sender: MemberId,
+        summary: &Summary,
+    ) -> bool {
+        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        let retired = self.durable.is_retired(sender);
+        if (forked || retired) && self.is_ready() {
+            self.out.send(from, Message::Disowned { member: sender, retired });
+        }
+        if forked && !retired && summary.standing == Standing::Ready {
+            self.on_disowned(now, from, false);
+        }
+        // Whoever is to start again needs the other side's summary, to ask for its snapshot.
+        !forked || retired || self.state == State::Outcast || summary.standing == Standing::Outsider
+    }
+
+    fn on_disowned(&mut self, now: Now, from: SocketAddr, retired: bool) {
+        if retired || self.durable.member(self.member).is_none() {
+            self.disowned = true;
+            return self.review_state(now);
+        }
+        self.gate.iter_mut().for_each(|gate| gate.forget(from));
+        self.out.act(Action::Rejected { from, reason: FORKED });
+    }
+
     fn on_summary(
         &mut self,
         now: Now,
@@ -88,8 +129,9 @@ impl Engine {
         summary: Summary,
         fresh: bool,
     ) {
-        if self.durable.is_retired(sender) {
-            // It does not know yet. Whatever only it holds stays out of the fleet's history.
+        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        if self.durable.is_retired(sender) || (forked && self.state != State::Outcast) {
+            // Whatever only it holds stays out of the fleet's history.
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return;
         }

@@ -20,6 +20,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+pub use self::frames::FORKED;
 use self::gate::Gate;
 use self::inbox::Inbox;
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
@@ -55,6 +56,8 @@ pub struct Engine {
     durable: Ledger,
     state: State,
     alone: bool,
+    /// A peer has said that this member is not of its fleet any more.
+    disowned: bool,
     /// Present until the node first answers.
     gate: Option<Gate>,
     overlay: Overlay,
@@ -86,6 +89,7 @@ impl Engine {
             origin,
             state: State::Waiting,
             alone: false,
+            disowned: false,
             gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             seen: Seen::default(),

@@ -30,11 +30,19 @@ impl Ledger {
         if donor.fleet != self.fleet {
             return Install::Refuse("the donor belongs to another fleet");
         }
+        let forked = |a: &Self, b: &Self| a.has_forked_from(b.decree_number(), b.latest_digest());
+        let forked = forked(self, donor) || forked(donor, self);
+        if donor.is_retired(me) && !self.is_retired(me) || forked && self.member(me).is_none() {
+            // Decrees and seals that only this side passed do not count.
+            return Install::Replace;
+        }
+        if forked {
+            return Install::Refuse("the donor passed other decrees than this node");
+        }
         if donor.prune_point() < self.prune_point() {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
-        let retired = self.is_retired(me) || donor.is_retired(me);
-        if !(outcast || retired || self.closed_out || self.is_left_out_by(donor)) {
+        if !(outcast || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
             return Install::Merge(Box::new(self.merged(donor)));
         }
         if donor.decree_number() < self.decree_number() {

@@ -18,7 +18,7 @@ use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
 
 /// How many decrees' digests are remembered.
-const DIGESTS: usize = 64;
+const DIGESTS: usize = 256;
 
 /// What a node holds of one origin. Order leaves no gaps, so it is versions 1 to `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ pub enum Verdict {
     Held,
     /// Something else must come first.
     Early,
-    /// It is outside the fleet's sealed history, or breaks its origin's order.
+    /// It is outside the fleet's sealed or decreed history, or breaks its origin's order.
     Refused,
 }
 
@@ -122,10 +122,27 @@ impl Ledger {
         self.decreed.number
     }
 
-    /// The [`Decree::digest`] of one of the latest decrees.
+    /// Names the decrees up to `number`, if that is one of the latest.
     pub fn decree_digest(&self, number: u64) -> Option<u64> {
-        let age = self.decreed.number.checked_sub(number)?;
-        self.decreed.digests.iter().rev().nth(usize::try_from(age).ok()?).copied()
+        let age = usize::try_from(self.decreed.number.checked_sub(number)?).ok()?;
+        if number == 0 { Some(0) } else { self.decreed.digests.iter().rev().nth(age).copied() }
+    }
+
+    /// Names all the decrees so far.
+    pub fn latest_digest(&self) -> u64 {
+        self.decreed.digests.back().copied().unwrap_or(0)
+    }
+
+    /// Whether this is the decree of that number, if that is one of the latest.
+    pub fn was_decreed(&self, number: u64, decree: &Decree) -> Option<bool> {
+        let before = self.decree_digest(number.checked_sub(1)?)?;
+        Some(self.decree_digest(number)? == decree.digest_after(before))
+    }
+
+    /// Whether a node with that latest decree and digest is known to have passed other decrees
+    /// than this one. Only force, used while a majority was merely cut off, leads there.
+    pub fn has_forked_from(&self, number: u64, digest: u64) -> bool {
+        self.decree_digest(number).is_some_and(|ours| ours != digest)
     }
 
     /// The number of the decree that made the current schema; zero before any.
@@ -241,6 +258,11 @@ impl Ledger {
             Some(Control::Decree { number, decree }) if !self.is_due(*number, decree) => {
                 Verdict::Early
             }
+            Some(Control::Decree { number, decree })
+                if self.was_decreed(*number, decree) == Some(false) =>
+            {
+                Verdict::Refused
+            }
             _ => Verdict::Ready,
         }
     }
@@ -318,12 +340,13 @@ impl Ledger {
     }
 
     fn enact(&mut self, number: u64, decree: &Decree, stamp: Stamp) {
+        let digest = decree.digest_after(self.latest_digest());
         let decreed = &mut self.decreed;
         (decreed.number, decreed.stamp) = (number, stamp);
         if decreed.digests.len() == DIGESTS {
             decreed.digests.pop_front();
         }
-        decreed.digests.push_back(decree.digest());
+        decreed.digests.push_back(digest);
         match decree {
             Decree::Schema { .. } => {
                 (decreed.schema_number, decreed.schema_stamp) = (number, stamp)

@@ -88,12 +88,25 @@ pub struct Copy {
     pub lineage: u64,
 }
 
+/// A decree, and what it left on the first node that applied it.
+#[derive(Clone, Debug)]
+pub struct Passed {
+    /// The digest of the decrees before it.
+    pub after: u64,
+    pub decree: Decree,
+    pub schema: Schema,
+    pub voters: Vec<MemberId>,
+    /// An operator was using force at the time.
+    pub forced: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct History {
     pub writes: BTreeMap<Stamp, Write>,
-    pub decrees: BTreeMap<u64, Decree>,
-    /// The schema after each schema decree.
-    pub schemas: BTreeMap<u64, Schema>,
+    /// By the digest of the sequence that each one ends.
+    pub decrees: BTreeMap<u64, Passed>,
+    /// The decree numbers that force used twice.
+    pub forks: BTreeSet<u64>,
     /// Schema changes whose clients were told that nothing changed.
     pub refused: Vec<Decree>,
     pub retired: BTreeSet<MemberId>,

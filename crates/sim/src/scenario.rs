@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use meshrow_core::control::Decree;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
@@ -386,7 +385,7 @@ impl Scenario {
                 } else {
                     Restore::Undetected
                 };
-                if how == Restore::Undetected && !self.has_witnesses(&disk) {
+                if how == Restore::Undetected && !self.may_return(&disk) {
                     return None;
                 }
                 let original = self.world.restore(host, disk, how);
@@ -398,20 +397,24 @@ impl Scenario {
         Some(())
     }
 
-    /// Whether other voters saw every vote of this disk's member since. A sole voter's disk is the
-    /// only memory of its votes, and the manual says that rolling it back unseen can fork decrees.
-    fn has_witnesses(&self, disk: &Disk) -> bool {
-        let mut seated = disk.ledger.voters().to_vec();
-        let mut later = self.world.history.decrees.range(disk.ledger.decree_number() + 1..);
-        while seated != [disk.member] && !seated.is_empty() {
-            match later.next() {
-                Some((_, Decree::Voters(voters))) => seated.clone_from(voters),
-                Some((_, Decree::Retire { member, .. })) => seated.retain(|v| v != member),
-                Some(_) => {}
-                None => return true,
+    /// Whether the disk may come back unseen without forking the decrees. The manual names the
+    /// two cases in which it can: it was a sole voter, or force has overruled what it knows.
+    fn may_return(&self, disk: &Disk) -> bool {
+        let (history, sole) = (&self.world.history, [disk.member]);
+        let mut later = vec![disk.ledger.latest_digest()];
+        let mut was_sole = disk.ledger.voters() == sole;
+        while let Some(after) = later.pop() {
+            for (digest, passed) in
+                history.decrees.iter().filter(|(_, passed)| passed.after == after)
+            {
+                was_sole |= passed.voters == sole;
+                later.push(*digest);
             }
         }
-        false
+        let anchor = &self.world.disk(self.anchor).ledger;
+        let forked =
+            anchor.decree_digest(disk.ledger.decree_number()) != Some(disk.ledger.latest_digest());
+        !was_sole && (history.forks.is_empty() || !forked)
     }
 
     /// Destroys most voters, then has the operator find the way out while all else is well.
@@ -421,18 +424,13 @@ impl Scenario {
             |host: &Host| *host != self.anchor && voters.contains(&self.world.disk(*host).member);
         let victims: Vec<_> =
             self.world.living().into_iter().filter(is_victim).take(voters.len() / 2 + 1).collect();
-        if victims.len() <= voters.len() / 2 || self.world.counts.contains_key("decree: forced") {
+        if victims.len() <= voters.len() / 2 {
             return Ok(false);
         }
         for host in victims {
             self.world.destroy(host);
         }
         self.world.converge()?;
-        // A disk that knows a decree which no survivor does must stay away after force.
-        let known = self.world.disk(self.anchor).ledger.decree_number();
-        for shelf in [&mut self.backups, &mut self.originals] {
-            shelf.retain(|(_, disk)| disk.ledger.decree_number() <= known);
-        }
         self.world.retire_the_absent().map(|()| true)
     }
 }

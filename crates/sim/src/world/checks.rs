@@ -8,7 +8,7 @@ use meshrow_core::ids::{Micros, SECOND, Stamp};
 
 use super::{World, trace};
 use crate::disk::Disk;
-use crate::history::{Copy, End, Holdings, holdings, intersect, lacking};
+use crate::history::{Copy, End, Holdings, Passed, holdings, intersect, lacking};
 use crate::network::Host;
 use crate::verdict::{Bug, Check};
 
@@ -156,9 +156,9 @@ impl World {
                 "shows one end of a transaction without the other".to_owned(),
             ));
         }
-        let number = disk.ledger.schema_number();
-        if self.history.schemas.get(&number).is_some_and(|schema| *schema != disk.schema) {
-            return Err((Check::OneSchema, format!("has its own schema after decree {number}")));
+        let latest = self.history.decrees.get(&disk.ledger.latest_digest());
+        if latest.is_some_and(|passed| passed.schema != disk.schema) {
+            return Err((Check::OneSchema, "has another schema than its decrees give".to_owned()));
         }
         let expected = self.history.replay(&held, &disk.schema);
         let rows = &disk.tables.rows;
@@ -203,19 +203,35 @@ impl World {
         }
     }
 
-    /// A transaction that publishes a decree has just been committed.
-    pub(super) fn check_decree(&mut self, host: Host, number: u64, decree: &Decree) {
-        self.forget_lost_decrees(host, number, decree);
-        if let Some(first) = self.history.decrees.get(&number) {
-            if first != decree {
-                self.violate(
-                    Check::OneSchema,
-                    format!("decree {number} is {first:?}, and on n{host} {decree:?}"),
-                );
-            }
+    /// A decree has just come into force on a host.
+    pub(super) fn check_decree(&mut self, host: Host, decree: &Decree) {
+        let Disk { ledger, schema, .. } = self.disk(host);
+        let (number, digest) = (ledger.decree_number(), ledger.latest_digest());
+        if self.history.decrees.contains_key(&digest) {
             return;
         }
-        self.history.decrees.insert(number, decree.clone());
+        let passed = Passed {
+            after: ledger.decree_digest(number - 1).unwrap_or_default(),
+            decree: decree.clone(),
+            schema: schema.clone(),
+            voters: ledger.voters().to_vec(),
+            forced: self.machines.iter().filter_map(|m| m.run.as_ref()).any(|run| run.forcing),
+        };
+        if let Some(rival) = self.history.decrees.values().find(|rival| rival.after == passed.after)
+        {
+            if rival.forced || passed.forced {
+                self.history.forks.insert(number);
+                self.count("decree: number reused by force");
+            } else {
+                let detail =
+                    format!("decree {number} is {:?}, and on n{host} {decree:?}", rival.decree);
+                self.violate(Check::OneSchema, detail);
+            }
+        }
+        self.history.decrees.insert(digest, passed);
+        if let Decree::Retire { member, .. } = decree {
+            self.history.retired.insert(*member);
+        }
         self.count(match decree {
             Decree::Schema { .. } => "decree: schema",
             Decree::Voters(_) => "decree: voters",
@@ -223,27 +239,6 @@ impl World {
             Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",
             Decree::Seal(_) => "decree: seal that closes origins",
         });
-        match decree {
-            Decree::Schema { .. } => {
-                drop(self.history.schemas.insert(number, self.disk(host).schema.clone()))
-            }
-            Decree::Retire { member, .. } => drop(self.history.retired.insert(*member)),
-            _ => {}
-        }
-    }
-
-    /// Force may reuse the number of a decree that went down with every disk that held it.
-    fn forget_lost_decrees(&mut self, host: Host, number: u64, decree: &Decree) {
-        let differs = self.history.decrees.get(&number).is_some_and(|first| first != decree);
-        let forcing =
-            self.machines.iter().filter_map(|machine| machine.run.as_ref()).any(|run| run.forcing);
-        let holds =
-            |other: &Host| *other != host && self.disk(*other).ledger.decree_number() >= number;
-        if differs && forcing && !self.living().iter().any(holds) {
-            self.count("decree: lost with all its disks");
-            self.history.decrees.split_off(&number);
-            self.history.schemas.split_off(&number);
-        }
     }
 
     /// A node is about to give up its state, which strands whatever only it holds.
@@ -331,8 +326,10 @@ impl World {
                 None
             }
         });
-        let passed =
-            history.refused.iter().find(|refused| history.decrees.values().any(|d| d == *refused));
+        let passed = history
+            .refused
+            .iter()
+            .find(|refused| history.decrees.values().any(|d| d.decree == **refused));
         let untrue =
             passed.map(|decree| (Check::Decrees, format!("{decree:?} was refused, and passed")));
         if let Some((check, detail)) = broken.or(untrue) {

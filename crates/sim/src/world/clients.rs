@@ -201,8 +201,7 @@ impl World {
         });
         match &result {
             Ok(number) => {
-                let applied = self.disk(host).ledger.decree_number() >= *number;
-                if !applied || self.history.decrees.get(number) != Some(&decree) {
+                if self.disk(host).ledger.was_decreed(*number, &decree) != Some(true) {
                     self.violate(
                         Check::Decrees,
                         format!("n{host} said that {decree:?} is decree {number}"),

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::Decree;
-use meshrow_core::engine::{Action, Boot, Engine, Event, Found, Lane, Now, State};
+use meshrow_core::engine::{Action, Boot, Engine, Event, FORKED, Found, Lane, Now, State};
 use meshrow_core::ids::{MILLI, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::txn::{Piece, Txn};
 use meshrow_core::wire::Envelope;
@@ -225,6 +225,9 @@ impl World {
             }
             Action::Decided { request, result } => self.on_decided(host, request, result),
             Action::Deliver { .. } => {}
+            Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
+                self.count("fork: peer ignored")
+            }
             Action::Rejected { from, reason } => {
                 self.violate(Check::Health, format!("n{host} rejected {from}: {reason}"));
             }

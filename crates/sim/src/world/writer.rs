@@ -151,9 +151,11 @@ impl World {
         let (limit, number) = (self.settings.log_limit, self.disk(host).ledger.decree_number());
         let planted = self.planted_in_commit(host, txn);
         self.disk_mut(host).commit(planted.as_ref().unwrap_or(txn), limit);
-        if let Some(Control::Decree { number: published, decree }) = txn.control() {
-            self.check_decree(host, *published, decree);
-            if *published > number && matches!(decree, Decree::Seal(_)) {
+        if let Some(Control::Decree { decree, .. }) = txn.control()
+            && self.disk(host).ledger.decree_number() > number
+        {
+            self.check_decree(host, decree);
+            if matches!(decree, Decree::Seal(_)) {
                 let delay = self.rng.u64(..SECOND);
                 self.later(host, delay, Step::Prune);
             }

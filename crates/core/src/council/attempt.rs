@@ -46,6 +46,8 @@ pub(super) struct Attempt {
     pub canvass: Canvass,
     acceptors: BTreeSet<MemberId>,
     quorum: usize,
+    /// The voters that our own value would seat, if it changes them.
+    successors: BTreeSet<MemberId>,
     forced: bool,
 }
 
@@ -55,12 +57,21 @@ impl Attempt {
         slot: u64,
         above: Ballot,
         voters: BTreeSet<MemberId>,
+        own: Option<&Decree>,
         out: &mut Outbox,
     ) -> Self {
         let ballot = out.ballot_above(above);
-        let canvass = out.canvass(now, slot, ballot, None, voters.clone());
+        let successors = seated_by(own);
+        let canvass = out.canvass(now, slot, ballot, None, &voters | &successors);
         let quorum = majority(voters.len());
-        Self { phase: Phase::Prepare, canvass, acceptors: voters, quorum, forced: false }
+        Self {
+            phase: Phase::Prepare,
+            canvass,
+            acceptors: voters,
+            quorum,
+            successors,
+            forced: false,
+        }
     }
 
     /// Surveys all members, since one that is not a voter may hold the newest decree.
@@ -73,11 +84,23 @@ impl Attempt {
     ) -> Self {
         let canvass = out.canvass(now, slot, Ballot::default(), None, &members | &voters);
         let quorum = majority(voters.len());
-        Self { phase: Phase::Survey, canvass, acceptors: voters, quorum, forced: true }
+        Self {
+            phase: Phase::Survey,
+            canvass,
+            acceptors: voters,
+            quorum,
+            successors: BTreeSet::new(),
+            forced: true,
+        }
     }
 
     pub fn is_forced(&self) -> bool {
         self.forced
+    }
+
+    /// Whether it has been waiting for other successors than `own` would seat.
+    pub fn is_outdated(&self, own: Option<&Decree>) -> bool {
+        !self.forced && !matches!(self.phase, Phase::Accept) && self.successors != seated_by(own)
     }
 
     /// Moves on if the answers allow. `own` is the value to offer if the slot is free.
@@ -149,6 +172,9 @@ impl Attempt {
             return Progress::Chosen(value.clone());
         }
         if matches!(self.phase, Phase::Prepare) {
+            if !self.successors_answer() {
+                return Progress::Waiting;
+            }
             self.canvass = out.canvass(now, slot, ballot, None, ayes.keys().copied().collect());
             self.phase = Phase::Confirm(ayes);
             return Progress::Waiting;
@@ -162,13 +188,21 @@ impl Attempt {
         Progress::Offered(value)
     }
 
+    /// Failure detection lags, and a council that hands over to dead members needs force.
+    fn successors_answer(&self) -> bool {
+        let answered = self.successors.iter().filter(|id| self.canvass.answers.contains_key(id));
+        self.successors.is_empty() || answered.count() >= majority(self.successors.len())
+    }
+
     fn without_quorum(&self, now: Micros) -> Progress {
         let Canvass { question, answers, started, .. } = &self.canvass;
         let highest = self.canvass.highest_promise();
         let outbid = highest > question.ballot;
         let failed = if matches!(self.phase, Phase::Prepare) && !self.forced {
             // A minority that bids higher gains nothing, and would keep outbidding a forced attempt.
-            outbid && answers.values().filter(|answer| answer.recovered).count() >= self.quorum
+            outbid
+                && answers.iter().filter(|(id, answer)| self.counts(id, answer)).count()
+                    >= self.quorum
         } else {
             outbid || now >= started + PATIENCE
         };
@@ -185,6 +219,17 @@ impl Attempt {
             }
             Phase::Accept => answer.vote.accepted.as_ref().is_some_and(|(at, _)| *at == ballot),
         };
-        agrees && (answer.recovered || self.forced)
+        agrees && self.counts(id, answer)
+    }
+
+    fn counts(&self, id: &MemberId, answer: &Answer) -> bool {
+        self.acceptors.contains(id) && (answer.recovered || self.forced)
+    }
+}
+
+fn seated_by(decree: Option<&Decree>) -> BTreeSet<MemberId> {
+    match decree {
+        Some(Decree::Voters(seated)) => seated.iter().copied().collect(),
+        _ => BTreeSet::new(),
     }
 }

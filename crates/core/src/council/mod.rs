@@ -308,7 +308,10 @@ impl Council {
         }
         let forcing = self.requests.front().is_some_and(|request| request.forced);
         let wanted = holds_value || !self.requests.is_empty();
-        self.attempt.take_if(|attempt| !wanted || (attempt.is_forced() && !forcing));
+        let own = self.requests.front().map(|request| &request.decree);
+        self.attempt.take_if(|attempt| {
+            !wanted || (attempt.is_forced() && !forcing) || attempt.is_outdated(own)
+        });
         if self.attempt.is_some() || self.next_attempt().is_none_or(|at| now < at) {
             return;
         }
@@ -320,7 +323,7 @@ impl Council {
             Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
         } else {
             let above = self.highest.max(vote.promised);
-            Attempt::new(now, self.slot, above, voters.clone(), &mut self.out)
+            Attempt::new(now, self.slot, above, voters.clone(), own, &mut self.out)
         });
     }
 

@@ -354,6 +354,18 @@ fn a_restarted_sole_voter_asks_another_member_before_it_decides() {
 }
 
 #[test]
+fn the_council_does_not_hand_over_to_voters_that_are_mostly_silent() {
+    let mut fleet = Fleet::new(11, 3, 1);
+    [1, 2].into_iter().for_each(|node| fleet.stop(node));
+    let all = Decree::Voters((0..3).map(id).collect());
+    let request = fleet.ask(0, all.clone(), false);
+    assert_eq!(fleet.outcome(request), Err(Refusal::Busy));
+    fleet.start(1);
+    let request = fleet.ask(0, all, false);
+    assert_eq!(fleet.outcome(request), Ok(2));
+}
+
+#[test]
 fn force_is_refused_while_a_majority_answers() {
     let mut fleet = Fleet::new(7, 3, 3);
     fleet.stop(2);

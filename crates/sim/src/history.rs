@@ -136,11 +136,15 @@ impl History {
 
     /// Whether the member's record may have been lost with the sponsors that made it.
     pub fn is_orphan(&self, member: MemberId) -> bool {
-        let gone = |(sponsor, lineage): &(MemberId, u64)| {
-            self.retired.contains(sponsor)
-                || self.lost.contains(lineage)
-                || self.is_orphan(*sponsor)
-        };
-        self.sponsors.get(&member).is_some_and(|sponsors| sponsors.iter().any(gone))
+        let (mut line, mut seen) = (vec![member], BTreeSet::new());
+        while let Some(member) = line.pop() {
+            for (sponsor, lineage) in self.sponsors.get(&member).into_iter().flatten() {
+                if self.retired.contains(sponsor) || self.lost.contains(lineage) {
+                    return true;
+                }
+                line.extend(seen.insert(*sponsor).then_some(*sponsor));
+            }
+        }
+        false
     }
 }

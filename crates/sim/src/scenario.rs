@@ -147,6 +147,7 @@ impl Scenario {
             log_travels_with_snapshot: rng.u8(..4) > 0,
             named_regions: rng.u8(..5) > 0,
             retire_after: None,
+            hostile_peers: false,
             bug,
             trace,
         };

@@ -64,8 +64,8 @@ pub enum Bug {
     LastArrivalWins,
     /// Markers go after two seconds.
     PruneByAge,
-    /// Votes are not kept, and a restarted voter believes its empty disk.
-    ForgetVotes,
+    /// A schema change is published without asking the voters.
+    DecideAlone,
     /// A restarted node waits for a peer, however long.
     WaitForPeers,
     /// A node answers while it catches up.

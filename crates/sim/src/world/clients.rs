@@ -1,6 +1,6 @@
 //! What clients and operators ask of a node, and what they are told.
 
-use meshrow_core::control::Decree;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, SECOND};
@@ -172,6 +172,11 @@ impl World {
             return None;
         }
         trace!(self, 1, host, "is asked for {decree:?}, forced: {forced}");
+        if self.has_bug(Bug::DecideAlone) && matches!(decree, Decree::Schema { .. }) {
+            let number = self.disk(host).ledger.decree_number() + 1;
+            self.submit(host, Job::Author(Control::Decree { number, decree }.into()));
+            return None;
+        }
         let request = self.next_serial();
         self.run_mut(host).proposals.insert(request, decree.clone());
         self.run_mut(host).forcing |= forced;

@@ -6,7 +6,6 @@ use super::{Happening, World, trace};
 use crate::disk::Disk;
 use crate::history::Holdings;
 use crate::network::{CutId, Host};
-use crate::verdict::Bug;
 
 /// A fault that waits for its moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,9 +47,6 @@ impl World {
         if let Some(older) = self.machines[host].unsynced.take() {
             let disk = self.disk_mut(host);
             *disk = Disk { past: disk.past.clone(), ..older };
-        }
-        if self.has_bug(Bug::ForgetVotes) {
-            self.disk_mut(host).vote = None;
         }
     }
 

@@ -228,6 +228,7 @@ impl World {
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")
             }
+            Action::Rejected { .. } if self.settings.hostile_peers => {}
             Action::Rejected { from, reason } => {
                 self.violate(Check::Health, format!("n{host} rejected {from}: {reason}"));
             }
@@ -246,7 +247,7 @@ impl World {
     fn send(&mut self, from: Host, to: SocketAddr, lane: Lane, frame: Bytes) {
         let Some(target) = host_at(to).filter(|host| *host < self.machines.len()) else { return };
         if let Some(tap) = &mut self.tap {
-            tap.push((from, target, frame.clone()));
+            tap.push((from, frame.clone()));
         }
         // About 300 Mbit/s.
         let due =

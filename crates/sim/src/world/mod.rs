@@ -44,6 +44,8 @@ pub struct Settings {
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     pub retire_after: Option<Micros>,
+    /// Peers may lie, so no promise is checked.
+    pub hostile_peers: bool,
     pub bug: Option<Bug>,
     /// 1 prints faults, states and bookkeeping; 2 adds rows; 3 adds every frame.
     pub trace: u8,
@@ -58,6 +60,7 @@ impl Default for Settings {
             log_travels_with_snapshot: true,
             named_regions: true,
             retire_after: None,
+            hostile_peers: false,
             bug: None,
             trace: 0,
         }
@@ -105,8 +108,8 @@ pub struct World {
     pub settings: Settings,
     /// The replies to decrees, by request.
     pub outcomes: BTreeMap<u64, Outcome>,
-    /// When set, the latest frames are kept here.
-    pub tap: Option<Vec<(Host, Host, Bytes)>>,
+    /// When set, every frame is kept here with its sender.
+    pub tap: Option<Vec<(Host, Bytes)>>,
     queue: Queue<(Host, Happening)>,
     serial: u64,
     violation: Option<Violation>,
@@ -242,6 +245,9 @@ impl World {
     }
 
     pub fn violate(&mut self, check: Check, detail: String) {
+        if self.settings.hostile_peers && check != Check::Health {
+            return;
+        }
         let at = self.now();
         self.violation.get_or_insert(Violation { check, at, detail });
     }

@@ -1,0 +1,69 @@
+//! Force, used while the majority is only cut off.
+
+use meshrow_core::council::Refusal;
+use meshrow_core::ids::SECOND;
+use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::World;
+
+use crate::stage::{Outcome, Stage, play};
+
+const MAJORITY: [Host; 3] = [0, 1, 2];
+const FORCED: [Host; 2] = [3, 4];
+
+/// Both sides change their schemas apart, and the partition heals.
+fn fork(world: &mut World) -> Outcome {
+    world.isolate(&FORCED);
+    let request = world.force(3);
+    assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    for host in [0, 3, 0, 3] {
+        let request = world.change_schema(host);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    }
+    let sides = |world: &World| [0, 3].map(|host| world.disk(host).schema.clone());
+    let before = sides(world);
+    world.heal();
+    world.run(20 * SECOND)?;
+    assert_eq!(sides(world), before);
+    assert!(world.counts.contains_key("fork: peer ignored"));
+    Ok(())
+}
+
+#[test]
+fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
+    for (kept, dropped) in [(&MAJORITY[..], &FORCED[..]), (&FORCED, &MAJORITY)] {
+        play(5, |world| {
+            fork(world)?;
+            let write = world.commit(dropped[0], Upsert(1, 7))?;
+            let schema = world.disk(kept[0]).schema.clone();
+            for member in dropped.iter().map(|host| world.disk(*host).member).collect::<Vec<_>>() {
+                world.must_retire(kept[0], member)?;
+            }
+            world.converge()?;
+            assert_eq!(world.disk(dropped[0]).schema, schema);
+            assert!(world.disk(dropped[0]).stranded.contains(&write));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn force_that_the_majority_did_not_contradict_forks_nothing() {
+    play(5, |world| {
+        world.isolate(&FORCED);
+        let request = world.force(3);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.converge()?;
+        assert!(!world.counts.contains_key("node: cast out"));
+        Ok(())
+    });
+}
+
+#[test]
+fn force_is_refused_in_a_healthy_fleet() {
+    play(3, |world| {
+        let request = world.force(1);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::MajorityAnswers)));
+        Ok(())
+    });
+}

@@ -1,0 +1,178 @@
+//! Histories of restores and retirements that break simpler ways of pruning.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::wire::{Standing, Summary};
+use meshrow_sim::world::Statement::{Delete, Update, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play};
+
+const BOTH_WAYS: [Restore; 2] = [Restore::Detected, Restore::Undetected];
+
+#[test]
+fn a_backup_restored_after_a_marker_and_its_origin_are_forgotten_brings_no_row_back() {
+    for how in BOTH_WAYS {
+        play(4, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.run(SECOND)?;
+            let backup = world.disk(3).clone();
+            let delete = world.commit(1, Delete(1, 7))?;
+            world.crash(1);
+            world.start(1)?;
+            world.until("forgotten", |world| {
+                world.living().iter().all(|host| {
+                    let disk = world.disk(*host);
+                    disk.tables.markers() == 0 && disk.ledger.is_closed(delete.origin)
+                })
+            })?;
+            world.restore(3, backup, how);
+            world.start(3)?;
+            assert_eq!(world.holders(7), []);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_joiner_whose_record_died_with_its_sponsor_loses_no_write() {
+    for heals_before_the_seal in [true, false] {
+        play(5, |world| {
+            let joiner = world.add_machine(&meshrow_geo::regions()[0]);
+            let cut = world.isolate(&[4, joiner]);
+            world.start(joiner)?;
+            let sponsor = world.destroy(4).unwrap().member;
+            let write = world.commit(joiner, Upsert(1, 7))?;
+            world.must_retire(0, sponsor)?;
+            if !heals_before_the_seal {
+                world.prune(0)?;
+            }
+            world.network.heal(cut);
+            world.converge()?;
+            let stranded = world.disk(joiner).stranded.contains(&write);
+            assert_eq!(stranded, world.holders(7).is_empty());
+            assert_eq!(stranded, !heals_before_the_seal);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_unsent_insert_on_a_disk_whose_backup_stood_in_is_kept_or_stranded() {
+    for (how, sealed) in BOTH_WAYS.into_iter().flat_map(|how| [(how, false), (how, true)]) {
+        play(5, |world| {
+            let backup = world.disk(3).clone();
+            let cut = world.isolate(&[3]);
+            let insert = world.commit(3, Upsert(1, 7))?;
+            let original = world.restore(3, backup, how).unwrap();
+            world.network.heal(cut);
+            world.start(3)?;
+            world.commit(3, Upsert(1, 8))?;
+            if sealed {
+                world.until("closed", |world| world.disk(0).ledger.is_closed(insert.origin))?;
+            }
+            world.restore(3, original, Restore::Undetected);
+            world.converge()?;
+            let stranded = world.disk(3).stranded.contains(&insert);
+            assert_eq!(stranded, world.holders(7).is_empty());
+            assert!(stranded || !sealed);
+            assert_eq!(world.holders(8).len(), 5);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn more_of_a_retired_origin_from_a_member_that_is_retired_in_turn_is_everywhere_or_nowhere() {
+    for meeting in [5 * MILLI, 400 * MILLI, 900 * MILLI, 1_500 * MILLI, 3 * SECOND] {
+        play(7, |world| {
+            let (origin, carrier, reporter) = (6, 5, 4);
+            let cut = world.isolate(&[origin, carrier]);
+            let write = world.commit(origin, Upsert(1, 7))?;
+            world.until("carried", |world| world.holders(7) == [carrier, origin])?;
+            let gone = world.destroy(origin).unwrap().member;
+            world.must_retire(0, gone)?;
+            world.run(7 * SECOND)?;
+            // The carrier meets only the reporter, which has reported on the origin by now.
+            world.network.heal(cut);
+            world.network.cut([carrier].into(), [0, 1, 2, 3].into(), true);
+            world.run(meeting)?;
+            world.crash(carrier);
+            world.must_retire(0, world.disk(carrier).member)?;
+            let reached = world.holders(7).contains(&reporter);
+            world.prune(0)?;
+            world.converge()?;
+            assert_eq!(world.holders(7).len(), if reached { 6 } else { 0 });
+            assert_eq!(world.disk(carrier).stranded.contains(&write), !reached);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_row_stays_deleted_when_a_cut_off_node_goes_on_updating_it() {
+    for retired in [false, true] {
+        play(4, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.prune(0)?;
+            world.isolate(&[3]);
+            world.commit(0, Delete(1, 7))?;
+            if retired {
+                world.must_retire(0, world.disk(3).member)?;
+            }
+            world.run(40 * SECOND)?;
+            assert_eq!(world.disk(0).tables.markers(), usize::from(!retired));
+            let update = world.commit(3, Update(1, 7, 0))?;
+            world.converge()?;
+            assert_eq!(world.holders(7), []);
+            assert_eq!(world.disk(3).stranded.contains(&update), retired);
+            Ok(())
+        });
+    }
+}
+
+/// The prune point falls between the unsent write and the start of the member's next origin.
+#[test]
+fn an_unsent_write_older_than_the_prune_point_marks_its_disk_as_left_out() {
+    for wait in 0..12 {
+        play(5, |world| {
+            world.commit(0, Upsert(1, 1))?;
+            world.run(4 * SECOND)?;
+            let backup = world.disk(3).clone();
+            let cut = world.isolate(&[3]);
+            world.commit(3, Upsert(1, 7))?;
+            let original = world.restore(3, backup, Restore::Undetected).unwrap();
+            world.network.heal(cut);
+            world.run(3 * SECOND)?;
+            world.start(3)?;
+            world.run(wait * SECOND)?;
+            world.restore(3, original, Restore::Undetected);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn summaries_return_to_their_size_after_200_members_are_replaced() -> Outcome {
+    let mut world =
+        World::new(0, Settings::default(), meshrow_geo::regions()[..3].iter().cycle().take(7));
+    let size = |world: &World| {
+        let summary = Summary::of(&world.disk(0).ledger, Standing::Ready);
+        (summary.held.len(), postcard::to_stdvec(&summary).unwrap().len())
+    };
+    world.settle()?;
+    let (origins, bytes) = size(&world);
+    for round in 0..200 {
+        let host = round % 7;
+        let old = world.disk(host).member;
+        world.wipe(host);
+        world.start(host)?;
+        world.commit(host, Upsert(1, round as i64 % 10))?;
+        world.until("retired", |world| world.disk(host).ledger.is_retired(old))?;
+        world.run(2 * SECOND)?;
+    }
+    world.settle()?;
+    assert_eq!(size(&world).0, origins);
+    // Only the varints of the versions and the decree number may have grown.
+    assert!(size(&world).1 <= bytes + origins + 1, "{:?} after {bytes}", size(&world));
+    Ok(())
+}

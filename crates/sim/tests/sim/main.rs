@@ -1,0 +1,7 @@
+//! The simulator's quick runs, and histories that chance seldom reaches.
+
+mod decoders;
+mod forks;
+mod histories;
+mod seeds;
+mod stage;

@@ -1,0 +1,81 @@
+//! A quick subset of the random runs, and proof that their checks can fail.
+
+use meshrow_sim::scenario;
+use meshrow_sim::sweep::Sweep;
+use meshrow_sim::verdict::{Bug, Check};
+
+const RARE_PATHS: [&str; 27] = [
+    "clock: corrected",
+    "crash: between a sync and its news",
+    "crash: dropped unsynced work",
+    "crash: kept unacknowledged work",
+    "decree: forced",
+    "decree: seal that closes origins",
+    "frame: duplicated",
+    "frame: lost",
+    "frame: reordered",
+    "markers pruned",
+    "node: cast out",
+    "node: serves alone",
+    "partitions overlap",
+    "pieces: assembled",
+    "pieces: staging failed",
+    "pull: log is gone",
+    "reply: no majority",
+    "reply: stale",
+    "reply: undecided",
+    "report: claims an ended origin",
+    "snapshot: failed",
+    "snapshot: merged with own changes",
+    "snapshot: refused",
+    "snapshot: replaced an outcast",
+    "strict: origin destroyed at once",
+    "strict: unconfirmed",
+    "writes stranded",
+];
+
+#[test]
+fn random_faults_break_no_promise_and_reach_the_rare_paths() {
+    let sweep = Sweep::run(0..150, None, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    for path in scenario::fault_names().chain(RARE_PATHS) {
+        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..5 {
+        assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));
+    }
+}
+
+fn assert_caught(bug: Bug, check: Check) {
+    let caught =
+        |seed| scenario::run(seed, Some(bug), 0).result.is_err_and(|found| found.check == check);
+    assert!((0..300).any(caught), "no seed caught {bug:?} as {check:?}");
+}
+
+macro_rules! planted {
+    ($($name:ident: $bug:ident => $check:ident,)*) => {
+        $(#[test]
+        fn $name() {
+            assert_caught(Bug::$bug, Check::$check);
+        })*
+    };
+}
+
+planted! {
+    acknowledging_before_the_sync_is_caught: AcknowledgeBeforeSync => Saved,
+    confirming_without_copies_is_caught: ConfirmAtOnce => Strict,
+    a_torn_transaction_is_caught: TornTransaction => Whole,
+    showing_before_the_sync_is_caught: ShowBeforeSync => Forward,
+    applying_out_of_order_is_caught: ApplyOnArrival => Ordered,
+    missing_repair_is_caught: NoRepair => Converges,
+    a_winner_by_arrival_is_caught: LastArrivalWins => SameWinner,
+    pruning_by_age_is_caught: PruneByAge => StaysDeleted,
+    deciding_without_voters_is_caught: DecideAlone => OneSchema,
+    waiting_for_peers_is_caught: WaitForPeers => Local,
+    answering_while_behind_is_caught: AnswerEarly => NoStaleAnswers,
+    keeping_markers_is_caught: NeverPrune => Pruning,
+}

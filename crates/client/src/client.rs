@@ -4,6 +4,7 @@ use meshrow_api::{
     ApiError, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
     SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, WriteReply,
 };
+use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 
@@ -21,6 +22,7 @@ const SLOW: Duration = Duration::from_secs(15 * 60);
 pub struct Client {
     http: reqwest::Client,
     base: Url,
+    token: Option<HeaderValue>,
 }
 
 /// How a query runs.
@@ -61,13 +63,24 @@ impl WriteOptions {
 
 impl Client {
     /// A client of the node at `url`, or at `HOST:PORT`. It connects at the first call.
+    ///
+    /// For `https` it trusts the system's certificates, or those in the file `SSL_CERT_FILE`.
     pub fn new(url: &str) -> Result<Self, Error> {
         let whole = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
-        let base = Url::parse(&whole).ok().filter(|base| base.scheme() == "http");
+        let base = Url::parse(&whole).ok().filter(|base| matches!(base.scheme(), "http" | "https"));
         let base = base.ok_or_else(|| Error::Url(url.to_owned()))?;
         // A node is near its clients, and a proxy meant for the internet could not reach it.
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build();
-        Ok(Self { http: http.map_err(|error| Error::transport(&base, &error))?, base })
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let http = http.tls_backend_preconfigured(tls_config(&base)).build();
+        Ok(Self { http: http.map_err(|error| Error::transport(&base, &error))?, base, token: None })
+    }
+
+    /// Sends an access token, from the node's tokens file, with every call.
+    pub fn with_access_token(self, token: &str) -> Result<Self, Error> {
+        let mut token: HeaderValue =
+            format!("Bearer {}", token.trim()).try_into().map_err(|_| Error::AccessToken)?;
+        token.set_sensitive(true);
+        Ok(Self { token: Some(token), ..self })
     }
 
     /// Runs one read-only statement.
@@ -197,6 +210,8 @@ impl Client {
     /// Gives the response if its status is a success.
     async fn send(&self, request: RequestBuilder, patience: Duration) -> Result<Response, Error> {
         let transport = |error| Error::transport(&self.base, &error);
+        let request = request
+            .headers(self.token.iter().map(|it| (header::AUTHORIZATION, it.clone())).collect());
         let exchange = async {
             let response = request.send().await.map_err(transport)?;
             let status = response.status();
@@ -215,6 +230,20 @@ impl Client {
         let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
         tokio::time::timeout(patience, exchange).await.unwrap_or_else(|_| Err(silence()))
     }
+}
+
+fn tls_config(base: &Url) -> rustls::ClientConfig {
+    let mut roots = rustls::RootCertStore::empty();
+    if base.scheme() == "https" {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()
+    .expect("the provider supports the default versions")
+    .with_root_certificates(roots)
+    .with_no_client_auth()
 }
 
 fn flag(name: &str, set: bool) -> (&str, Option<String>) {

@@ -7,6 +7,8 @@ use meshrow_api::{ApiError, Code};
 pub enum Error {
     #[error("{0:?} is not a node's URL, such as http://127.0.0.1:7480")]
     Url(String),
+    #[error("an access token has only printable ASCII characters")]
+    AccessToken,
     /// The request was never sent.
     #[error("cannot reach a node at {url}: {cause}")]
     Unreachable { url: String, cause: String },

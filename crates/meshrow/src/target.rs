@@ -13,13 +13,21 @@ pub struct Target {
     /// The node to talk to
     #[arg(long, env = "MESHROW_URL", default_value = DEFAULT_URL, global = true)]
     url: String,
+    /// A token from the node's tokens file
+    #[arg(long, env = "MESHROW_ACCESS_TOKEN", hide_env_values = true, global = true)]
+    access_token: Option<String>,
 }
 
 impl Target {
     /// Runs `work` with a client of the node.
     pub fn run(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let Err(error) = runtime.block_on(work(Client::new(&self.url)?)) else { return Ok(()) };
+        let client = Client::new(&self.url)?;
+        let client = match &self.access_token {
+            Some(token) => client.with_access_token(token)?,
+            None => client,
+        };
+        let Err(error) = runtime.block_on(work(client)) else { return Ok(()) };
         // A reader such as `head` has seen enough.
         let cause = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
         if cause == Some(std::io::ErrorKind::BrokenPipe) {

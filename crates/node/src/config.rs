@@ -10,6 +10,7 @@ use clap::builder::BoolishValueParser;
 use meshrow_core::transfer::Budget;
 use serde::Deserialize;
 
+use crate::access::{Access, AccessOptions};
 use crate::seeds::Seed;
 
 const DEFAULT_DIR: &str = "meshrow-data";
@@ -92,6 +93,9 @@ pub struct Options {
     #[arg(long, env = "MESHROW_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
 
+    #[command(flatten)]
+    pub clients: AccessOptions,
+
     /// For tests: delay, cap and cut this node's peer links as this file says
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
@@ -125,6 +129,7 @@ pub struct Config {
     pub snapshot_budget: Budget,
     pub client_threads: usize,
     pub log_format: LogFormat,
+    pub access: Access,
     pub links: Option<PathBuf>,
 }
 
@@ -158,6 +163,7 @@ impl Options {
             client_threads: (self.client_threads.or(file.client_threads))
                 .map_or(cores.min(MAX_DEFAULT_THREADS), NonZeroUsize::get),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
+            access: self.clients.resolve(file.clients)?,
             links: self.links,
         };
         config.check()?;
@@ -169,7 +175,8 @@ impl Options {
         let mut file: Self = toml::from_str(&read_text(path)?)
             .with_context(|| format!("{} is not a valid configuration", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        for relative in [&mut file.dir, &mut file.secret_file].into_iter().flatten() {
+        let paths = [&mut file.dir, &mut file.secret_file].into_iter().flatten();
+        for relative in paths.chain(file.clients.paths()) {
             *relative = base.join(&relative);
         }
         Ok(file)
@@ -198,6 +205,7 @@ impl Config {
             "`http` and `peer` are both {}: give each its own port",
             self.http
         );
+        self.access.check_listener("http", self.http)?;
         let reachable = self.advertise.unwrap_or(self.peer);
         ensure!(
             !reachable.ip().is_unspecified(),
@@ -255,6 +263,8 @@ mod tests {
             ("peer = '127.0.0.1:7480'", "its own port"),
             ("secret = 'a'\nsecret_file = 'b'", "not both"),
             ("secret_file = 'missing'", "cannot read"),
+            ("http = '0.0.0.0:7480'", "other machines can reach"),
+            ("clients.tls_cert = 'chain.pem'", "give both"),
         ] {
             let error = format!("{:#}", with_file(text, Options::default()).1.err().unwrap());
             assert!(error.contains(cause), "{text}: {error}");

@@ -4,6 +4,7 @@
 //! peer transport, `meshrow_disk` owns the writer, and a small runtime serves clients. Every client
 //! interface goes through one [`Node`] handle, which holds the gate and the limits.
 
+mod access;
 mod clock;
 mod config;
 mod gate;
@@ -16,6 +17,7 @@ mod secret;
 mod seeds;
 mod usage;
 
+pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
 pub use node::{Node, ReadOptions, WriteOptions};
 pub use run::{init, run};

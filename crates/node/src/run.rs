@@ -109,7 +109,8 @@ fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
         http.set_ip(address.ip());
     }
     let (name, region) = (config.name.clone(), config.region.clone());
-    Card { name, region, address, http: format!("http://{http}") }
+    let scheme = if config.access.tls().is_some() { "https" } else { "http" };
+    Card { name, region, address, http: format!("{scheme}://{http}") }
 }
 
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {

@@ -1,5 +1,6 @@
 //! Real `meshrow node` processes, used over HTTP as a client would.
 
+mod access;
 mod catch_up;
 mod harness;
 mod limits;

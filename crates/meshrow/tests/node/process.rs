@@ -10,9 +10,9 @@ use serde_json::{Value, json};
 use crate::harness::{BINARY, Http, ITEMS, eventually};
 
 /// A node on free ports, which it tells in its log.
-struct Process {
+pub struct Process {
     child: Child,
-    http: Http,
+    pub http: Http,
     peer: String,
 }
 
@@ -23,7 +23,7 @@ fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
 }
 
 impl Process {
-    fn start(dir: &Path, args: &[&str]) -> Self {
+    pub fn start(dir: &Path, args: &[&str]) -> Self {
         let mut command = meshrow("node", dir, args);
         let mut child = command.arg("--log-format=json").stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);

@@ -1,0 +1,69 @@
+//! Tokens, TLS, and pages from other sites.
+
+use std::fs;
+use std::process::Command;
+
+use crate::harness::{BINARY, ITEMS, eventually};
+use crate::process::Process;
+
+#[test]
+fn each_role_does_its_own_work_over_tls_and_no_more() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = |name: &str, text: &str| {
+        fs::write(dir.path().join(name), text).unwrap();
+        dir.path().join(name).display().to_string()
+    };
+    let signed = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let chain = file("chain.pem", &signed.cert.pem());
+    let key = file("key.pem", &signed.signing_key.serialize_pem());
+    let users =
+        ["read", "write", "admin"].map(|role| format!("{role}r {role} {role}-0123456789ab"));
+    let tokens = file("tokens", &users.join("\n"));
+    let flags = ["--tls-cert", &chain, "--tls-key", &key, "--tokens-file", &tokens];
+    let node = Process::start(&dir.path().join("node"), &flags);
+
+    let run_at = |url: &str, trusted: &str, role: &str, args: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.args(args).args(["--url", url]).env("SSL_CERT_FILE", trusted);
+        let output = command.env("MESHROW_ACCESS_TOKEN", format!("{role}-0123456789ab")).output();
+        let output = output.unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    };
+    let run = |role: &str, args: &[&str]| run_at(&node.http.url, &chain, role, args);
+    let (insert, select) =
+        (["exec", "INSERT INTO items VALUES (1, 'x')"], ["query", "SELECT value FROM items"]);
+    eventually("the node takes DDL", || run("admin", &["exec", ITEMS]).is_ok());
+
+    assert!(run("nobody", &select).unwrap_err().contains("needs a valid token"));
+    assert!(run("read", &insert).unwrap_err().contains("needs the role `write`"));
+    assert!(run("read", &["query", "DELETE FROM items"]).is_err());
+    assert!(run("write", &["exec", "DROP TABLE items"]).unwrap_err().contains("role `admin`"));
+    assert!(run("write", &["member", "retire", "n1"]).unwrap_err().contains("role `admin`"));
+    run("write", &insert).unwrap();
+    assert!(run("read", &select).unwrap().contains('x'));
+
+    let untrusted = run_at(&node.http.url, &file("none.pem", ""), "read", &select);
+    assert!(untrusted.unwrap_err().contains("certificate"));
+    assert!(run_at(&node.http.url.replace("https", "http"), &chain, "read", &select).is_err());
+}
+
+#[test]
+fn a_page_from_another_site_cannot_use_a_loopback_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &[]);
+    let http = &node.http;
+    http.await_health();
+    http.migrate(ITEMS).ok();
+    let post = |headers: &[(&str, &str)]| {
+        let request = http.agent.post(format!("{}/v1/transactions", http.url));
+        let request =
+            headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        request.send(r#"["INSERT INTO items VALUES (1, 1)"]"#).unwrap().status()
+    };
+    assert_eq!(post(&[("Origin", "https://site.example")]), 403);
+    assert_eq!(post(&[("Origin", "null")]), 403);
+    assert_eq!(post(&[("Origin", "http://site.example"), ("Host", "site.example")]), 403);
+    assert_eq!(http.count(), 0);
+    assert_eq!(post(&[("Origin", &http.url)]), 200);
+}

@@ -1,6 +1,6 @@
 //! The nodes under test.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -66,6 +66,7 @@ pub(crate) struct Fleet {
     pub stand_in: Option<StandIn>,
     /// What the workload's delays are multiplied by on these links, where that is known.
     delay_scale: Option<f64>,
+    last_mark: AtomicI64,
 }
 
 impl Fleet {
@@ -76,7 +77,8 @@ impl Fleet {
         let system = found[0].1;
         ensure!(found.iter().all(|(_, other)| *other == system), "the URLs mix different systems");
         let members = found.into_iter().map(|(member, _)| member).collect();
-        Ok(Self { members, system, stand_in: target.stand_in, delay_scale })
+        let last_mark = AtomicI64::new(-unix_micros());
+        Ok(Self { members, system, stand_in: target.stand_in, delay_scale, last_mark })
     }
 
     pub fn hosts(&self) -> Vec<Host> {
@@ -104,9 +106,13 @@ impl Fleet {
         Some(meshrow_geo::delay(region(from), region(to))?.mul_f64(self.delay_scale?))
     }
 
-    /// Draws `count` nodes, one from each region in turn.
-    pub fn draw_observers(&self, count: usize, rng: &mut fastrand::Rng) -> Vec<usize> {
-        let mut nodes: Vec<usize> = (0..self.members.len()).collect();
+    /// Draws `count` of the nodes, one from each region in turn.
+    pub fn draw_observers(
+        &self,
+        mut nodes: Vec<usize>,
+        count: usize,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<usize> {
         rng.shuffle(&mut nodes);
         let mut turns = Vec::new();
         for (place, region) in self.regions().into_iter().enumerate() {
@@ -120,6 +126,20 @@ impl Fleet {
     /// Polls until every node answers `statement` with these integers.
     pub async fn until_all(
         &self,
+        statement: &Statement,
+        expected: &[i64],
+        deadline: Instant,
+    ) -> Result<()> {
+        self.until_each(&self.all(), statement, expected, deadline).await
+    }
+
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.members.len()).collect()
+    }
+
+    pub async fn until_each(
+        &self,
+        nodes: &[usize],
         statement: &Statement,
         expected: &[i64],
         deadline: Instant,
@@ -141,8 +161,11 @@ impl Fleet {
                 sleep(SHORTEST_POLL.max(asked.elapsed() * 2)).await;
             }
         };
-        let late: Vec<_> =
-            join_all(self.members.iter().map(wait)).await.into_iter().flatten().collect();
+        let late: Vec<_> = join_all(nodes.iter().map(|&node| wait(&self.members[node])))
+            .await
+            .into_iter()
+            .flatten()
+            .collect();
         ensure!(late.is_empty(), "{} nodes are behind, such as {}", late.len(), late[0]);
         Ok(())
     }
@@ -150,18 +173,31 @@ impl Fleet {
     /// Writes a last mark on every node and waits until all hold all of them. Each origin's writes
     /// apply in order, so the nodes then hold what was acknowledged before.
     pub async fn fence(&self, deadline: Instant) -> Result<()> {
+        let marks = self.mark_all(&self.all()).await?;
+        self.until_all(&marks.query, &[marks.count], deadline).await
+    }
+
+    /// Writes a mark on each of these nodes.
+    pub async fn mark_all(&self, nodes: &[usize]) -> Result<Marks> {
         // Negative, to stay apart from the marks of sampled writes.
-        let first = -unix_micros();
-        let write = async |(node, member): (usize, &Member)| {
+        let ids = self.members.len() as i64;
+        let first = self.last_mark.fetch_sub(ids, Ordering::Relaxed) - ids;
+        let write = async |&node: &usize| {
+            let member = &self.members[node];
             let written = member.http.execute(&[mark(first + node as i64, node)]).await;
             written.with_context(|| format!("{} takes no writes", member.host.name))
         };
-        try_join_all(self.members.iter().enumerate().map(write)).await?;
-        let count = self.members.len() as i64;
+        try_join_all(nodes.iter().map(write)).await?;
         let sql = "SELECT count(*) FROM bench_marks WHERE id >= ? AND id < ?";
-        let statement = Statement::new(sql, [first.into(), (first + count).into()]);
-        self.until_all(&statement, &[count], deadline).await
+        let query = Statement::new(sql, [first.into(), (first + ids).into()]);
+        Ok(Marks { query, count: nodes.len() as i64 })
     }
+}
+
+/// A query that gives `count` on a node that holds all of some marks.
+pub(crate) struct Marks {
+    pub query: Statement,
+    pub count: i64,
 }
 
 /// A row that no other write touches, so that a query can tell whether its transaction is in.

@@ -4,6 +4,7 @@
 //! (`drive`), undoes the faults, checks the fleet's final contents (`check`), and only then
 //! works out figures (`report`).
 
+mod catch_up;
 mod check;
 mod drive;
 mod fleet;

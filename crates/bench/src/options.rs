@@ -19,6 +19,14 @@ pub enum Scenario {
     Workload,
     /// Load the data and stop
     Load,
+    /// The workload, during which --away nodes come back with empty disks
+    Empty,
+    /// The workload, during which --away nodes come back after missing --gap row changes
+    Behind,
+    /// The workload, during which a region comes back after making a sixtieth of --gap cut off
+    Region,
+    /// The workload, during which two halves meet after each making half of --gap
+    Halves,
 }
 
 /// Times are seconds from the end of the warm-up. Counts and rates may end in k or M.
@@ -79,6 +87,17 @@ pub struct Options {
     /// Actions: kill, start, pause, resume, partition, partition-one-way, heal (repeatable)
     #[arg(long, value_name = "AT:ACTION[:WHO]")]
     pub fault: Vec<Fault>,
+    /// How many nodes are empty or behind: the fleet's last
+    #[arg(long, value_name = "N", default_value_t = 1, help_heading = "Catch-up")]
+    pub away: u16,
+    /// Row changes written while nodes are away; 65M are three hours of the workload
+    #[arg(long, value_name = "ROWS", default_value = "1M", value_parser = changes)]
+    #[arg(help_heading = "Catch-up")]
+    pub gap: u64,
+    /// When they come back
+    #[arg(long, value_name = "AT", default_value = "10", value_parser = seconds)]
+    #[arg(help_heading = "Catch-up")]
+    pub back_at: f64,
     /// Seconds that the nodes get to become identical at the end
     #[arg(long, value_name = "SECS", default_value = "30", value_parser = seconds)]
     pub settle: f64,
@@ -91,7 +110,9 @@ impl Options {
         let bursts = self.burst.iter().map(|burst| ("--burst", burst.at + burst.secs));
         let faults = self.fault.iter().map(|fault| ("--fault", fault.at));
         let bulks = self.bulk_at.iter().map(|&at| ("--bulk-at", at));
-        for (flag, at) in bursts.chain(faults).chain(bulks) {
+        let catches_up = !matches!(self.scenario, Scenario::Workload | Scenario::Load);
+        let back = catches_up.then_some(("--back-at", self.back_at));
+        for (flag, at) in bursts.chain(faults).chain(bulks).chain(back) {
             ensure!(
                 at <= self.duration,
                 "{flag} reaches {at} s, but --duration is {}",
@@ -203,6 +224,10 @@ fn seconds(text: &str) -> Result<f64> {
 
 fn rate(text: &str) -> Result<f64> {
     number(text, HIGHEST_RATE)
+}
+
+fn changes(text: &str) -> Result<u64> {
+    Ok(number(text, 10e9)? as u64)
 }
 
 fn rows(text: &str) -> Result<u64> {

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
+use crate::catch_up::{Gap, Sides};
 use crate::check::{self, Check};
 use crate::drive::faults::Injector;
 use crate::drive::lag::Watch;
 use crate::drive::{Run, drive};
 use crate::fleet::Fleet;
-use crate::report::{Figures, Report};
+use crate::report::{CatchUp, Figures, Report};
 use crate::target::Target;
 use crate::{Options, Scenario, load, progress, usage};
 
@@ -44,26 +46,40 @@ pub fn run(target: Target, options: &Options) -> Result<Report> {
 
 async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> Result<Report> {
     let seed = options.seed.unwrap_or_else(|| fastrand::u32(..));
+    let sides = Sides::of(fleet, options)?;
     let loaded = load::prepare(fleet, options, seed).await?;
     let (checks, figures) = match options.scenario {
         Scenario::Load => {
             let _bar = progress::stage("Comparing the nodes".into(), None);
             (vec![check::identical(fleet, settle_deadline(options)).await.0], Figures::default())
         }
-        Scenario::Workload => {
+        _ => {
             // A stream that ran twice on the same data would deploy ids that are taken.
             let stream_seed = loaded.earlier_runs << 32 | u64::from(seed);
-            let run = Run::new(fleet.clone(), loaded.data.clone(), options.clone(), stream_seed);
-            workload(&Arc::new(run), faults).await?
+            let data = loaded.data.clone();
+            let gap = match &sides {
+                Some(sides) => sides.part(fleet, faults, &data, options, stream_seed).await?,
+                None => Gap::default(),
+            };
+            let steady = sides.as_ref().map_or_else(|| fleet.all(), |sides| sides.home.clone());
+            let run = Run::new(fleet.clone(), steady, data, options.clone(), stream_seed);
+            workload(&Arc::new(run), faults, sides.as_ref(), &gap).await?
         }
     };
     let figures = Figures { load: loaded.figures, ..figures };
     Ok(Report::new(fleet, &loaded.data, options, seed, checks, figures))
 }
 
-async fn workload(run: &Arc<Run>, faults: &Injector) -> Result<(Vec<Check>, Figures)> {
+async fn workload(
+    run: &Arc<Run>,
+    faults: &Injector,
+    sides: Option<&Sides>,
+    gap: &Gap,
+) -> Result<(Vec<Check>, Figures)> {
     let watch = Watch::start(run);
-    let mut history = drive(run, &watch, faults).await?;
+    let reunion = OptionFuture::from(sides.map(|sides| sides.reunite(run, faults)));
+    let (mut history, back) =
+        tokio::try_join!(drive(run, &watch, faults), async { reunion.await.transpose() })?;
 
     let bar = progress::stage("Waiting for the fleet to settle".into(), None);
     let deadline = settle_deadline(&run.options);
@@ -81,10 +97,13 @@ async fn workload(run: &Arc<Run>, faults: &Injector) -> Result<(Vec<Check>, Figu
         settled,
         check::arrived(run, &history, &sightings),
         identical,
-        check::accounted(run, &history.writes).await,
+        check::accounted(run, &history.writes, gap).await,
     ];
     let settle = since.saturating_duration_since(run.start + run.end());
-    Ok((checks, Figures::of_workload(run, history, &sightings, settle)))
+    let catch_up = sides
+        .zip(back)
+        .map(|(sides, back)| CatchUp::new(run, sides, gap.took, &back, &history, &sightings));
+    Ok((checks, Figures { catch_up, ..Figures::of_workload(run, history, &sightings, settle) }))
 }
 
 fn settle_deadline(options: &Options) -> Instant {

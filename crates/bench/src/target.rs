@@ -65,6 +65,11 @@ impl Target {
 pub(crate) struct StandIn(Arc<meshrow_fleet::Fleet>);
 
 impl StandIn {
+    /// Empties the nodes' directories, and leaves them stopped.
+    pub fn wipe(&self, nodes: &[String]) -> Result<()> {
+        self.0.run(Verb::Wipe { names: nodes.join(","), wait: None }).map(drop)
+    }
+
     /// Blocks until the fault is in force, but not until started nodes answer.
     pub fn act(&self, action: Action, nodes: &[String]) -> Result<()> {
         let names = nodes.join(",");

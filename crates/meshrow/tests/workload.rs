@@ -42,3 +42,16 @@ fn thirty_nodes_end_identical_with_every_write_after_a_partition_and_kills() {
         assert!(node["ms"]["max"].as_f64().unwrap() > 3000.0, "no write crossed the cut: {node}");
     }
 }
+
+#[test]
+fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
+    for (scenario, away) in [("empty --away 3", 3), ("behind", 1), ("region", 2), ("halves", 2)] {
+        let figures = checked_run(&format!(
+            "{scenario} --nodes 6 --regions 3 --rows 8k --gap 12k --rate 300 --read-rate 50 \
+             --sample-every 1 --warmup 0 --back-at 1 --duration 3 --settle 120"
+        ));
+        let catch_up = &figures["catch_up"];
+        assert_eq!(catch_up["away"], away, "{scenario}");
+        assert!(catch_up["away_secs"]["max"].as_f64().unwrap() > 0.0, "{catch_up:#}");
+    }
+}

@@ -12,6 +12,7 @@ use meshrow_api::ValueRef;
 use meshrow_workload::{ChangeKind, Dataset, Table, Value};
 
 use super::{Check, Problems};
+use crate::catch_up::Gap;
 use crate::drive::Run;
 use crate::drive::writes::{Outcome, Record};
 use crate::fleet::{System, find_marks};
@@ -36,14 +37,14 @@ struct Assignment {
 }
 
 /// The nodes are identical by now, so one stands for all.
-pub(crate) async fn accounted(run: &Run, writes: &[Record]) -> Check {
+pub(crate) async fn accounted(run: &Run, writes: &[Record], gap: &Gap) -> Check {
     let node = &run.fleet.members[0].http;
     let tolerance = (run.fleet.system == System::Meshrow).then_some(CLOCK_TOLERANCE);
     let problems = async {
         let (counts, expected) = (node.integers(&count_rows()).await?, expected_counts(&run.data));
         ensure!(counts == expected, "the tables hold {counts:?} rows in place of {expected:?}");
         let mut problems = check_marks(node, writes).await?;
-        let assignments = assignments(&run.data, writes);
+        let assignments = assignments(&run.data, writes, gap);
         for in_table in assignments.chunk_by(|a, b| a.table == b.table) {
             let rows: Vec<_> = in_table.chunk_by(|a, b| a.row == b.row).collect();
             for rows in rows.chunks(ROWS_PER_LOOKUP) {
@@ -80,7 +81,7 @@ async fn check_marks(node: &Endpoint, writes: &[Record]) -> Result<Problems> {
 }
 
 /// Sorted by cell.
-fn assignments(data: &Dataset, writes: &[Record]) -> Vec<Assignment> {
+fn assignments(data: &Dataset, writes: &[Record], gap: &Gap) -> Vec<Assignment> {
     let (mut all, mut edits, mut deployed) = (Vec::new(), Vec::new(), HashSet::new());
     for (write, record) in (0..).zip(writes).filter(|(_, r)| r.outcome.may_be_committed()) {
         for change in record.write.changes(data) {
@@ -100,7 +101,9 @@ fn assignments(data: &Dataset, writes: &[Record]) -> Vec<Assignment> {
         }
     }
     let doubt = |edit: Assignment| Assignment {
-        certain: edit.certain && !deployed.contains(&edit.row),
+        certain: edit.certain
+            && !deployed.contains(&edit.row)
+            && !gap.replaced_unseen(edit.row, writes[edit.write as usize].write.node),
         ..edit
     };
     all.extend(edits.into_iter().map(doubt));

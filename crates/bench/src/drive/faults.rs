@@ -119,7 +119,7 @@ impl Injector {
         Ok(nodes)
     }
 
-    async fn act(&self, action: Action, nodes: &[usize]) -> Result<()> {
+    pub async fn act(&self, action: Action, nodes: &[usize]) -> Result<()> {
         if nodes.is_empty() && action != Action::Heal {
             return Ok(());
         }

@@ -33,9 +33,16 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(fleet: Arc<Fleet>, data: Arc<Dataset>, options: Options, seed: u64) -> Self {
+    /// The observers are drawn from `steady`.
+    pub fn new(
+        fleet: Arc<Fleet>,
+        steady: Vec<usize>,
+        data: Arc<Dataset>,
+        options: Options,
+        seed: u64,
+    ) -> Self {
         let rng = &mut fastrand::Rng::with_seed(seed);
-        let observers = fleet.draw_observers(options.observers.into(), rng);
+        let observers = fleet.draw_observers(steady, options.observers.into(), rng);
         Self { fleet, data, options, seed, observers, start: Instant::now() + LEAD_TIME }
     }
 

@@ -20,6 +20,7 @@ const STATUS_COLUMN: usize = 9;
 /// Times in milliseconds of the reads due after the warm-up, and problems from the whole run.
 #[derive(Default)]
 pub(crate) struct Log {
+    pub due: Vec<Duration>,
     pub latency_ms: Vec<f32>,
     pub lateness_ms: Vec<f32>,
     pub problems: Problems,
@@ -37,6 +38,7 @@ impl Log {
         let Some(Record { due, started, ended, problem }) = record else { return };
         self.problems.extend(problem);
         if due >= run.measured_from() {
+            self.due.push(due);
             self.latency_ms.push(ended.saturating_sub(due).as_secs_f32() * 1e3);
             self.lateness_ms.push(started.saturating_sub(due).as_secs_f32() * 1e3);
         }

@@ -59,6 +59,7 @@ pub(crate) struct FaultLag {
 
 struct Pair {
     due: Duration,
+    origin: usize,
     observer: usize,
     bulk: bool,
     lag_ms: f32,
@@ -82,6 +83,7 @@ impl Pairs {
             pairs.extend(
                 live.iter().filter(|s| s.node != write.node).map(|sightings| Pair {
                     due: write.due,
+                    origin: write.node,
                     observer: sightings.node,
                     bulk: write.kind() == WriteKind::Bulk,
                     lag_ms: seen(sightings)
@@ -123,6 +125,18 @@ impl Pairs {
 
 fn lag_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
     Percentiles::of(pairs.into_iter().map(|pair| pair.lag_ms))
+}
+
+/// The lag of the writes that these nodes made in a stretch of time.
+pub(super) fn lag_between(
+    run: &Run,
+    writes: &[Record],
+    sightings: &[Sightings],
+    origins: &[usize],
+    during: Range<Duration>,
+) -> Option<Percentiles> {
+    let pairs = Pairs::new(run, writes, sightings);
+    lag_of(pairs.due_in(during).iter().filter(|pair| origins.contains(&pair.origin)))
 }
 
 impl Lag {

@@ -1,5 +1,6 @@
 //! The result of a run. Figures are compared across versions, so fields are added and never changed.
 
+mod catch_up;
 mod lag;
 mod resources;
 mod stats;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use meshrow_workload::{Dataset, WriteKind};
 use serde::Serialize;
 
+pub(crate) use self::catch_up::CatchUp;
 use self::lag::Lag;
 use self::resources::Resources;
 use self::stats::{Percentiles, millis};
@@ -84,6 +86,7 @@ pub(crate) struct Figures {
     pub point_reads: Option<ReadFigures>,
     pub lag: Option<Lag>,
     pub resources: Option<Resources>,
+    pub catch_up: Option<CatchUp>,
     /// From the end of the run until the nodes were identical.
     pub settle_secs: Option<f64>,
     /// How long after their due times the driver turned to requests. Every other time includes it.
@@ -132,6 +135,7 @@ impl Figures {
         lateness.extend(measured.iter().map(|r| millis(r.started.saturating_sub(r.write.due))));
         Self {
             load: None,
+            catch_up: None,
             lag: Lag::new(run, measured, sightings, &history.faults),
             resources: Resources::new(run, &history.usage, writes.row_changes),
             writes: (!measured.is_empty()).then_some(writes),

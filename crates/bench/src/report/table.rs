@@ -42,7 +42,8 @@ impl Display for Figures {
         times(f, "Point read, closed loop", self.point_reads.as_ref().map(|reads| reads.ms))?;
         times(f, "Driver's lateness", self.driver_lateness_ms)?;
         self.resources.iter().try_for_each(|resources| resource_rows(f, resources))?;
-        self.lag.iter().try_for_each(|lag| lag_by_second(f, lag))
+        self.lag.iter().try_for_each(|lag| lag_by_second(f, lag))?;
+        self.catch_up.iter().try_for_each(|catch_up| write!(f, "{catch_up}"))
     }
 }
 
@@ -135,7 +136,7 @@ fn lag_by_second(f: &mut Formatter<'_>, lag: &Lag) -> Result {
     Ok(())
 }
 
-fn times(f: &mut Formatter<'_>, title: &str, times: Option<Percentiles>) -> Result {
+pub(super) fn times(f: &mut Formatter<'_>, title: &str, times: Option<Percentiles>) -> Result {
     let Some(Percentiles { count, p50, p99, p999, max }) = times else { return Ok(()) };
     let [p50, p99, p999, max] = [p50, p99, p999, max].map(figure);
     writeln!(f, "{title:<36}{p50:>9}{p99:>9}{p999:>9}{max:>9}{count:>10}")

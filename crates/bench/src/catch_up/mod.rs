@@ -1,0 +1,161 @@
+//! The catch-up scenarios: some nodes are away while a gap is written, and come back during a
+//! run of the workload.
+
+mod gap;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{join_all, try_join_all};
+use meshrow_api::Counters;
+use meshrow_workload::Dataset;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::drive::Run;
+use crate::drive::faults::Injector;
+use crate::fleet::Fleet;
+use crate::{Action, Options, Scenario};
+
+/// Larkspan has 60 regions, so one of them makes this part of the writes.
+const REGIONS: u64 = 60;
+const MEMORY_EVERY: Duration = Duration::from_millis(250);
+/// A fleet that takes longer has no use for figures.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Who leaves and who stays.
+#[derive(Clone)]
+pub(crate) struct Sides {
+    pub away: Vec<usize>,
+    pub home: Vec<usize>,
+    /// Whether those away are cut off and running, or else stopped.
+    pub cut_off: bool,
+}
+
+/// What was written before the run, while the nodes were apart.
+#[derive(Default)]
+pub(crate) struct Gap {
+    pub took: Duration,
+    /// For each side of a cut, its nodes and the services that the other side deployed again.
+    unseen: Vec<(Vec<usize>, HashSet<u32>)>,
+}
+
+impl Gap {
+    /// Whether `node` may have edited a service that had been replaced behind its back.
+    pub fn replaced_unseen(&self, service: u32, node: usize) -> bool {
+        self.unseen.iter().any(|(nodes, rows)| nodes.contains(&node) && rows.contains(&service))
+    }
+}
+
+/// What was seen from the return on.
+pub(crate) struct Return {
+    pub at: Duration,
+    /// For each node, how long until it answered with all that was written before the return.
+    pub caught_up: Vec<Duration>,
+    pub before: Vec<Counters>,
+    pub after: Vec<Counters>,
+    /// Each node's most memory.
+    pub peak_bytes: Vec<u64>,
+}
+
+impl Sides {
+    /// `None` for a scenario in which nobody leaves.
+    pub fn of(fleet: &Fleet, options: &Options) -> Result<Option<Self>> {
+        let (count, regions) = (fleet.members.len(), fleet.regions());
+        let region = |node: usize| fleet.members[node].host.region.as_str();
+        let in_last = |last: usize, node| regions[regions.len() - last..].contains(&region(node));
+        let is_away = |&node: &usize| match options.scenario {
+            Scenario::Region => in_last(1, node),
+            Scenario::Halves if regions.len() > 1 => in_last(regions.len() / 2, node),
+            Scenario::Halves => node >= count.div_ceil(2),
+            _ => node + usize::from(options.away) >= count,
+        };
+        let cut_off = match options.scenario {
+            Scenario::Workload | Scenario::Load => return Ok(None),
+            Scenario::Empty | Scenario::Behind => false,
+            Scenario::Region | Scenario::Halves => true,
+        };
+        let (away, home): (Vec<_>, Vec<_>) = (0..count).partition(is_away);
+        ensure!(
+            fleet.stand_in.is_some(),
+            "this scenario needs a stand-in fleet (--dir or --nodes)"
+        );
+        ensure!(!away.is_empty() && !home.is_empty(), "this scenario needs more nodes or regions");
+        Ok(Some(Self { away, home, cut_off }))
+    }
+
+    /// Sends the nodes away and writes the gap.
+    pub async fn part(
+        &self,
+        fleet: &Arc<Fleet>,
+        faults: &Injector,
+        data: &Arc<Dataset>,
+        options: &Options,
+        seed: u64,
+    ) -> Result<Gap> {
+        faults.act(if self.cut_off { Action::Partition } else { Action::Kill }, &self.away).await?;
+        let away_rows = match options.scenario {
+            Scenario::Empty => {
+                let names: Vec<_> = self.away.iter().map(|&node| fleet.name(node).into()).collect();
+                let stand_in = fleet.stand_in.clone().context("this fleet takes no faults")?;
+                tokio::task::spawn_blocking(move || stand_in.wipe(&names)).await??;
+                return Ok(Gap::default());
+            }
+            Scenario::Region => options.gap / REGIONS,
+            Scenario::Halves => options.gap / 2,
+            _ => 0,
+        };
+        let started = Instant::now();
+        let bar = crate::progress::stage("Writing the gap".into(), Some(options.gap));
+        let side = |nodes, rows, seed| gap::Side { fleet, data, nodes, rows, seed, bar: &bar };
+        let home = side(&self.home, options.gap - away_rows, seed ^ 1 << 62);
+        let away = side(&self.away, away_rows, seed ^ 1 << 63);
+        let (by_home, by_away) = tokio::try_join!(home.write(!self.cut_off), away.write(false))?;
+        let unseen = vec![(self.away.clone(), by_home), (self.home.clone(), by_away)];
+        Ok(Gap { took: started.elapsed(), unseen: if self.cut_off { unseen } else { Vec::new() } })
+    }
+
+    /// Brings the nodes back at the set time, and follows them until all have caught up.
+    pub async fn reunite(&self, run: &Run, faults: &Injector) -> Result<Return> {
+        let fleet = &run.fleet;
+        sleep_until(run.start + run.options.offset(run.options.back_at)).await;
+        let running =
+            (0..fleet.members.len()).filter(|&node| fleet.members[node].uptime().is_some());
+        let marks = fleet.mark_all(&running.collect::<Vec<_>>()).await?;
+        let before = counters(fleet).await;
+        let (at, back) = (run.now(), Instant::now());
+        match self.cut_off {
+            true => faults.act(Action::Heal, &[]).await?,
+            false => faults.act(Action::Start, &self.away).await?,
+        }
+        let caught_up = try_join_all((0..fleet.members.len()).map(async |node| {
+            fleet.until_each(&[node], &marks.query, &[marks.count], back + PATIENCE).await?;
+            anyhow::Ok(back.elapsed())
+        }));
+        let mut peak_bytes = vec![0; fleet.members.len()];
+        let caught_up = tokio::select! {
+            caught_up = caught_up => caught_up.context("the nodes did not catch up")?,
+            never = watch_memory(fleet, &mut peak_bytes) => never,
+        };
+        Ok(Return { at, caught_up, before, after: counters(fleet).await, peak_bytes })
+    }
+}
+
+/// Zeros for a node that is down.
+async fn counters(fleet: &Fleet) -> Vec<Counters> {
+    let statuses = join_all(fleet.members.iter().map(|member| member.http.status())).await;
+    statuses
+        .into_iter()
+        .map(|it| it.ok().flatten().map(|it| it.counters).unwrap_or_default())
+        .collect()
+}
+
+async fn watch_memory(fleet: &Fleet, peaks: &mut [u64]) -> ! {
+    loop {
+        for (peak, counters) in peaks.iter_mut().zip(counters(fleet).await) {
+            *peak = counters.rss_anon_bytes.max(*peak);
+        }
+        sleep(MEMORY_EVERY).await;
+    }
+}

@@ -23,6 +23,11 @@ impl Clocks {
         self.own = wall.wrapping_sub(now) as i64;
     }
 
+    /// The wall clock, corrected by the peers'.
+    pub fn wall(&self, now: Micros) -> Micros {
+        now.wrapping_add_signed(self.own.saturating_sub(self.offset().unwrap_or(0)))
+    }
+
     pub fn read_peer(&mut self, now: Micros, peer: SocketAddr, wall: Micros, round_trip: Micros) {
         if round_trip <= MAX_ROUND_TRIP {
             self.peers.insert(peer, (wall.wrapping_sub(now - round_trip / 2) as i64, now));

@@ -45,6 +45,10 @@ impl Directory {
         &self.region
     }
 
+    pub fn regions(&self) -> &BTreeMap<Arc<str>, Vec<SocketAddr>> {
+        &self.regions
+    }
+
     /// Whether the roster names this node.
     pub fn is_listed(&self) -> bool {
         self.listed

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use super::clocks::Clocks;
 use super::directory::Directory;
 use super::rumours::Rumours;
-use super::{Message, Outbox, Peer, Ping, Pong};
+use super::{Message, Outbox, Peer, Ping, Pong, smooth};
 use crate::ids::{MILLI, Micros, SECOND};
 
 const ROUND: Micros = SECOND;
@@ -149,9 +149,7 @@ impl Members {
         let sample = now - pong.sent;
         self.clocks.read_peer(now, from, pong.wall, sample);
         let contact = self.contacts.entry(from).or_default();
-        // Dialling and queues only ever add, so a lower sample is believed at once.
-        let smooth = |old: Micros| sample.min(old + sample.saturating_sub(old) / 8);
-        contact.round_trip = Some(contact.round_trip.map_or(sample, smooth));
+        contact.round_trip = Some(smooth(contact.round_trip, sample));
         contact.answered = Some(now);
         (contact.waiting_since, contact.accused) = (None, None);
         let mut news = contact.failed.take().is_some() || self.connected.is_none();
@@ -211,7 +209,7 @@ impl Members {
         }
     }
 
-    pub fn has_failed(&self, addr: SocketAddr) -> bool {
+    fn has_failed(&self, addr: SocketAddr) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.failed.is_some())
     }
 

@@ -7,25 +7,31 @@
 
 mod clocks;
 mod directory;
-mod fanout;
 mod members;
+mod push;
 mod rumours;
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use self::fanout::Fanout;
 use self::members::Members;
+use self::push::Push;
 use crate::ids::Micros;
 use crate::txn::Piece;
 
 type Outbox = Vec<(SocketAddr, Message)>;
 
+/// Blends a new round trip into an estimate. Dialling and queues only ever add, so a lower sample
+/// is believed at once.
+fn smooth(estimate: Option<Micros>, sample: Micros) -> Micros {
+    estimate.map_or(sample, |old| sample.min(old + sample.saturating_sub(old) / 8))
+}
+
 /// What one node's overlay says to another's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Push(Vec<Piece>),
+    Push(push::Message),
     Ping(Ping),
     Pong(Pong),
     /// Who is said to be down, and whether the sender wants to hear what it lacks.
@@ -38,7 +44,7 @@ pub enum Message {
 impl Message {
     /// Whether this belongs in the transport's bulk lane, behind live changes.
     pub fn is_bulk(&self) -> bool {
-        false
+        matches!(self, Self::Push(message) if message.is_bulk())
     }
 }
 
@@ -74,7 +80,8 @@ pub struct Peer {
 
 pub struct Overlay {
     members: Members,
-    push: Fanout,
+    push: Push,
+    now: Micros,
     out: Outbox,
 }
 
@@ -84,7 +91,7 @@ impl Overlay {
     pub fn new(me: SocketAddr, region: &str, seed: u64, now: Micros) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let members = Members::new(me, region, rng.fork(), now);
-        Self { members, push: Fanout::new(rng), out: Vec::new() }
+        Self { members, push: Push::new(rng), now, out: Vec::new() }
     }
 
     /// Addresses to try when no peer answers.
@@ -96,16 +103,20 @@ impl Overlay {
     /// proportion to the fleet, so call it only when they change.
     pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
         self.members.set_roster(roster);
+        self.push.on_roster(&self.members);
     }
 
     /// A frame of any kind arrived.
     pub fn heard(&mut self, now: Micros, from: SocketAddr) {
+        self.now = now;
         self.members.heard(now, from, &mut self.out);
     }
 
     /// A connection could not be made, or broke.
     pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr) {
+        self.now = now;
         self.members.fail(now, addr);
+        self.push.on_unreachable(now, addr, &self.members);
     }
 
     /// Handles a peer's message. `is_new` is given each piece in it, and says whether the engine
@@ -116,7 +127,7 @@ impl Overlay {
         wall: Micros,
         from: SocketAddr,
         message: Message,
-        mut is_new: impl FnMut(&Piece) -> bool,
+        is_new: impl FnMut(&Piece) -> bool,
     ) {
         // A seed's name may resolve to this very node.
         if from == self.members.directory.me() {
@@ -125,11 +136,8 @@ impl Overlay {
         self.heard(now, from);
         self.members.clocks.read_own(now, wall);
         match message {
-            Message::Push(pieces) => {
-                for piece in pieces.into_iter().filter(|piece| is_new(piece)) {
-                    self.push.push(Some(from), piece);
-                }
-                self.push.tick(now, &self.members, &mut self.out);
+            Message::Push(message) => {
+                self.push.on_message(now, from, message, &self.members, is_new)
             }
             Message::Ping(ping) => self.members.on_ping(wall, from, ping, &mut self.out),
             Message::Pong(pong) => self.members.on_pong(from, pong, &mut self.out),
@@ -144,14 +152,15 @@ impl Overlay {
 
     /// Spreads a piece of one of this node's own transactions.
     pub fn broadcast(&mut self, now: Micros, piece: Piece) {
-        self.push.push(None, piece);
-        self.push.tick(now, &self.members, &mut self.out);
+        self.now = now;
+        self.push.broadcast(piece);
     }
 
     pub fn tick(&mut self, now: Micros, wall: Micros) {
         self.members.clocks.read_own(now, wall);
         self.members.tick(now, &mut self.out);
-        self.push.tick(now, &self.members, &mut self.out);
+        self.now = now;
+        self.push.tick(now, &self.members);
     }
 
     /// When [`Self::tick`] is next due.
@@ -160,6 +169,9 @@ impl Overlay {
     }
 
     pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Message)> {
+        self.push.flush(self.now, &self.members);
+        self.out
+            .extend(self.push.take_outgoing().map(|(to, message)| (to, Message::Push(message))));
         std::mem::take(&mut self.out)
     }
 

@@ -1,16 +1,148 @@
-use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::ids::{MILLI, Micros, SECOND};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, WAN_DELAY};
+
+/// Writes every 5 ms from a random node among those that `writes` picks.
+fn drive(fleet: &mut Fleet, span: Micros, writes: impl Fn(usize) -> bool) {
+    let mut rng = fastrand::Rng::with_seed(fleet.now);
+    let writers: Vec<_> =
+        (0..fleet.nodes.len()).filter(|i| writes(*i) && !fleet.nodes[*i].frozen).collect();
+    for _ in 0..span / (5 * MILLI) {
+        fleet.write(writers[rng.usize(..writers.len())]);
+        fleet.run(5 * MILLI);
+    }
+}
+
+/// The longest that a write from number `first` on took to reach a node that `counts` picks.
+fn worst_lag(fleet: &mut Fleet, first: usize, counts: impl Fn(usize) -> bool) -> Micros {
+    fleet.run(4 * SECOND);
+    let nodes = fleet.nodes.iter().enumerate().filter(|(i, node)| counts(*i) && !node.frozen);
+    let lags = nodes.flat_map(|(_, node)| {
+        let writes = (1..).zip(&fleet.writes).skip(first);
+        writes.map(|(version, at)| node.got.get(&version).map_or(Micros::MAX, |got| got - at))
+    });
+    lags.max().unwrap()
+}
+
+/// The nodes that have had the most frames, which are the relays.
+fn busiest(fleet: &Fleet, count: usize) -> Vec<usize> {
+    let mut nodes: Vec<_> = (0..fleet.nodes.len()).collect();
+    nodes.sort_by_key(|node| std::cmp::Reverse(fleet.nodes[*node].frames_in));
+    nodes[..count].to_vec()
+}
+
+const PROMPT: Micros = WAN_DELAY + 45 * MILLI;
 
 #[test]
-fn a_write_reaches_every_node() {
-    for (nodes, regions) in [(1, 1), (2, 1), (2, 2), (3, 3), (30, 10), (120, 1), (120, 20)] {
+fn a_write_reaches_every_node_in_one_crossing() {
+    for (nodes, regions) in [(1, 1), (2, 1), (2, 2), (3, 3), (30, 10), (200, 1), (120, 20)] {
         let mut fleet = Fleet::new(nodes, regions);
-        for node in 0..nodes {
-            fleet.write(node);
-            fleet.run(3 * MILLI);
-        }
-        fleet.run(SECOND);
-        assert!(fleet.nodes.iter().all(|node| node.got.len() == nodes), "{nodes} in {regions}");
+        drive(&mut fleet, SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT, "{nodes} in {regions}");
     }
+}
+
+#[test]
+fn regions_of_one_and_of_two_hundred_serve_each_other() {
+    let mut fleet = Fleet::with_regions([1, 2, 2].into_iter().chain([0; 200]));
+    drive(&mut fleet, SECOND, |node| node < 6);
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT);
+}
+
+#[test]
+fn a_node_gets_little_more_than_one_copy() {
+    let mut fleet = Fleet::new(150, 10);
+    drive(&mut fleet, 3 * SECOND, |_| true);
+    fleet.run(SECOND);
+    let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
+    assert!(copies * 100 <= 150 * fleet.writes.len() * 107, "{copies} copies");
+}
+
+#[test]
+fn the_spare_plane_hides_any_one_frozen_relay() {
+    for rank in 0..8 {
+        let mut fleet = Fleet::new(20, 4);
+        drive(&mut fleet, 2 * SECOND, |_| true);
+        fleet.run(SECOND);
+        let (first, relay) = (fleet.writes.len(), busiest(&fleet, 8)[rank]);
+        fleet.nodes[relay].frozen = true;
+        drive(&mut fleet, 3 * SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= WAN_DELAY + 200 * MILLI, "rank {rank}");
+        let first = fleet.writes.len();
+        drive(&mut fleet, SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= PROMPT, "rank {rank}, later");
+    }
+}
+
+#[test]
+fn nothing_is_lost_when_every_relay_freezes_at_once() {
+    let mut fleet = Fleet::new(60, 4);
+    drive(&mut fleet, 2 * SECOND, |_| true);
+    fleet.run(SECOND);
+    let first = fleet.writes.len();
+    busiest(&fleet, 8).into_iter().for_each(|relay| fleet.nodes[relay].frozen = true);
+    drive(&mut fleet, 6 * SECOND, |_| true);
+    assert!(worst_lag(&mut fleet, first, |_| true) <= 3 * SECOND);
+}
+
+#[test]
+fn the_nodes_behind_any_frozen_one_are_served_within_a_second() {
+    for node in 0..30 {
+        let mut fleet = Fleet::new(30, 1);
+        fleet.nodes[node].frozen = true;
+        drive(&mut fleet, SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, 0, |_| true) <= SECOND, "node {node}");
+    }
+}
+
+#[test]
+fn two_regions_that_are_cut_apart_push_through_a_third() {
+    for nodes in [4, 20] {
+        let mut fleet = Fleet::new(nodes, 4);
+        // Only region 3 reaches region 1.
+        fleet.cut = Box::new(|a, b| (a % 4 == 1) != (b % 4 == 1) && a % 4 != 3 && b % 4 != 3);
+        drive(&mut fleet, 6 * SECOND, |_| true);
+        let first = fleet.writes.len();
+        drive(&mut fleet, 10 * SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= WAN_DELAY + PROMPT, "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_node_that_cannot_hear_still_spreads_its_writes_and_blocks_nobody() {
+    for deaf in 0..6 {
+        let mut fleet = Fleet::new(6, 2);
+        fleet.cut = Box::new(move |_, to| to == deaf);
+        drive(&mut fleet, 8 * SECOND, |_| true);
+        let first = fleet.writes.len();
+        drive(&mut fleet, 2 * SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, first, |node| node != deaf) <= PROMPT, "node {deaf}");
+    }
+}
+
+#[test]
+fn push_resumes_after_a_long_partition() {
+    let mut fleet = Fleet::new(40, 4);
+    fleet.cut = Box::new(|a, b| a % 4 / 2 != b % 4 / 2);
+    drive(&mut fleet, 40 * SECOND, |_| true);
+    fleet.cut = Box::new(|_, _| false);
+    drive(&mut fleet, SECOND, |_| true);
+    let first = fleet.writes.len();
+    drive(&mut fleet, 8 * SECOND, |_| true);
+    assert!(worst_lag(&mut fleet, first, |_| true) <= PROMPT);
+}
+
+#[test]
+fn relays_take_turns() {
+    let mut fleet = Fleet::new(20, 4);
+    let mut served = std::collections::BTreeSet::new();
+    for _ in 0..12 {
+        for node in &mut fleet.nodes {
+            (node.frames_in, node.wall_at_zero) = (0, node.wall_at_zero + 900 * SECOND);
+        }
+        fleet.run(3 * SECOND);
+        drive(&mut fleet, 2 * SECOND, |_| true);
+        served.extend(busiest(&fleet, 4));
+    }
+    assert!(served.len() >= 15, "{served:?}");
 }

@@ -1,0 +1,195 @@
+//! Receipts between a node and those it pushes to. A sender judges its own receivers, within a
+//! second, and takes back what they have not confirmed, so no route waits for the fleet's verdict.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+
+use super::message::{Batch, Duty, Message, Receipt, is_bulk};
+use crate::ids::{MILLI, Micros, SECOND};
+use crate::overlay::smooth;
+
+/// Allowed beyond the receipt's delay and the round trips.
+const SLACK: Micros = 300 * MILLI;
+/// The round trip assumed until one is measured, unless the peer is known to be near.
+const FAR: Micros = 300 * MILLI;
+/// After this long without a receipt the connection may have to be dialled again.
+const COLD: Micros = 10 * SECOND;
+/// Timers fall on this grid, so that many share one wake-up.
+const GRID: Micros = 20 * MILLI;
+/// A tick this late means that this node stood still, and has unread receipts.
+const STALL: Micros = 50 * MILLI;
+
+/// Where a message goes, and whether that is in the sender's own labelled region.
+#[derive(Clone, Copy)]
+pub struct Target {
+    pub addr: SocketAddr,
+    pub near: bool,
+}
+
+struct Sent<T> {
+    number: u32,
+    at: Micros,
+    due: Micros,
+    fallback: Option<T>,
+}
+
+struct Link<T> {
+    numbered: u32,
+    unconfirmed: VecDeque<Sent<T>>,
+    confirmed: Option<Micros>,
+    doubted: bool,
+    round_trip: Option<Micros>,
+    /// The latest number received and not yet confirmed, when it came, and when it must be.
+    owed: Option<(u32, Micros, Micros)>,
+    /// This link's entry in the timers.
+    wake: Micros,
+}
+
+impl<T> Default for Link<T> {
+    fn default() -> Self {
+        Self {
+            numbered: 0,
+            unconfirmed: VecDeque::new(),
+            confirmed: None,
+            doubted: false,
+            round_trip: None,
+            owed: None,
+            wake: Micros::MAX,
+        }
+    }
+}
+
+impl<T> Link<T> {
+    fn take_receipt(&mut self, now: Micros) -> Option<Receipt> {
+        let (number, came, _) = self.owed.take()?;
+        Some(Receipt { number, kept: ((now - came) / MILLI).try_into().unwrap_or(u16::MAX) })
+    }
+
+    fn is_warm(&self, now: Micros) -> bool {
+        self.confirmed.is_some_and(|confirmed| now < confirmed + COLD)
+    }
+
+    fn doubt(&mut self) -> impl Iterator<Item = T> {
+        (self.doubted, self.confirmed) = (true, None);
+        self.unconfirmed.drain(..).filter_map(|sent| sent.fallback)
+    }
+}
+
+/// `T` is what the sender wants back if a message goes unconfirmed.
+pub struct Links<T> {
+    links: BTreeMap<SocketAddr, Link<T>>,
+    timers: BinaryHeap<Reverse<(Micros, SocketAddr)>>,
+    pub out: Vec<(SocketAddr, Message)>,
+}
+
+impl<T> Links<T> {
+    pub fn new() -> Self {
+        Self { links: BTreeMap::new(), timers: BinaryHeap::new(), out: Vec::new() }
+    }
+
+    /// Whether the peer left something unconfirmed, and has confirmed nothing since.
+    pub fn is_doubted(&self, addr: SocketAddr) -> bool {
+        self.links.get(&addr).is_some_and(|link| link.doubted)
+    }
+
+    /// The round trip to a peer that has confirmed something since it was last doubted.
+    pub fn proven(&self, addr: SocketAddr) -> Option<Micros> {
+        let link = self.links.get(&addr).filter(|link| link.confirmed.is_some())?;
+        Some(link.round_trip.unwrap_or(FAR))
+    }
+
+    pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
+        if is_bulk(&batch) {
+            self.out.push((to.addr, Message::Bulk { duty, batch }));
+            return self.send(now, to, Duty::Probe, Batch::default(), fallback);
+        }
+        let link = self.links.entry(to.addr).or_default();
+        link.numbered = link.numbered.wrapping_add(1);
+        let number = link.numbered;
+        let round_trip = link.round_trip.unwrap_or(if to.near { 0 } else { FAR });
+        let trips = if link.is_warm(now) { 2 } else { 4 };
+        let due = now + duty.receipt_delay() + trips * round_trip + SLACK;
+        let receipt = link.take_receipt(now);
+        self.out.push((to.addr, Message::Live { number, receipt, duty, batch }));
+        link.unconfirmed.push_back(Sent { number, at: now, due, fallback });
+        Self::wake_by(&mut self.timers, to.addr, link, due);
+    }
+
+    pub fn probe(&mut self, now: Micros, to: Target) {
+        self.send(now, to, Duty::Probe, Batch::default(), None);
+    }
+
+    /// Promises a receipt within `delay`.
+    pub fn owe(&mut self, now: Micros, to: SocketAddr, number: u32, delay: Micros) {
+        let link = self.links.entry(to).or_default();
+        let due = link.owed.map_or(Micros::MAX, |owed| owed.2).min(now + delay);
+        link.owed = Some((number, now, due));
+        if delay == 0 {
+            self.out.extend(link.take_receipt(now).map(|receipt| (to, Message::Receipt(receipt))));
+        } else {
+            Self::wake_by(&mut self.timers, to, link, due);
+        }
+    }
+
+    pub fn on_receipt(&mut self, now: Micros, from: SocketAddr, receipt: Receipt) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        (link.doubted, link.confirmed) = (false, Some(now));
+        if let Some(place) = link.unconfirmed.iter().position(|s| s.number == receipt.number) {
+            let sent = link.unconfirmed[place].at + Micros::from(receipt.kept) * MILLI;
+            link.round_trip = Some(smooth(link.round_trip, now.saturating_sub(sent)));
+            link.unconfirmed.drain(..=place);
+        }
+    }
+
+    /// Doubts a peer at once, and returns what it has not confirmed.
+    pub fn doubt(&mut self, addr: SocketAddr) -> Vec<T> {
+        self.links.get_mut(&addr).map_or_else(Vec::new, |link| link.doubt().collect())
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(SocketAddr) -> bool) {
+        self.links.retain(|addr, _| keep(*addr));
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.timers.peek().map(|next| next.0.0)
+    }
+
+    /// Sends the receipts that are due, and returns what peers have failed to confirm in time.
+    pub fn tick(&mut self, now: Micros) -> Vec<T> {
+        let mut lost = Vec::new();
+        while let Some(&Reverse((wake, addr))) = self.timers.peek().filter(|next| next.0.0 <= now) {
+            self.timers.pop();
+            let Some(link) = self.links.get_mut(&addr).filter(|link| link.wake == wake) else {
+                continue;
+            };
+            link.wake = Micros::MAX;
+            if link.owed.is_some_and(|owed| owed.2 <= now) {
+                self.out.extend(link.take_receipt(now).map(|r| (addr, Message::Receipt(r))));
+            }
+            if now > wake + STALL {
+                link.unconfirmed.iter_mut().for_each(|sent| sent.due = sent.due.max(now + SLACK));
+            }
+            let due = link.unconfirmed.iter().map(|sent| sent.due).min();
+            if due.is_some_and(|due| due <= now) {
+                lost.extend(link.doubt());
+            }
+            for due in [due.filter(|due| *due > now), link.owed.map(|owed| owed.2)] {
+                Self::wake_by(&mut self.timers, addr, link, due.unwrap_or(Micros::MAX));
+            }
+        }
+        lost
+    }
+
+    fn wake_by(
+        timers: &mut BinaryHeap<Reverse<(Micros, SocketAddr)>>,
+        addr: SocketAddr,
+        link: &mut Link<T>,
+        due: Micros,
+    ) {
+        if due < link.wake && due.next_multiple_of(GRID) < link.wake {
+            link.wake = due.next_multiple_of(GRID);
+            timers.push(Reverse((link.wake, addr)));
+        }
+    }
+}

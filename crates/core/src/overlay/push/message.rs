@@ -1,0 +1,90 @@
+//! What crosses the wire. Each message names its receiver's duty, and any node carries out any
+//! duty, so nodes that disagree about who the relays are lose only some batching.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{MILLI, Micros};
+use crate::txn::Piece;
+
+/// Small transactions, or one piece of a large one.
+pub type Batch = Arc<[Piece]>;
+
+pub fn is_bulk(batch: &[Piece]) -> bool {
+    batch.first().is_some_and(|piece| piece.count() > 1)
+}
+
+pub fn size(batch: &[Piece]) -> usize {
+    batch.iter().map(|piece| piece.data.len()).sum()
+}
+
+/// One of two paths between each pair of regions, through different relays at both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Plane {
+    Main,
+    /// Sent in larger batches, and passed on only where the main copy fails to come.
+    Spare,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Duty {
+    /// Bring it to every region, yours included.
+    Spread(Plane),
+    /// The same but for the sender's region, whose uplink is busy.
+    Share,
+    /// Bring it to your region.
+    Enter(Plane),
+    /// Bring it to these regions, which the sender cannot reach.
+    Detour(Vec<String>),
+    /// Bring it to these nodes of your region.
+    Down(Vec<SocketAddr>),
+    /// Only answer.
+    Probe,
+}
+
+impl Duty {
+    /// How long the receiver may keep its receipt, hoping to send it along with something else.
+    /// It is short where many nodes wait behind a silent one and no spare copy serves them.
+    pub fn receipt_delay(&self) -> Micros {
+        match self {
+            Self::Probe => 0,
+            Self::Down(rest) if rest.is_empty() => 500 * MILLI,
+            Self::Enter(_) => 500 * MILLI,
+            Self::Spread(_) | Self::Share | Self::Detour(_) | Self::Down(_) => 100 * MILLI,
+        }
+    }
+}
+
+/// Confirms a numbered message and, by implication, the earlier ones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub number: u32,
+    /// Milliseconds since it arrived.
+    pub kept: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Live {
+        number: u32,
+        receipt: Option<Receipt>,
+        duty: Duty,
+        batch: Batch,
+    },
+    /// Has no number, because it may wait long in its lane. A probe follows it in the live one.
+    Bulk {
+        duty: Duty,
+        batch: Batch,
+    },
+    Receipt(Receipt),
+    /// Answers a detour: the sender cannot reach these regions either.
+    NoWay(Vec<String>),
+}
+
+impl Message {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Bulk { .. })
+    }
+}

@@ -1,0 +1,110 @@
+//! Where pieces wait: to fill a batch, and to see whether a spare copy is needed.
+
+use std::collections::{HashSet, VecDeque};
+
+use super::message::Batch;
+use crate::ids::{Micros, SECOND};
+use crate::overlay::directory::mix;
+use crate::txn::{PIECE_BYTES, Piece};
+
+/// Gathers pieces into batches, at most one for each `pace`. After a lull the first goes at once.
+pub struct Batcher {
+    pace: Micros,
+    next: Micros,
+    pieces: Vec<Piece>,
+}
+
+impl Batcher {
+    pub fn new(pace: Micros) -> Self {
+        Self { pace, next: 0, pieces: Vec::new() }
+    }
+
+    pub fn push(&mut self, piece: Piece) {
+        self.pieces.push(piece);
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        (!self.pieces.is_empty()).then_some(self.next)
+    }
+
+    /// What is due, cut so that no batch is much longer than a piece of a large transaction.
+    pub fn take(&mut self, now: Micros) -> Vec<Batch> {
+        if self.deadline().is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        self.next = now + self.pace;
+        let (mut batches, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for piece in self.pieces.drain(..) {
+            if piece.count() > 1 {
+                batches.push([piece].into());
+                continue;
+            }
+            bytes += piece.data.len();
+            open.push(piece);
+            if bytes >= PIECE_BYTES {
+                batches.push(std::mem::take(&mut open).into());
+                bytes = 0;
+            }
+        }
+        batches.extend((!open.is_empty()).then(|| open.into()));
+        batches
+    }
+}
+
+/// What is known to have been sent round this region lately, and spare copies of what is not.
+#[derive(Default)]
+pub struct Served {
+    /// This generation and the last. Neither is iterated, so their order does not matter.
+    keys: [HashSet<u64>; 2],
+    turn_at: Micros,
+    /// Only relays need to know, so other nodes skip the work.
+    relay_until: Micros,
+    spares: VecDeque<(Micros, Piece)>,
+}
+
+const GENERATION: Micros = 3 * SECOND;
+
+fn key(piece: &Piece) -> u64 {
+    mix(mix(piece.id.origin.0 ^ mix(piece.id.version)) ^ u64::from(piece.index))
+}
+
+impl Served {
+    /// Notes that a piece is entering the region through this node.
+    pub fn enter(&mut self, now: Micros) {
+        self.relay_until = now + 60 * SECOND;
+    }
+
+    /// Records a piece, and returns whether it is the first time.
+    pub fn insert(&mut self, now: Micros, piece: &Piece) -> bool {
+        if now >= self.turn_at {
+            self.turn_at = now + GENERATION;
+            self.keys = [HashSet::new(), std::mem::take(&mut self.keys[0])];
+        }
+        now >= self.relay_until || {
+            let key = key(piece);
+            !self.keys[1].contains(&key) && self.keys[0].insert(key)
+        }
+    }
+
+    pub fn keep_spare(&mut self, until: Micros, piece: &Piece) {
+        if !self.contains(piece) {
+            self.spares.push_back((until, piece.clone()));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.spares.front().map(|(until, _)| *until)
+    }
+
+    /// Drops the spares that are not needed, and returns one whose main copy is overdue.
+    pub fn next_overdue(&mut self, now: Micros) -> Option<Piece> {
+        while self.spares.front().is_some_and(|(_, piece)| self.contains(piece)) {
+            self.spares.pop_front();
+        }
+        self.spares.pop_front_if(|(until, _)| *until <= now).map(|(_, piece)| piece)
+    }
+
+    fn contains(&self, piece: &Piece) -> bool {
+        self.keys.iter().any(|keys| keys.contains(&key(piece)))
+    }
+}

@@ -1,0 +1,133 @@
+//! Which node of each region is its relay, and the way into a region.
+//!
+//! Every node ranks a region's members by the same hash, and uses the first that it does not
+//! doubt. So there is no election. The hash changes with time, which moves the work around.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::links::Links;
+use super::message::Plane;
+use crate::ids::{MILLI, Micros, SECOND};
+use crate::overlay::directory::{mix, scatter};
+
+/// How long a relay serves. Terms end at different times, so one plane is always warm.
+const TERM: Micros = 900 * SECOND;
+const RETRY_GAP: Micros = 500 * MILLI;
+/// With this many relays failed, the fault is more likely in the path than in the nodes.
+const SUSPICIOUS: usize = 2;
+/// How long a region that had no way into another is not asked again.
+const REFUSAL_LIFE: Micros = 20 * SECOND;
+
+/// How to reach a region at the moment.
+#[derive(Clone, Copy)]
+pub enum Way {
+    /// Through a relay that there is no reason to doubt.
+    Open(SocketAddr),
+    /// Worth a try, but the batch should go another way too.
+    Unlikely(SocketAddr),
+}
+
+/// Picks doubted peers to probe in turn, at a bounded rate however many they are.
+#[derive(Default)]
+pub struct Retries {
+    next: Micros,
+    turn: usize,
+}
+
+impl Retries {
+    pub fn pick(&mut self, now: Micros, doubted: &[SocketAddr]) -> Option<SocketAddr> {
+        (!doubted.is_empty() && now >= self.next).then(|| {
+            (self.next, self.turn) = (now + RETRY_GAP, self.turn + 1);
+            doubted[self.turn % doubted.len()]
+        })
+    }
+}
+
+pub struct Route {
+    pub region: Arc<str>,
+    /// Each plane's candidates, best first.
+    ranks: [Vec<SocketAddr>; 2],
+    retries: [Retries; 2],
+    /// The span of wall time for which `ranks` hold.
+    valid: std::ops::Range<Micros>,
+    /// The regions that had no way here either, and when they said so.
+    refusals: BTreeMap<Arc<str>, Micros>,
+    /// When this region's uplink should be done with the work that this node has given it.
+    pub busy_until: Micros,
+}
+
+impl Route {
+    /// `members` must not be empty.
+    pub fn new(region: Arc<str>, members: &[SocketAddr]) -> Self {
+        Self {
+            region,
+            ranks: [members.to_vec(), members.to_vec()],
+            retries: Default::default(),
+            valid: 0..0,
+            refusals: BTreeMap::new(),
+            busy_until: 0,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.ranks[0].len()
+    }
+
+    /// Brings the ranking up to date.
+    pub fn rank(&mut self, wall: Micros) {
+        if self.valid.contains(&wall) {
+            return;
+        }
+        let name = self.region.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte)));
+        let time = wall.saturating_add(name % TERM);
+        for (plane, rank) in (0..).zip(&mut self.ranks) {
+            let term = time.saturating_add(plane * TERM / 2) / TERM;
+            rank.sort_by_cached_key(|addr| scatter(*addr, name ^ (2 * term + plane)));
+        }
+        // Each plane turns to the other's relay last.
+        for (plane, other) in [(1, 0), (0, 1)] {
+            let taken = self.ranks[other][0];
+            self.ranks[plane].sort_by_key(|addr| *addr == taken);
+        }
+        self.valid = wall..wall.saturating_add(TERM / 2 - time % (TERM / 2));
+    }
+
+    /// The first candidate that is not doubted, and those before it that are.
+    pub fn relay<T>(&self, plane: Plane, links: &Links<T>) -> (Option<SocketAddr>, &[SocketAddr]) {
+        let rank = &self.ranks[plane as usize];
+        let passed = rank.iter().take_while(|addr| links.is_doubted(**addr)).count();
+        (rank.get(passed).copied(), &rank[..passed])
+    }
+
+    pub fn way<T>(&self, plane: Plane, links: &Links<T>) -> Way {
+        match self.relay(plane, links) {
+            (Some(relay), passed) if passed.len() < SUSPICIOUS => Way::Open(relay),
+            (Some(relay), _) if links.proven(relay).is_some() => Way::Open(relay),
+            (Some(relay), _) => Way::Unlikely(relay),
+            // This node may be the one that cannot hear.
+            (None, passed) => Way::Unlikely(passed[0]),
+        }
+    }
+
+    /// A doubted candidate that is due to be probed.
+    pub fn retry<T>(&mut self, now: Micros, plane: Plane, links: &Links<T>) -> Option<SocketAddr> {
+        let passed = self.relay(plane, links).1.len();
+        self.retries[plane as usize].pick(now, &self.ranks[plane as usize][..passed])
+    }
+
+    /// The main relay and its round trip, if it is known to answer.
+    pub fn proven<T>(&self, links: &Links<T>) -> Option<(SocketAddr, Micros)> {
+        let relay = self.relay(Plane::Main, links).0?;
+        Some((relay, links.proven(relay)?))
+    }
+
+    pub fn refused_by(&mut self, now: Micros, helper: Arc<str>) {
+        self.refusals.insert(helper, now);
+    }
+
+    pub fn may_ask(&self, now: Micros, helper: &str) -> bool {
+        self.refusals.get(helper).is_none_or(|refused| now >= refused + REFUSAL_LIFE)
+    }
+}

@@ -80,15 +80,12 @@ impl Engine {
     }
 
     fn on_overlay(&mut self, now: Now, from: SocketAddr, message: overlay::Message) {
-        let Self { overlay, inbox, seen, out, origin, state, .. } = self;
-        overlay.on_message(now.steady, now.wall, from, message, |piece| {
-            let first = if piece.count() == 1 { seen.is_first(piece.id) } else { None };
-            if piece.id.origin == *origin || first == Some(false) {
-                return false;
+        for piece in message.pieces() {
+            if piece.id.origin != self.origin && self.state != State::Outcast {
+                self.inbox.offer(now.steady, from, piece, true, &mut self.out);
             }
-            let kept = *state != State::Outcast && inbox.offer(now.steady, from, piece, true, out);
-            first.unwrap_or(kept)
-        });
+        }
+        self.overlay.on_message(now.steady, now.wall, from, message);
     }
 
     /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick

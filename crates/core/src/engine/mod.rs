@@ -12,7 +12,6 @@ mod io;
 mod lifecycle;
 mod outbox;
 mod repair;
-mod seen;
 mod serve;
 mod strict;
 mod upkeep;
@@ -26,7 +25,6 @@ use self::inbox::Inbox;
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
-use self::seen::Seen;
 use self::serve::Server;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
@@ -41,7 +39,7 @@ use crate::txn::Txn;
 use crate::wire::Message;
 
 /// A longer transaction is not pushed. Peers pull it, each from the nearest node that has it.
-const MAX_PUSHED_TXN_BYTES: usize = 1 << 20;
+const MAX_PUSHED_TXN_BYTES: usize = 15 << 20;
 /// The council request of the engine's own proposals.
 const CHORE: u64 = 1 << 63;
 /// How long the order of peers by distance is kept.
@@ -61,7 +59,6 @@ pub struct Engine {
     /// Present until the node first answers.
     gate: Option<Gate>,
     overlay: Overlay,
-    seen: Seen,
     inbox: Inbox,
     repair: Repair,
     server: Server,
@@ -92,7 +89,6 @@ impl Engine {
             disowned: false,
             gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
-            seen: Seen::default(),
             inbox: Inbox::new(ledger.clone()),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
@@ -320,7 +316,6 @@ impl Engine {
     fn on_members_changed(&mut self) {
         let cards = self.durable.members().map(|(_, member)| &member.card);
         self.overlay.set_roster(cards.map(|card| (card.address, card.region.clone())).collect());
-        self.seen.forget_closed(&self.durable);
         self.out.fleet = self.durable.fleet();
         self.nearest_until = 0;
     }

@@ -42,6 +42,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// The transactions that it carries.
+    pub fn pieces(&self) -> &[Piece] {
+        if let Self::Push(message) = self { message.pieces() } else { &[] }
+    }
+
     /// Whether this belongs in the transport's bulk lane, behind live changes.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Push(message) if message.is_bulk())
@@ -89,9 +94,8 @@ impl Overlay {
     /// `now` is a timer that never goes back. Wherever `wall` is asked for, it is the machine's
     /// own clock, without correction.
     pub fn new(me: SocketAddr, region: &str, seed: u64, now: Micros) -> Self {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let members = Members::new(me, region, rng.fork(), now);
-        Self { members, push: Push::new(rng), now, out: Vec::new() }
+        let members = Members::new(me, region, fastrand::Rng::with_seed(seed), now);
+        Self { push: Push::new(&members), members, now, out: Vec::new() }
     }
 
     /// Addresses to try when no peer answers.
@@ -119,16 +123,8 @@ impl Overlay {
         self.push.on_unreachable(now, addr, &self.members);
     }
 
-    /// Handles a peer's message. `is_new` is given each piece in it, and says whether the engine
-    /// sees it for the first time.
-    pub fn on_message(
-        &mut self,
-        now: Micros,
-        wall: Micros,
-        from: SocketAddr,
-        message: Message,
-        is_new: impl FnMut(&Piece) -> bool,
-    ) {
+    /// Handles a peer's message. The engine takes its [`Message::pieces`] first.
+    pub fn on_message(&mut self, now: Micros, wall: Micros, from: SocketAddr, message: Message) {
         // A seed's name may resolve to this very node.
         if from == self.members.directory.me() {
             return;
@@ -136,9 +132,7 @@ impl Overlay {
         self.heard(now, from);
         self.members.clocks.read_own(now, wall);
         match message {
-            Message::Push(message) => {
-                self.push.on_message(now, from, message, &self.members, is_new)
-            }
+            Message::Push(message) => self.push.on_message(now, from, message, &self.members),
             Message::Ping(ping) => self.members.on_ping(wall, from, ping, &mut self.out),
             Message::Pong(pong) => self.members.on_pong(from, pong, &mut self.out),
             Message::Rumours { counts, answer } => {
@@ -153,7 +147,7 @@ impl Overlay {
     /// Spreads a piece of one of this node's own transactions.
     pub fn broadcast(&mut self, now: Micros, piece: Piece) {
         self.now = now;
-        self.push.broadcast(piece);
+        self.push.broadcast(now, piece);
     }
 
     pub fn tick(&mut self, now: Micros, wall: Micros) {

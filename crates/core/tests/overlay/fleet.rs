@@ -127,12 +127,11 @@ impl Fleet {
             return;
         }
         node.frames_in += 1;
-        node.overlay.on_message(now, node.wall_at_zero + now, addr(from), message, |piece| {
+        for piece in message.pieces() {
             node.copies += 1;
-            let new = !node.got.contains_key(&piece.id.version);
             node.got.entry(piece.id.version).or_insert(now);
-            new
-        });
+        }
+        node.overlay.on_message(now, node.wall_at_zero + now, addr(from), message);
         self.flush(to);
     }
 

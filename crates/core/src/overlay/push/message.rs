@@ -12,8 +12,16 @@ use crate::txn::Piece;
 /// Small transactions, or one piece of a large one.
 pub type Batch = Arc<[Piece]>;
 
-pub fn is_bulk(batch: &[Piece]) -> bool {
+/// A longer transaction goes in the bulk lane. Its connections are seldom open, and dialling
+/// would cost a shorter one more time than it takes from those behind it.
+const MAX_LIVE_TXN_BYTES: u32 = 512 << 10;
+
+pub fn is_large(batch: &[Piece]) -> bool {
     batch.first().is_some_and(|piece| piece.count() > 1)
+}
+
+pub fn is_bulk(batch: &[Piece]) -> bool {
+    batch.first().is_some_and(|piece| piece.total > MAX_LIVE_TXN_BYTES)
 }
 
 pub fn size(batch: &[Piece]) -> usize {
@@ -84,6 +92,13 @@ pub enum Message {
 }
 
 impl Message {
+    pub fn pieces(&self) -> &[Piece] {
+        match self {
+            Self::Live { batch, .. } | Self::Bulk { batch, .. } => batch,
+            Self::Receipt(_) | Self::NoWay(_) => &[],
+        }
+    }
+
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Bulk { .. })
     }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use self::abroad::Abroad;
 use self::links::{Links, Target};
 pub use self::message::Message;
-use self::message::{Batch, Duty, Plane, is_bulk};
+use self::message::{Batch, Duty, Plane, is_large};
 use self::queues::{Batcher, Served};
 use self::routes::{Retries, Route};
 use super::directory::Directory;
@@ -76,7 +76,7 @@ pub struct Push {
 }
 
 impl Push {
-    pub fn new(_: fastrand::Rng) -> Self {
+    pub fn new(members: &Members) -> Self {
         Self {
             links: Links::new(),
             home: None,
@@ -86,7 +86,7 @@ impl Push {
             to_home: Batcher::new(HOME_PACE),
             served: Served::default(),
             retries: Retries::default(),
-            wall: 0,
+            wall: members.clocks.wall(0),
         }
     }
 
@@ -95,8 +95,8 @@ impl Push {
         self.links.retain(|addr| members.directory.is_member(addr));
     }
 
-    /// Queues a piece of this node's own until the next tick.
-    pub fn broadcast(&mut self, piece: Piece) {
+    /// Queues a piece of this node's own until the next flush.
+    pub fn broadcast(&mut self, _: Micros, piece: Piece) {
         self.own.push(piece);
     }
 
@@ -111,7 +111,6 @@ impl Push {
         from: SocketAddr,
         message: Message,
         members: &Members,
-        mut is_new: impl FnMut(&Piece) -> bool,
     ) {
         let directory = &members.directory;
         let (duty, batch) = match message {
@@ -134,7 +133,6 @@ impl Push {
             }
         };
         // Duties never lead in a circle, so they are done whether or not the engine has the piece.
-        batch.iter().for_each(|piece| _ = is_new(piece));
         self.carry_out(now, from, duty, batch, directory);
     }
 
@@ -157,7 +155,7 @@ impl Push {
         self.wall = members.clocks.wall(now);
         let errand = |goal, batch| Errand { goal, batch, since: now };
         for batch in self.own.take(now) {
-            for &plane in PLANES.iter().take(if is_bulk(&batch) { 1 } else { 2 }) {
+            for &plane in PLANES.iter().take(if is_large(&batch) { 1 } else { 2 }) {
                 self.run(now, errand(Goal::Relay(plane), batch.clone()), directory);
             }
         }

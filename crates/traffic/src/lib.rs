@@ -1,0 +1,48 @@
+//! A large fleet under Larkspan's traffic, for lag and bytes.
+//!
+//! Real engines exchange real frames over links with delays, caps and dialling times. Tables are
+//! left out: a writer only takes time. Nothing crosses between two places in less than their
+//! delay, so places run in parallel for that long at a time, and a seed still decides everything.
+
+mod history;
+mod links;
+mod node;
+mod place;
+pub mod plot;
+mod report;
+mod scenario;
+
+use meshrow_core::ids::Micros;
+use rayon::prelude::*;
+
+use self::history::History;
+use self::place::Place;
+pub use self::report::Report;
+use self::scenario::Script;
+pub use self::scenario::{Scenario, Setup};
+
+/// What all places share.
+struct World {
+    script: Script,
+    history: History,
+}
+
+/// Runs one scenario to its end.
+pub fn run(setup: &Setup) -> Report {
+    let script = Script::new(setup);
+    let world = World { history: History::new(&script), script };
+    let (script, mut now) = (&world.script, 0);
+    let mut places: Vec<_> =
+        (0..script.places()).into_par_iter().map(|place| Place::new(place, &world)).collect();
+    let step: Micros = script.shortest_crossing();
+    while now < script.end() {
+        now += step;
+        places.par_iter_mut().for_each(|place| place.run_until(now - 1, &world));
+        for from in 0..places.len() {
+            for (at, to, event) in std::mem::take(&mut places[from].leaving) {
+                places[script.place_of[to]].queue.at(at, (to, event));
+            }
+        }
+    }
+    Report::new(&world, &places)
+}

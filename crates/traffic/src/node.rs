@@ -1,0 +1,134 @@
+//! One node: a real engine, and a writer that only takes time.
+
+use meshrow_core::author::{Author, Draft};
+use meshrow_core::engine::{Boot, Engine, Event, Now};
+use meshrow_core::ids::{Micros, SECOND, Stamp};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::txn::Txn;
+
+use super::World;
+use super::history::{self, EPOCH};
+use super::links::Links;
+use super::report::Tally;
+use super::scenario::{Ailment, Script};
+
+/// The most rows that a writer takes into one commit, unless one transaction has more.
+const BATCH_ROWS: u64 = 5000;
+
+pub fn clocks(now: Micros) -> Now {
+    Now { steady: now, wall: EPOCH + now }
+}
+
+pub enum Job {
+    /// A peer's transaction, and which of the script's writes it is.
+    Apply(Txn, Option<usize>),
+    Author(Draft),
+    Write(usize),
+}
+
+pub struct Node {
+    pub id: usize,
+    pub engine: Engine,
+    pub links: Links,
+    /// When the engine's next tick is queued for.
+    pub tick_at: Micros,
+    pub jobs: Vec<Job>,
+    /// What the writer is committing.
+    pub batch: Vec<Job>,
+    pub tally: Tally,
+    author: Author,
+    rng: fastrand::Rng,
+}
+
+impl Node {
+    pub fn new(id: usize, ledger: Ledger, now: Micros, script: &Script) -> Self {
+        let mut rng = fastrand::Rng::with_seed(script.setup.seed << 32 ^ (id as u64) << 1 ^ now);
+        let origin = history::origin(id, now > 0);
+        let boot = Boot {
+            member: history::member(id),
+            origin,
+            card: history::card(script, id),
+            ledger,
+            vote: None,
+            seeds: vec![history::address(0)],
+            retire_after: None,
+            seed: rng.u64(..),
+        };
+        Self {
+            id,
+            engine: Engine::new(boot, clocks(now)),
+            links: Links::new(id, rng.fork()),
+            tick_at: Micros::MAX,
+            jobs: Vec::new(),
+            batch: Vec::new(),
+            tally: Tally::default(),
+            author: Author::new(origin),
+            rng,
+        }
+    }
+
+    /// Starts a commit if there is work and none is running, and returns how long it takes.
+    pub fn begin(&mut self, now: Micros, script: &Script) -> Option<Micros> {
+        if self.jobs.is_empty() || !self.batch.is_empty() {
+            return None;
+        }
+        let mut rows = 0;
+        let fits = |job: &&Job| {
+            let room = rows < BATCH_ROWS;
+            if let (true, Job::Apply(_, Some(write)) | Job::Write(write)) = (room, job) {
+                rows += script.writes[*write].rows;
+            }
+            room
+        };
+        let count = self.jobs.iter().take_while(fits).count();
+        self.batch.extend(self.jobs.drain(..count));
+        let slowdown = if script.ails(self.id, now) == Some(Ailment::Slow) { 10 } else { 1 };
+        Some(script.setup.commit_micros + rows * script.setup.row_micros * slowdown)
+    }
+
+    /// Ends the running commit, and returns the script's writes that it made visible.
+    pub fn commit(&mut self, now: Micros, world: &World) -> Vec<usize> {
+        let (mut applied, mut visible, mut own) = (Vec::new(), Vec::new(), Vec::new());
+        for job in self.batch.drain(..) {
+            match job {
+                Job::Apply(txn, write) => {
+                    applied.push(txn);
+                    visible.extend(write);
+                }
+                _ => own.push(job),
+            }
+        }
+        if !applied.is_empty() {
+            self.engine.handle(clocks(now), Event::Committed(applied));
+        }
+        for job in own {
+            self.author(now, job, world);
+        }
+        visible
+    }
+
+    /// Makes a transaction of this node's own. The engine's ledger serves as the writer's.
+    fn author(&mut self, now: Micros, job: Job, world: &World) -> Option<()> {
+        let (ledger, wall) = (self.engine.ledger(), EPOCH + now);
+        let (txn, index) = match job {
+            Job::Author(draft) => (self.author.control(ledger, wall, draft)?, None),
+            Job::Write(index) => {
+                let write = &world.script.writes[index];
+                let other = history::origin(self.rng.usize(..world.script.place_of.len()), false);
+                let insert = ledger.origins().get(&other).filter(|_| write.dependent);
+                let inserts = insert.map(|held| Stamp { time: held.time, origin: other });
+                let stamp = self.author.next_stamp(ledger, wall).ok()?;
+                let effects = write.effects.clone();
+                (self.author.rows(ledger, stamp, inserts.as_slice(), effects), Some(index))
+            }
+            Job::Apply(..) => return None,
+        };
+        let id = txn.id();
+        world.history.record(txn.clone(), index);
+        self.engine.handle(clocks(now), Event::Committed(vec![txn]));
+        let request = index.filter(|index| world.script.writes[*index].strict)? as u64;
+        let confirm = Event::Confirm { request, txn: id, other_region: false, timeout: 5 * SECOND };
+        self.engine.handle(clocks(now), confirm);
+        Some(())
+    }
+}

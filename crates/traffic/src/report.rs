@@ -1,0 +1,149 @@
+//! A run's figures.
+
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use serde::{Deserialize, Serialize};
+
+use super::World;
+use super::place::{Place, TIMELINE_STEP};
+use super::scenario::{CALM, Setup};
+
+/// Counts of times by the millisecond, and of those that never ended.
+#[derive(Clone, Default)]
+pub struct Histogram {
+    counts: Vec<u64>,
+    never: u64,
+}
+
+impl Histogram {
+    pub fn add(&mut self, time: Micros) {
+        self.add_many(((time + MILLI / 2) / MILLI) as usize, 1);
+    }
+
+    fn add_many(&mut self, millis: usize, count: u64) {
+        if self.counts.len() <= millis {
+            self.counts.resize(millis + 1, 0);
+        }
+        self.counts[millis] += count;
+    }
+
+    fn merge(mut self, other: &Self) -> Self {
+        other.counts.iter().enumerate().for_each(|(millis, count)| self.add_many(millis, *count));
+        self.never += other.never;
+        self
+    }
+
+    fn total(&self) -> u64 {
+        self.counts.iter().sum::<u64>() + self.never
+    }
+
+    /// In milliseconds; `None` if it falls among those that never ended.
+    fn quantile(&self, share: f64) -> Option<usize> {
+        let (rank, mut seen) = ((self.total() as f64 * share).ceil() as u64, 0);
+        let reached = |count: &u64| {
+            seen += count;
+            seen >= rank
+        };
+        if rank == 0 { Some(0) } else { self.counts.iter().position(reached) }
+    }
+}
+
+/// What one node counted during the measurement.
+#[derive(Default)]
+pub struct Tally {
+    pub lag: Histogram,
+    pub frames_in: u64,
+    pub bytes_in: u64,
+    pub header_bytes_in: u64,
+    pub bytes_out: u64,
+    pub commits: u64,
+    pub pulls_served: u64,
+}
+
+/// Lags are in milliseconds, over pairs of a transaction and another node. `None` is infinite.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub setup: Setup,
+    pub floor_p99: Option<usize>,
+    pub lag_p50: Option<usize>,
+    pub lag_p99: Option<usize>,
+    pub lag_max: Option<usize>,
+    pub worst_node_p99: Option<usize>,
+    /// Pairs that had not arrived when the run ended.
+    pub missing: u64,
+    /// Encoded row effects alone.
+    pub effect_bytes_per_row: f64,
+    /// All that the mean node's transport receives, for each row change.
+    pub bytes_per_row: f64,
+    /// The same with TCP's and IP's headers.
+    pub packet_bytes_per_row: f64,
+    pub worst_node_bytes_per_row: f64,
+    /// Headers included.
+    pub busiest_sender_mbit: f64,
+    pub copies_into_region: f64,
+    pub fleet_frames_per_second: f64,
+    pub fleet_pulls_per_second: f64,
+    pub node_commits_per_second: f64,
+    /// Seconds since the fault, and the p99 lag of the writes due then that arrived.
+    pub timeline: Vec<(f64, Option<usize>)>,
+}
+
+impl Report {
+    pub(super) fn new(world: &World, places: &[Place]) -> Self {
+        let script = &world.script;
+        let made: Vec<_> = world.history.writes().iter().map(|at| &script.writes[*at]).collect();
+        let nodes: Vec<_> = places.iter().flat_map(|place| place.nodes.values()).collect();
+        let (mut floor, mut lags) = (Histogram::default(), Vec::new());
+        for node in &nodes {
+            let before = floor.total();
+            let owed = made.iter().filter(|write| script.judged().contains(&write.due));
+            for write in owed.filter(|write| script.counts_at(node.id, write)) {
+                floor.add(script.delay(write.node, node.id));
+            }
+            let never = floor.total() - before - node.tally.lag.total();
+            lags.push(Histogram { never, ..node.tally.lag.clone() });
+        }
+        let lag = lags.iter().fold(Histogram::default(), Histogram::merge);
+        let worst = lags.iter().map(|lag| lag.quantile(0.99));
+
+        let measured = || made.iter().filter(|write| script.measured().contains(&write.due));
+        let rows = measured().map(|write| write.rows).sum::<u64>().max(1) as f64;
+        let effects = measured().map(|write| write.effects.len()).sum::<usize>() as f64;
+        let stream = world.history.bytes_between(script.measured()).max(1) as f64;
+        let (count, seconds) = (nodes.len() as f64, script.setup.seconds as f64);
+        let each = |field: fn(&Tally) -> u64| nodes.iter().map(move |node| field(&node.tally));
+        let sum = |field| each(field).sum::<u64>() as f64;
+        let most = |field| each(field).max().unwrap_or(0) as f64;
+        let peopled = places.iter().filter(|place| !place.nodes.is_empty()).count() as f64;
+        let imported = places.iter().map(|place| place.imported).sum::<u64>() as f64;
+        let round = |figure: f64| (figure * 100.0).round() / 100.0;
+        Self {
+            setup: script.setup.clone(),
+            floor_p99: floor.quantile(0.99),
+            lag_p50: lag.quantile(0.5),
+            lag_p99: lag.quantile(0.99),
+            lag_max: lag.quantile(1.0),
+            worst_node_p99: worst.max_by_key(|p99| p99.unwrap_or(usize::MAX)).flatten(),
+            missing: lag.never,
+            effect_bytes_per_row: round(effects / rows),
+            bytes_per_row: round(sum(|t| t.bytes_in) / count / rows),
+            packet_bytes_per_row: round(sum(|t| t.bytes_in + t.header_bytes_in) / count / rows),
+            worst_node_bytes_per_row: round(most(|t| t.bytes_in) / rows),
+            busiest_sender_mbit: round(most(|t| t.bytes_out) * 8.0 / seconds / 1e6),
+            copies_into_region: round(imported / stream / (peopled - 1.0).max(1.0)),
+            fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
+            fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
+            node_commits_per_second: round(sum(|t| t.commits) / count / seconds),
+            timeline: timeline(places),
+        }
+    }
+}
+
+fn timeline(places: &[Place]) -> Vec<(f64, Option<usize>)> {
+    let step = |step: usize| {
+        let lags = places.iter().map(|place| &place.timeline[step]);
+        let since = (step as Micros * TIMELINE_STEP) as f64 - CALM as f64;
+        (since / SECOND as f64, lags.fold(Histogram::default(), Histogram::merge).quantile(0.99))
+    };
+    (0..places[0].timeline.len()).map(step).collect()
+}

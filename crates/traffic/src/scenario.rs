@@ -1,0 +1,282 @@
+//! What is run: the fleet's shape, its writes, and what goes wrong when.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::rows::{self, Effect, Op, Value};
+use meshrow_workload as workload;
+use serde::{Deserialize, Serialize};
+use workload::{Burst, ChangeKind, Dataset, Host, RowChange, WriteConfig, WriteKind, Writes};
+
+/// Writes begin here, once nodes have met.
+const FIRST_WRITE: Micros = SECOND;
+/// Figures count writes from here on, when connections are open.
+const WARM: Micros = 5 * SECOND;
+/// Whatever goes wrong does so this long into the measurement.
+pub const CALM: Micros = 2 * SECOND;
+const DRAIN: Micros = 6 * SECOND;
+const NEVER: Range<Micros> = Micros::MAX..Micros::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Nothing goes wrong
+    Steady,
+    /// A bulk edit of 5,000 rows
+    Bulk,
+    /// A transaction of 10 MB
+    Large,
+    /// Ten times the rate for 10 s
+    Burst,
+    /// One node makes every write
+    HotOrigin,
+    /// 5% of the nodes are killed
+    Kill,
+    /// 5% of the nodes freeze
+    Freeze,
+    /// A third of the nodes freeze
+    FreezeThird,
+    /// 5% of the nodes take ten times as long to apply a row, and are left out of the lag
+    Slow,
+    /// 1% of the packets between regions are lost
+    Loss,
+    /// The first region vanishes
+    LostRegion,
+    /// The first two regions cannot reach each other
+    Triangle,
+    /// 5% of the nodes can send but not hear
+    Deaf,
+    /// Half the regions are cut from the rest for 5 s
+    Partition,
+    /// A node restarts every 100 ms, and is away for a second
+    Rolling,
+    /// One region has 200 nodes, and ten have one
+    Uneven,
+    /// No node has a region
+    Unlabelled,
+}
+
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Setup {
+    #[arg(long, value_enum, default_value = "steady")]
+    pub scenario: Scenario,
+    #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u16).range(2..))]
+    pub nodes: u16,
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u8).range(1..=60))]
+    pub regions: u8,
+    /// Row changes a second, across the fleet
+    #[arg(long, default_value_t = 6000)]
+    pub rate: u32,
+    /// Rows in the dataset
+    #[arg(long, default_value_t = 4_000_000)]
+    pub rows: u64,
+    /// How long to measure. A fault comes after two seconds, and lag counts from then on
+    #[arg(long, default_value_t = 12)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// What a writer's commit and sync take
+    #[arg(long, default_value_t = 2000)]
+    pub commit_micros: Micros,
+    /// What a writer takes for each row
+    #[arg(long, default_value_t = 12)]
+    pub row_micros: Micros,
+}
+
+/// A client's transaction.
+pub struct Write {
+    pub due: Micros,
+    pub node: usize,
+    pub rows: u64,
+    pub effects: Bytes,
+    pub strict: bool,
+    /// It updates a row that another node inserted, and so depends on that node.
+    pub dependent: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ailment {
+    Killed,
+    Frozen,
+    Deaf,
+    Slow,
+    /// Its packets vanish both ways.
+    Gone,
+}
+
+/// A whole run, known in advance, so that any place can tell what holds anywhere at any time.
+pub struct Script {
+    pub setup: Setup,
+    pub place_of: Vec<usize>,
+    pub writes: Vec<Write>,
+    pub ailments: Vec<(Ailment, Range<Micros>)>,
+    delays: Vec<Vec<Micros>>,
+}
+
+impl Script {
+    pub fn new(setup: &Setup) -> Self {
+        let regions = &meshrow_geo::regions()[..usize::from(setup.regions)];
+        let delay = |a: &meshrow_geo::Region, b| a.delay_to(b).as_micros() as Micros;
+        let delays =
+            regions.iter().map(|a| regions.iter().map(|b| delay(a, b)).collect()).collect();
+        let (nodes, places) = (usize::from(setup.nodes), regions.len());
+        let place = |node: usize| match setup.scenario {
+            Scenario::Uneven if places > 11 && node >= 210 => 11 + node % (places - 11),
+            Scenario::Uneven if places > 11 => node.saturating_sub(199),
+            _ => node % places,
+        };
+        let (place_of, writes, ailments) = ((0..nodes).map(place).collect(), vec![], vec![]);
+        let mut script = Self { setup: setup.clone(), place_of, writes, ailments, delays };
+        script.writes = script.draw_writes();
+        script.ailments = script.draw_ailments();
+        script
+    }
+
+    pub fn places(&self) -> usize {
+        self.delays.len()
+    }
+
+    /// The span whose traffic is counted.
+    pub fn measured(&self) -> Range<Micros> {
+        WARM..WARM + self.setup.seconds * SECOND
+    }
+
+    /// The span whose writes' lag is counted.
+    pub fn judged(&self) -> Range<Micros> {
+        let calm = if self.setup.scenario == Scenario::Steady { 0 } else { CALM };
+        WARM + calm..self.measured().end
+    }
+
+    pub fn end(&self) -> Micros {
+        self.measured().end + DRAIN
+    }
+
+    pub fn delay(&self, from: usize, to: usize) -> Micros {
+        self.delays[self.place_of[from]][self.place_of[to]]
+    }
+
+    pub fn shortest_crossing(&self) -> Micros {
+        let from = |(place, delays): (usize, &Vec<Micros>)| delays[..place].iter().copied().min();
+        self.delays.iter().enumerate().filter_map(from).min().unwrap_or(SECOND)
+    }
+
+    pub fn label(&self, node: usize) -> &'static str {
+        match self.setup.scenario {
+            Scenario::Unlabelled => "",
+            _ => meshrow_geo::regions()[self.place_of[node]].name,
+        }
+    }
+
+    pub fn ails(&self, node: usize, now: Micros) -> Option<Ailment> {
+        let (ailment, during) = &self.ailments[node];
+        during.contains(&now).then_some(*ailment)
+    }
+
+    /// Whether a write's lag at a node counts: the node is well when it is made, and a while after,
+    /// and the write was not lost with its region.
+    pub fn counts_at(&self, node: usize, write: &Write) -> bool {
+        let ill = &self.ailments[node].1;
+        node != write.node
+            && self.ails(write.node, write.due + 100 * MILLI) != Some(Ailment::Gone)
+            && !(ill.start.saturating_sub(2 * SECOND)..ill.end.saturating_add(2 * SECOND))
+                .contains(&write.due)
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize, now: Micros) -> bool {
+        let (a, b, since) = (self.place_of[from], self.place_of[to], WARM + CALM);
+        matches!(self.ails(to, now), Some(Ailment::Deaf | Ailment::Gone))
+            || self.ails(from, now) == Some(Ailment::Gone)
+            || match self.setup.scenario {
+                Scenario::Triangle => now >= since && a + b == 1,
+                Scenario::Partition => (since..since + 5 * SECOND).contains(&now) && a % 2 != b % 2,
+                _ => false,
+            }
+    }
+
+    /// The chance that a packet between regions is lost.
+    pub fn loss(&self) -> f64 {
+        if self.setup.scenario == Scenario::Loss { 0.01 } else { 0.0 }
+    }
+
+    fn draw_ailments(&self) -> Vec<(Ailment, Range<Micros>)> {
+        let (nodes, since) = (self.place_of.len(), WARM + CALM);
+        let mut order: Vec<_> = (0..nodes).collect();
+        fastrand::Rng::with_seed(self.setup.seed).shuffle(&mut order);
+        let ailment = |(node, turn): (usize, usize)| {
+            let one_in = |share| if turn * share < nodes { since..Micros::MAX } else { NEVER };
+            let restart = since + turn as Micros * 100 * MILLI;
+            match self.setup.scenario {
+                Scenario::Kill => (Ailment::Killed, one_in(20)),
+                Scenario::Freeze => (Ailment::Frozen, one_in(20)),
+                Scenario::FreezeThird => (Ailment::Frozen, one_in(3)),
+                Scenario::Slow => (Ailment::Slow, one_in(20)),
+                Scenario::Deaf => (Ailment::Deaf, one_in(20)),
+                Scenario::LostRegion if self.place_of[node] == 0 => (Ailment::Gone, one_in(1)),
+                Scenario::Rolling if restart < self.measured().end => {
+                    (Ailment::Killed, restart..restart + SECOND)
+                }
+                _ => (Ailment::Killed, NEVER),
+            }
+        };
+        order.into_iter().enumerate().map(ailment).collect()
+    }
+
+    fn draw_writes(&self) -> Vec<Write> {
+        let Setup { scenario, rate, rows, seed, .. } = self.setup;
+        let host = |(node, place): (usize, &usize)| Host {
+            name: format!("n{node}"),
+            region: meshrow_geo::regions()[*place].name.into(),
+        };
+        let data = Dataset::new(seed, rows, self.place_of.iter().enumerate().map(host).collect());
+        let mut config = WriteConfig::new(seed, rate.into());
+        let trouble = Duration::from_micros(WARM + CALM - FIRST_WRITE);
+        if scenario == Scenario::Burst {
+            let during = trouble..trouble + Duration::from_secs(10);
+            config.bursts.push(Burst { during, rows_per_sec: f64::from(rate) * 10.0 });
+        }
+        config.extra_bulk_edits.extend((scenario == Scenario::Bulk).then_some(trouble));
+        let write = |write: workload::Write| Write {
+            due: FIRST_WRITE + write.due.as_micros() as Micros,
+            node: if scenario == Scenario::HotOrigin { 0 } else { write.node },
+            rows: write.rows() as u64,
+            effects: rows::encode(write.changes(&data).into_iter().map(effect)).into(),
+            strict: write.strict,
+            dependent: write.kind() == WriteKind::Edit && write.at_micros % 3 == 0,
+        };
+        let all = Writes::new(&data, config).map(write);
+        let mut writes: Vec<_> = all.take_while(|write| write.due < self.measured().end).collect();
+        if scenario == Scenario::Large
+            && let Some(write) = writes.iter_mut().find(|write| write.due >= WARM + CALM)
+        {
+            // As many certificates as make 10 MB.
+            (write.rows, write.effects) = (6500, vec![0; 10_000_000].into());
+        }
+        writes
+    }
+}
+
+fn effect(change: RowChange) -> Effect {
+    let value = |value| match value {
+        workload::Value::Null => Value::Null,
+        workload::Value::Integer(number) => Value::Integer(number),
+        workload::Value::Real(number) => Value::Real(number),
+        workload::Value::Text(text) => Value::Text(text.into()),
+        workload::Value::Blob(bytes) => Value::Blob(bytes),
+    };
+    Effect {
+        table: change.table as u32,
+        op: match change.kind {
+            ChangeKind::Insert => Op::Insert,
+            ChangeKind::Update => Op::Update,
+            ChangeKind::Delete => Op::Delete,
+        },
+        key: change.key.into_iter().map(value).collect(),
+        cells: change
+            .cells
+            .into_iter()
+            .map(|(column, cell)| (column as u32, value(cell)))
+            .collect(),
+    }
+}

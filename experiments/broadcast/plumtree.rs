@@ -50,6 +50,7 @@ struct Link {
 pub struct Push {
     links: BTreeMap<SocketAddr, Link>,
     queue: Vec<(Option<SocketAddr>, Piece)>,
+    arrivals: Vec<(SocketAddr, Piece)>,
     seen: Seen,
     kept: HashMap<Key, Piece>,
     kept_order: VecDeque<(Micros, Key)>,
@@ -150,6 +151,10 @@ impl Push {
         self.queue.clear();
     }
 
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
+        self.arrivals.drain(..)
+    }
+
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {
         self.out.drain(..)
     }
@@ -167,6 +172,7 @@ impl Push {
             }
             self.kept_order.push_back((now + KEEP, key(&piece)));
             self.kept.insert(key(&piece), piece.clone());
+            self.arrivals.extend(from.map(|from| (from, piece.clone())));
             self.queue.push((from, piece));
         }
         new

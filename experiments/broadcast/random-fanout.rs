@@ -29,6 +29,7 @@ pub struct Push {
     targets: Vec<SocketAddr>,
     /// Pieces to pass on, each with the peer that it came from.
     queue: Vec<(Option<SocketAddr>, Piece)>,
+    arrivals: Vec<(SocketAddr, Piece)>,
     seen: Seen,
     next_push: Micros,
     next_choice: Micros,
@@ -39,8 +40,8 @@ pub struct Push {
 impl Push {
     pub fn new(members: &Members) -> Self {
         let rng = fastrand::Rng::with_seed(super::directory::scatter(members.directory.me(), 1));
-        let (targets, queue, seen, out) = Default::default();
-        Self { targets, queue, seen, next_push: 0, next_choice: 0, out, rng }
+        let (targets, queue, arrivals, seen, out) = Default::default();
+        Self { targets, queue, arrivals, seen, next_push: 0, next_choice: 0, out, rng }
     }
 
     pub fn on_roster(&mut self, _: &Members) {}
@@ -53,8 +54,10 @@ impl Push {
     }
 
     pub fn on_message(&mut self, now: Micros, from: SocketAddr, message: Message, _: &Members) {
-        let new = message.0.into_iter().filter(|piece| self.seen.insert(now, key(piece)));
-        self.queue.extend(new.map(|piece| (Some(from), piece)));
+        for piece in message.0.into_iter().filter(|piece| self.seen.insert(now, key(piece))) {
+            self.queue.push((Some(from), piece.clone()));
+            self.arrivals.push((from, piece));
+        }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
@@ -80,6 +83,10 @@ impl Push {
             self.out.extend(batches.into_iter().map(|batch| (target, Message(batch))));
         }
         self.queue.clear();
+    }
+
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
+        self.arrivals.drain(..)
     }
 
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {

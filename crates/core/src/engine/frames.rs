@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
 use crate::ids::{FleetId, MemberId, Micros, TxnId};
-use crate::overlay;
 use crate::wire::{Envelope, Message, Standing, Summary};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -29,7 +28,7 @@ impl Engine {
         let steady = now.steady;
         self.overlay.heard(steady, from);
         match message {
-            Message::Overlay(message) => self.on_overlay(now, from, message),
+            Message::Overlay(message) => self.overlay.on_message(steady, now.wall, from, message),
             Message::Summary { summary, ask, echo } => {
                 if !self.may_exchange(now, from, member, &summary) {
                     return;
@@ -77,15 +76,6 @@ impl Engine {
                 self.out.act(Action::Deliver { from, channel, payload })
             }
         }
-    }
-
-    fn on_overlay(&mut self, now: Now, from: SocketAddr, message: overlay::Message) {
-        for piece in message.pieces() {
-            if piece.id.origin != self.origin && self.state != State::Outcast {
-                self.inbox.offer(now.steady, from, piece, true, &mut self.out);
-            }
-        }
-        self.overlay.on_message(now.steady, now.wall, from, message);
     }
 
     /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick

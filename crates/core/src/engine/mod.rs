@@ -326,6 +326,11 @@ impl Engine {
             let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Live };
             self.out.send_on(lane, to, Message::Overlay(message));
         }
+        for (from, piece) in self.overlay.take_arrivals() {
+            if piece.id.origin != self.origin && self.state != State::Outcast {
+                self.inbox.offer(now, from, &piece, true, &mut self.out);
+            }
+        }
         self.inbox.release(now, &mut self.out);
         if !self.inbox.is_empty() {
             self.repair.watch(now);

@@ -2,7 +2,8 @@
 //!
 //! The engine drives an [`Overlay`]: it reports every frame with [`Overlay::heard`], passes on
 //! the overlay's own messages, calls [`Overlay::tick`] once [`Overlay::deadline`] has come, and
-//! after any call sends what [`Overlay::take_outgoing`] returns. Push is best effort: it may
+//! after any call sends what [`Overlay::take_outgoing`] returns and keeps what
+//! [`Overlay::take_arrivals`] does. Push is best effort: it may
 //! lose, repeat and reorder pieces, and the engine's repair makes up for that.
 
 mod clocks;
@@ -123,7 +124,6 @@ impl Overlay {
         self.push.on_unreachable(now, addr, &self.members);
     }
 
-    /// Handles a peer's message. The engine takes its [`Message::pieces`] first.
     pub fn on_message(&mut self, now: Micros, wall: Micros, from: SocketAddr, message: Message) {
         // A seed's name may resolve to this very node.
         if from == self.members.directory.me() {
@@ -167,6 +167,12 @@ impl Overlay {
         self.out
             .extend(self.push.take_outgoing().map(|(to, message)| (to, Message::Push(message))));
         std::mem::take(&mut self.out)
+    }
+
+    /// The pieces for this node itself, each with the peer that brought it. Call it after
+    /// [`Self::take_outgoing`], since a relay serves itself when it serves its region.
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
+        self.push.take_arrivals()
     }
 
     /// Every other node that this one knows of.

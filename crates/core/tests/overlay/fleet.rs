@@ -127,10 +127,7 @@ impl Fleet {
             return;
         }
         node.frames_in += 1;
-        for piece in message.pieces() {
-            node.copies += 1;
-            node.got.entry(piece.id.version).or_insert(now);
-        }
+        node.copies += message.pieces().len();
         node.overlay.on_message(now, node.wall_at_zero + now, addr(from), message);
         self.flush(to);
     }
@@ -144,6 +141,10 @@ impl Fleet {
                 self.sent += 1;
                 self.flying.insert((due, self.sent), (from, to, message));
             }
+        }
+        let node = &mut self.nodes[from];
+        for (_, piece) in node.overlay.take_arrivals() {
+            node.got.entry(piece.id.version).or_insert(self.now);
         }
     }
 }

@@ -19,7 +19,7 @@ use self::abroad::Abroad;
 use self::links::{Links, Target};
 pub use self::message::Message;
 use self::message::{Batch, Duty, Plane, is_large};
-use self::queues::{Batcher, Served};
+use self::queues::{Arrival, Batcher, Served};
 use self::routes::{Retries, Route};
 use super::directory::Directory;
 use super::members::Members;
@@ -31,7 +31,7 @@ const PLANES: &[Plane] = &[Plane::Main, Plane::Spare];
 const ABROAD_PACE: [Micros; 2] = [10 * MILLI, 100 * MILLI];
 /// The least time between a relay's batches to its region. Each costs every node a wake-up, a
 /// commit and a sync.
-const HOME_PACE: Micros = 15 * MILLI;
+const HOME_PACE: Micros = 20 * MILLI;
 /// How long a spare copy waits for the main one, besides the region's own round trips.
 const SPARE_WAIT: Micros = 60 * MILLI;
 /// An older batch is left to repair, which sends only what is missing.
@@ -70,6 +70,10 @@ pub struct Push {
     own: Batcher,
     to_abroad: [Batcher; 2],
     to_home: Batcher,
+    /// What `to_home` holds, for this node. Handing it over with the batch, and not as it trickles
+    /// in, spares a relay a commit for every transaction.
+    with_home: Vec<Arrival>,
+    arrivals: Vec<Arrival>,
     served: Served,
     retries: Retries,
     wall: Micros,
@@ -84,6 +88,8 @@ impl Push {
             own: Batcher::new(0),
             to_abroad: ABROAD_PACE.map(Batcher::new),
             to_home: Batcher::new(HOME_PACE),
+            with_home: Vec::new(),
+            arrivals: Vec::new(),
             served: Served::default(),
             retries: Retries::default(),
             wall: members.clocks.wall(0),
@@ -132,7 +138,7 @@ impl Push {
                 return;
             }
         };
-        // Duties never lead in a circle, so they are done whether or not the engine has the piece.
+        // Duties never lead in a circle, so they need no check for repeats.
         self.carry_out(now, from, duty, batch, directory);
     }
 
@@ -165,10 +171,11 @@ impl Push {
                 abroad.spread(now, plane, errand(Goal::Abroad, batch), links);
             }
         }
-        while let Some(piece) = self.served.next_overdue(now) {
-            self.serve(now, &piece);
+        while let Some((from, piece)) = self.served.next_overdue(now) {
+            self.serve(now, from, &piece);
         }
         for batch in self.to_home.take(now) {
+            self.arrivals.append(&mut self.with_home);
             let nodes = self.locals(directory);
             self.run(now, errand(Goal::Nodes(nodes), batch), directory);
         }
@@ -176,6 +183,10 @@ impl Push {
 
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {
         self.links.out.drain(..)
+    }
+
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
+        self.arrivals.drain(..)
     }
 
     fn carry_out(
@@ -190,14 +201,14 @@ impl Push {
         match duty {
             Duty::Spread(plane) => {
                 batch.iter().for_each(|piece| self.to_abroad[plane as usize].push(piece.clone()));
-                self.enter(now, plane, &batch, directory);
+                self.enter(now, from, plane, &batch, directory);
             }
             Duty::Share => {
                 let (source, (abroad, links)) = (directory.region_of(from), self.abroad(directory));
                 abroad.enter(now, Plane::Main, &errand, |r| Some(&r.region) != source, links);
-                self.enter(now, Plane::Main, &batch, directory);
+                self.enter(now, from, Plane::Main, &batch, directory);
             }
-            Duty::Enter(plane) => self.enter(now, plane, &batch, directory),
+            Duty::Enter(plane) => self.enter(now, from, plane, &batch, directory),
             Duty::Detour(regions) => {
                 let (abroad, links) = self.abroad(directory);
                 let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
@@ -209,6 +220,7 @@ impl Push {
             }
             Duty::Down(mut nodes) => {
                 batch.iter().for_each(|piece| _ = self.served.insert(now, piece));
+                self.arrivals.extend(batch.iter().map(|piece| (from, piece.clone())));
                 nodes.retain(|addr| *addr != directory.me());
                 self.run(now, errand.towards(Goal::Nodes(nodes)), directory);
             }
@@ -216,10 +228,17 @@ impl Push {
         }
     }
 
-    fn enter(&mut self, now: Micros, plane: Plane, batch: &[Piece], directory: &Directory) {
+    fn enter(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        plane: Plane,
+        batch: &[Piece],
+        directory: &Directory,
+    ) {
         self.served.enter(now);
         match plane {
-            Plane::Main => batch.iter().for_each(|piece| self.serve(now, piece)),
+            Plane::Main => batch.iter().for_each(|piece| self.serve(now, from, piece)),
             Plane::Spare => {
                 let (home, links) = self.home(directory);
                 let round_trip = match home.proven(links) {
@@ -228,15 +247,16 @@ impl Push {
                     None => 0,
                 };
                 let until = now + SPARE_WAIT + 2 * round_trip;
-                batch.iter().for_each(|piece| self.served.keep_spare(until, piece));
+                batch.iter().for_each(|piece| self.served.keep_spare(until, from, piece));
             }
         }
     }
 
     /// Queues a piece for this region, unless the region has had it.
-    fn serve(&mut self, now: Micros, piece: &Piece) {
+    fn serve(&mut self, now: Micros, from: SocketAddr, piece: &Piece) {
         if self.served.insert(now, piece) {
             self.to_home.push(piece.clone());
+            self.with_home.push((from, piece.clone()));
         }
     }
 

@@ -2,10 +2,15 @@
 
 use std::collections::{HashSet, VecDeque};
 
+use std::net::SocketAddr;
+
 use super::message::Batch;
 use crate::ids::{Micros, SECOND};
 use crate::overlay::directory::mix;
 use crate::txn::{PIECE_BYTES, Piece};
+
+/// A piece, and the peer that brought it.
+pub type Arrival = (SocketAddr, Piece);
 
 /// Gathers pieces into batches, at most one for each `pace`. After a lull the first goes at once.
 pub struct Batcher {
@@ -59,7 +64,7 @@ pub struct Served {
     turn_at: Micros,
     /// Only relays need to know, so other nodes skip the work.
     relay_until: Micros,
-    spares: VecDeque<(Micros, Piece)>,
+    spares: VecDeque<(Micros, Arrival)>,
 }
 
 const GENERATION: Micros = 3 * SECOND;
@@ -86,9 +91,9 @@ impl Served {
         }
     }
 
-    pub fn keep_spare(&mut self, until: Micros, piece: &Piece) {
+    pub fn keep_spare(&mut self, until: Micros, from: SocketAddr, piece: &Piece) {
         if !self.contains(piece) {
-            self.spares.push_back((until, piece.clone()));
+            self.spares.push_back((until, (from, piece.clone())));
         }
     }
 
@@ -97,11 +102,11 @@ impl Served {
     }
 
     /// Drops the spares that are not needed, and returns one whose main copy is overdue.
-    pub fn next_overdue(&mut self, now: Micros) -> Option<Piece> {
-        while self.spares.front().is_some_and(|(_, piece)| self.contains(piece)) {
+    pub fn next_overdue(&mut self, now: Micros) -> Option<Arrival> {
+        while self.spares.front().is_some_and(|(_, (_, piece))| self.contains(piece)) {
             self.spares.pop_front();
         }
-        self.spares.pop_front_if(|(until, _)| *until <= now).map(|(_, piece)| piece)
+        self.spares.pop_front_if(|(until, _)| *until <= now).map(|(_, arrival)| arrival)
     }
 
     fn contains(&self, piece: &Piece) -> bool {

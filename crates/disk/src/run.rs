@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
 use meshrow_core::ids::{MemberId, OriginId};
+use meshrow_core::txn::Txn;
 use serde::Serialize;
 
 use crate::queue::{Job, Queue};
@@ -30,7 +31,7 @@ impl Run {
     /// Takes an action if it concerns only the disk, and otherwise hands it back. It never blocks.
     pub fn perform(&self, action: Action) -> Option<Action> {
         match action {
-            Action::Apply(txn) => self.enqueue(|queue| queue.push_replication(Job::Apply(txn))),
+            Action::Apply(txn) => self.apply([txn]),
             Action::Author(draft) => {
                 self.enqueue(|queue| queue.push_replication(Job::Author(draft)))
             }
@@ -60,6 +61,14 @@ impl Run {
             other => return Some(other),
         }
         None
+    }
+
+    /// Performs several [`Action::Apply`] at once. Woken by the first alone, the writer may take
+    /// the caller's core and spend a whole commit on it.
+    pub fn apply(&self, txns: impl IntoIterator<Item = Txn>) {
+        self.enqueue(|queue| {
+            txns.into_iter().for_each(|txn| queue.push_replication(Job::Apply(txn)))
+        });
     }
 
     fn enqueue(&self, push: impl FnOnce(&mut Queue)) {

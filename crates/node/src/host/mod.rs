@@ -199,7 +199,17 @@ impl Host {
 
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
-        while let Some(action) = running.engine.poll() {
+        let mut actions = std::iter::from_fn(|| running.engine.poll()).peekable();
+        while let Some(action) = actions.next() {
+            if let Action::Apply(first) = action {
+                let more = std::iter::from_fn(|| {
+                    actions.next_if_map(|next| {
+                        if let Action::Apply(txn) = next { Ok(txn) } else { Err(next) }
+                    })
+                });
+                running.run.apply([first].into_iter().chain(more));
+                continue;
+            }
             match running.run.perform(action) {
                 None => {}
                 Some(Action::Send { to, lane, frame }) => {

@@ -6,7 +6,6 @@ use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::ledger::Verdict;
-use meshrow_core::overlay;
 use meshrow_core::rows::{self, Op, Tables};
 use meshrow_core::txn::{PIECE_BYTES, Txn};
 use meshrow_core::wire::{Envelope, Message};
@@ -201,11 +200,10 @@ impl World {
     /// Carries out [`Bug::ApplyOnArrival`].
     pub(super) fn apply_on_arrival(&mut self, host: Host, frame: &[u8]) {
         if self.has_bug(Bug::ApplyOnArrival)
-            && let Ok(Envelope {
-                message: Message::Overlay(overlay::Message::Push(pieces)), ..
-            }) = Envelope::decode(frame)
+            && let Ok(Envelope { message: Message::Overlay(push), .. }) = Envelope::decode(frame)
         {
-            for txn in pieces.into_iter().filter_map(|piece| Txn::decode(piece.data).ok()) {
+            for txn in push.pieces().iter().filter_map(|piece| Txn::decode(piece.data.clone()).ok())
+            {
                 let ledger = &self.disk(host).ledger;
                 if txn.control().is_none()
                     && ledger.origins().contains_key(&txn.id().origin)

@@ -15,11 +15,12 @@ const COLOURS: [RGBColor; 5] = [
     RGBColor(120, 120, 120),
 ];
 
-type Line = (String, Vec<(f64, f64)>);
+type Points = Vec<(f64, f64)>;
+type Line = (String, Points);
 
 /// Writes three plots into `dir`. Each design has a name and its reports.
 pub fn draw(designs: &[(String, Vec<Report>)], dir: &Path) -> Result<()> {
-    let lines = |points: &dyn Fn(&[Report]) -> Vec<(f64, f64)>| -> Vec<Line> {
+    let lines = |points: &dyn Fn(&[Report]) -> Points| -> Vec<Line> {
         designs.iter().map(|(name, reports)| (name.clone(), points(reports))).collect()
     };
     let mut lag = lines(&|reports| by_size(reports, |report| Some(report.lag_p99? as f64)));
@@ -41,7 +42,7 @@ pub fn draw(designs: &[(String, Vec<Report>)], dir: &Path) -> Result<()> {
 }
 
 /// The worst steady run at each size.
-fn by_size(reports: &[Report], figure: impl Fn(&Report) -> Option<f64>) -> Vec<(f64, f64)> {
+fn by_size(reports: &[Report], figure: impl Fn(&Report) -> Option<f64>) -> Points {
     let steady = reports.iter().filter(|report| report.setup.scenario == Scenario::Steady);
     let mut points: Vec<_> = steady
         .filter_map(|report| Some((f64::from(report.setup.nodes), figure(report)?)))

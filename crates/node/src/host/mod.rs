@@ -203,9 +203,10 @@ impl Host {
         while let Some(action) = actions.next() {
             if let Action::Apply(first) = action {
                 let more = std::iter::from_fn(|| {
-                    actions.next_if_map(|next| {
-                        if let Action::Apply(txn) = next { Ok(txn) } else { Err(next) }
-                    })
+                    match actions.next_if(|next| matches!(next, Action::Apply(_)))? {
+                        Action::Apply(txn) => Some(txn),
+                        _ => None,
+                    }
                 });
                 running.run.apply([first].into_iter().chain(more));
                 continue;

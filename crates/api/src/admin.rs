@@ -81,6 +81,9 @@ pub struct Status {
     /// What needs an operator, though the node may go on answering.
     pub warnings: Vec<String>,
     pub peers: Vec<Peer>,
+    pub regions: Vec<Region>,
+    /// The last ten minutes, oldest first, leaving out windows in which nothing arrived.
+    pub lag: Vec<Lag>,
     pub counters: Counters,
 }
 
@@ -107,6 +110,42 @@ pub struct Peer {
     /// Its HTTP URL.
     pub http: String,
     pub alive: bool,
+    /// Transactions that it knew of and lacked, when it last reported.
+    pub behind: u64,
+}
+
+impl Peer {
+    /// Its name, or its address while it is not a member.
+    pub fn label(&self) -> &str {
+        if self.name.is_empty() { &self.address } else { &self.name }
+    }
+
+    /// Whether it lacks more than a busy fleet has on the way at any moment.
+    pub fn is_behind(&self) -> bool {
+        self.alive && self.behind > 2_000
+    }
+}
+
+/// The nodes of one region, the answering node included.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Region {
+    pub name: String,
+    pub nodes: u64,
+    pub up: u64,
+    /// The latest mean lag of its writes to this node.
+    pub lag_ms: Option<f64>,
+}
+
+/// How long peers' transactions took to be committed here, over five seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Lag {
+    /// When the window began, in microseconds since the Unix epoch.
+    pub at: u64,
+    pub transactions: u64,
+    pub p50_ms: u64,
+    pub p99_ms: u64,
 }
 
 /// Totals since the process started, except the sizes `rss_anon_bytes` and `db_bytes`.
@@ -119,6 +158,9 @@ pub struct Counters {
     pub peer_bytes_out: u64,
     pub peer_frames_in: u64,
     pub peer_frames_out: u64,
+    /// Transactions, or pieces of one, that peers pushed since the node last opened its directory.
+    pub pushes: u64,
+    pub duplicate_pushes: u64,
     pub disk_write_bytes: u64,
     pub rows_applied: u64,
     pub db_bytes: u64,

@@ -7,6 +7,7 @@ mod error;
 mod query;
 mod statement;
 mod value;
+pub mod words;
 mod write;
 
 pub use admin::*;

@@ -58,6 +58,8 @@ pub struct Report {
     /// The author holds every member's report of having heard this far. So it holds all that
     /// any member will ever hold up to this time.
     pub settled: Micros,
+    /// For operators: how many transactions the author knows of and lacks.
+    pub behind: u64,
 }
 
 /// A change that needs one order across the fleet, agreed by a majority of the voters.

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{anyhow, bail, ensure};
+use meshrow_client::api::words::count;
 use meshrow_client::{Code, Error, WriteOptions, WriteReply};
 use meshrow_schema::lexer::{self, Token, tokenize};
 
-use crate::output::{Format, Printer, count, print_json};
+use crate::output::{Format, Printer, print_json};
 use crate::target::{StatementFlags, Target, read_text};
 
 #[derive(clap::Args)]

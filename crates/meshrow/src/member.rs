@@ -2,8 +2,9 @@
 
 use meshrow_client::Value;
 use meshrow_client::api::Member;
+use meshrow_client::api::words::ago;
 
-use crate::output::{Format, Printer, ago, print_json};
+use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 
 #[derive(clap::Args)]

@@ -1,7 +1,6 @@
 //! Prints rows as a table, JSON or CSV, in bounded memory.
 
 use std::io::{self, BufWriter, StdoutLock, Write};
-use std::time::{Duration, SystemTime};
 
 use meshrow_client::Value;
 use unicode_width::UnicodeWidthStr;
@@ -154,40 +153,6 @@ pub fn printable(cell: &Value) -> String {
 /// Prints a reply for programs.
 pub fn print_json(reply: &impl serde::Serialize) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(reply)?)?)
-}
-
-/// "1 row" or "2 rows".
-pub fn count(number: u64, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-/// A span of time in its largest whole unit.
-pub fn span(seconds: u64) -> String {
-    match seconds {
-        ..120 => format!("{seconds} s"),
-        120..7200 => format!("{} min", seconds / 60),
-        7200..172_800 => format!("{} h", seconds / 3600),
-        _ => format!("{} days", seconds / 86_400),
-    }
-}
-
-/// How long ago a time was, given in microseconds since the Unix epoch.
-pub fn ago(micros: u64) -> String {
-    if micros == 0 {
-        return "never".to_owned();
-    }
-    let then = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
-    format!("{} ago", span(then.elapsed().unwrap_or_default().as_secs()))
-}
-
-/// A number of bytes in decimal units.
-pub fn size(bytes: u64) -> String {
-    match bytes {
-        ..1_000 => format!("{bytes} B"),
-        1_000..1_000_000 => format!("{:.1} kB", bytes as f64 / 1e3),
-        1_000_000..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
-        _ => format!("{:.1} GB", bytes as f64 / 1e9),
-    }
 }
 
 #[cfg(test)]

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meshrow_client::Client;
+use meshrow_client::api::words::count;
 use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, diff};
 
-use crate::output::count;
 use crate::target::{Target, read_text};
 
 #[derive(clap::Args)]

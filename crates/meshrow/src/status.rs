@@ -3,8 +3,9 @@
 use std::io::Write;
 
 use meshrow_client::api::Status;
+use meshrow_client::api::words::{ago, count, size, span};
 
-use crate::output::{ago, count, print_json, printable, size, span};
+use crate::output::{print_json, printable};
 use crate::target::Target;
 
 /// More names than this would hide the rest of the page.
@@ -44,12 +45,30 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         0 => "none pruned yet".to_owned(),
         point => format!("pruned up to {}", ago(point)),
     };
+    let behind: Vec<_> =
+        peers.iter().filter(|it| it.is_behind()).map(|it| it.name.clone()).collect();
+    let troubled = status.regions.iter().filter(|it| it.up < it.nodes);
+    let troubled: Vec<_> =
+        troubled.map(|it| format!("{} ({} of {} up)", it.name, it.up, it.nodes)).collect();
+    let lag = status.lag.last().map_or("no other node's write has arrived lately".into(), |lag| {
+        format!("p50 {} ms, p99 {} ms, {}", lag.p50_ms, lag.p99_ms, ago(lag.at))
+    });
     let mut lines = vec![
         ("node", format!("{name}{place}, version {version}, pid {}, up {uptime}", status.pid)),
         ("state", format!("{}{reason}", status.state.name())),
         ("database", format!("{} ({})", status.db_path, size(counters.db_bytes))),
         ("member", format!("{} of fleet {}", status.member, status.fleet)),
-        ("peers", format!("{} up{}", peers.len() - silent.len(), names("; silent:", &silent))),
+        (
+            "peers",
+            format!(
+                "{} up{}{}",
+                peers.len() - silent.len(),
+                names("; silent:", &silent),
+                names("; behind:", &behind)
+            ),
+        ),
+        ("regions", format!("{}{}", status.regions.len(), names("; short of nodes:", &troubled))),
+        ("lag", lag),
         ("backlog", count(status.backlog, "transaction")),
         ("markers", format!("{}, {pruned}{held_by}", status.markers)),
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),

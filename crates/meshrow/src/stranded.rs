@@ -1,9 +1,10 @@
 //! `meshrow stranded`
 
 use meshrow_client::Value;
+use meshrow_client::api::words::{ago, count};
 use meshrow_client::api::{Stranded, StrandedTransaction};
 
-use crate::output::{Format, Printer, ago, count, print_json};
+use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 
 #[derive(clap::Args)]

@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use meshrow_client::api::words::count;
 use meshrow_client::api::{VerifiedNode, Verify};
 
-use crate::output::{Format, Printer, count, print_json};
+use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 
 const PAUSE_BETWEEN_SCANS: Duration = Duration::from_secs(1);

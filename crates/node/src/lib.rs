@@ -10,6 +10,7 @@ mod config;
 mod gate;
 mod host;
 mod http;
+mod lag;
 mod listen;
 mod node;
 mod run;

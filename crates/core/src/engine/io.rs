@@ -238,6 +238,9 @@ pub struct Status {
     /// Bytes of peers' transactions that are here and not yet committed.
     pub backlog_bytes: usize,
     pub snapshot_running: bool,
+    /// Pieces that were pushed to this node, and how many of them it had already or had no room for.
+    pub pushes: u64,
+    pub duplicate_pushes: u64,
     /// Members that pruning waits for, with the time of each one's newest transaction.
     pub holding_back: Vec<(MemberId, Micros)>,
     pub peers: Vec<Peer>,

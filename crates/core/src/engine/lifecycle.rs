@@ -77,7 +77,8 @@ impl Engine {
 
     fn do_chores(&mut self, now: Micros) {
         self.correct_clock();
-        if let Some(report) = self.upkeep.report(now, self.inbox.admitted()) {
+        let behind = || self.repair.behind(&self.inbox);
+        if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
             self.out.act(Action::Author(report));
         }
         let is_alive = |peer| self.overlay.is_alive(peer);

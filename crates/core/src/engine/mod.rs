@@ -59,6 +59,8 @@ pub struct Engine {
     /// Present until the node first answers.
     gate: Option<Gate>,
     overlay: Overlay,
+    pushes: u64,
+    duplicate_pushes: u64,
     inbox: Inbox,
     repair: Repair,
     server: Server,
@@ -89,6 +91,8 @@ impl Engine {
             disowned: false,
             gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
+            pushes: 0,
+            duplicate_pushes: 0,
             inbox: Inbox::new(ledger.clone()),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
@@ -143,6 +147,8 @@ impl Engine {
             behind: self.repair.behind(&self.inbox),
             backlog_bytes: self.backlog_bytes(),
             snapshot_running: self.repair.is_snapshot_running(),
+            pushes: self.pushes,
+            duplicate_pushes: self.duplicate_pushes,
             holding_back: self.durable.holding_back(3 * report_period(&self.durable)),
             peers: self.overlay.peers(),
         }
@@ -327,9 +333,10 @@ impl Engine {
             self.out.send_on(lane, to, Message::Overlay(message));
         }
         for (from, piece) in self.overlay.take_arrivals() {
-            if piece.id.origin != self.origin && self.state != State::Outcast {
-                self.inbox.offer(now, from, &piece, true, &mut self.out);
-            }
+            let wanted = piece.id.origin != self.origin && self.state != State::Outcast;
+            let kept = wanted && self.inbox.offer(now, from, &piece, true, &mut self.out);
+            self.pushes += 1;
+            self.duplicate_pushes += u64::from(!kept);
         }
         self.inbox.release(now, &mut self.out);
         if !self.inbox.is_empty() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use crate::author::Draft;
-use crate::control::{Card, Control, Decree};
+use crate::control::{Card, Control, Decree, Report};
 use crate::council::{Candidate, Presence, desired_voters};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
@@ -38,7 +38,12 @@ impl Upkeep {
 
     /// This member's next report, if one is due. `ledger` must be all that the writer will have
     /// applied when it gets the draft.
-    pub fn report(&mut self, now: Micros, ledger: &Ledger) -> Option<Draft> {
+    pub fn report(
+        &mut self,
+        now: Micros,
+        ledger: &Ledger,
+        behind: impl FnOnce() -> u64,
+    ) -> Option<Draft> {
         let period = report_period(ledger);
         if !ledger.awaits_seal() {
             self.report_at = Micros::MAX;
@@ -56,7 +61,10 @@ impl Upkeep {
             return None;
         }
         self.report_at = now + period;
-        Some(Draft { control: Control::Report(ledger.report()), deps })
+        Some(Draft {
+            control: Control::Report(Report { behind: behind(), ..ledger.report() }),
+            deps,
+        })
     }
 
     /// The decree that this member should propose now, if any.

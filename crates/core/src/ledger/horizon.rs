@@ -37,7 +37,7 @@ impl Ledger {
     pub fn report(&self) -> Report {
         let heard = self.heard();
         let settled = self.lowest_reported(|report| report.heard).min(heard);
-        Report { epoch: self.decreed.epoch, heard, settled }
+        Report { epoch: self.decreed.epoch, heard, settled, behind: 0 }
     }
 
     /// What this node holds of ended origins that no start or report vouches for yet.

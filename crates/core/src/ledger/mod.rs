@@ -43,6 +43,13 @@ pub struct Member {
     report: (Stamp, Report),
 }
 
+impl Member {
+    /// Its latest report; all zero before the first.
+    pub fn report(&self) -> Report {
+        self.report.1
+    }
+}
+
 /// Where a closed origin ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct End {

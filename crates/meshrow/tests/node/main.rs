@@ -5,6 +5,7 @@ mod catch_up;
 mod harness;
 mod limits;
 mod members;
+mod monitoring;
 mod process;
 mod restarts;
 mod shapes;

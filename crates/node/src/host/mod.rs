@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::link::{Input, Link};
 use crate::clock::Clock;
 use crate::gate::Gate;
+use crate::lag::LagMeter;
 use crate::{Node, Seed};
 
 /// Inputs handled before the transport's tasks get the thread, to send what those produced.
@@ -40,6 +41,7 @@ pub(crate) struct Running {
     pub engine: Engine,
     pub member: MemberId,
     pub origin: OriginId,
+    pub lag: LagMeter,
     run: Run,
     clock: Clock,
     confirming: Waiting<(bool, usize)>,
@@ -48,7 +50,11 @@ pub(crate) struct Running {
 
 impl Running {
     fn handle(&mut self, event: Event) {
-        self.engine.handle(self.clock.now(), event);
+        let now = self.clock.now();
+        if let Event::Committed(txns) = &event {
+            self.lag.record(now.wall, txns, self.origin, self.engine.ledger());
+        }
+        self.engine.handle(now, event);
     }
 }
 
@@ -118,9 +124,10 @@ impl Host {
 
     /// Ticks the engine if that is due, and returns when it is due next.
     fn tick(&mut self) -> Option<Micros> {
-        let (engine, now) = (&mut self.running.as_mut()?.engine, self.clock.now());
-        if engine.deadline() <= now.steady {
-            engine.tick(now);
+        let (running, now) = (self.running.as_mut()?, self.clock.now());
+        if running.engine.deadline() <= now.steady {
+            running.engine.tick(now);
+            running.lag.roll(now.wall, running.engine.ledger());
             self.perform_all();
         }
         let engine = &self.running.as_ref()?.engine;
@@ -182,6 +189,7 @@ impl Host {
             engine: Engine::new(boot, self.clock.now()),
             member,
             origin,
+            lag: LagMeter::new(),
             run,
             clock: self.clock.clone(),
             confirming: Waiting::new(),

@@ -2,7 +2,9 @@
 
 mod body;
 mod guard;
+mod metrics;
 mod ndjson;
+mod page;
 mod params;
 mod reply;
 mod routes;

@@ -2,8 +2,9 @@
 
 use axum::Router;
 use axum::extract::{Path, Request, State};
+use axum::http::header::CONTENT_SECURITY_POLICY;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
 
@@ -11,6 +12,7 @@ use super::body::{Budget, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
+use super::{metrics, page};
 use crate::{Node, ReadOptions, WriteOptions};
 
 #[derive(Clone)]
@@ -21,6 +23,8 @@ struct App {
 
 pub(super) fn router(node: Node) -> Router {
     Router::new()
+        .route("/", get(status_page))
+        .route("/metrics", get(metrics))
         .route("/v1/transactions", post(async |State(app), r| reply::of_write(write(app, r).await)))
         .route("/v1/migrations", post(async |State(app), r| reply::of_write(migrate(app, r).await)))
         .route("/v1/queries", post(query))
@@ -93,6 +97,16 @@ async fn health(State(app): State<App>) -> Reply {
 
 async fn status(State(app): State<App>) -> Response {
     json(&app.node.status().await)
+}
+
+async fn status_page(State(app): State<App>) -> impl IntoResponse {
+    ([(CONTENT_SECURITY_POLICY, page::POLICY)], Html(page::render(&app.node.status().await)))
+}
+
+async fn metrics(State(app): State<App>) -> Reply {
+    let text = metrics::render(&app.node.status().await, app.node.lag_histogram().await);
+    let text = text.map_err(|error| ApiError::new(Code::Internal, error))?;
+    Ok(reply::with_type(prometheus::TEXT_FORMAT, text))
 }
 
 async fn digest(State(app): State<App>) -> Reply {

@@ -1,19 +1,22 @@
 //! What a node says about itself and its fleet.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use meshrow_api::{ApiError, Counters, Member, Members, Peer, Status};
+use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Status};
 use meshrow_core::ledger::Ledger;
 
 use super::Node;
 use crate::host::Running;
+use crate::lag::LagMeter;
 use crate::usage::process_counters;
 
 impl Node {
     /// Works in every state. What only the engine knows is empty while there is none.
     pub async fn status(&self) -> Status {
-        let fleet = self.0.engine.inspect(fleet_status).await.unwrap_or_default();
+        let region = self.0.config.region.clone();
+        let fleet = self.0.engine.inspect(|running| fleet_status(running, region));
+        let fleet = fleet.await.unwrap_or_default();
         let (config, health, disk) = (&self.0.config, self.described_health(), self.0.disk.stats());
         let links = self.0.transport.counters();
         Status {
@@ -41,10 +44,16 @@ impl Node {
                 snapshots_installed: disk.snapshots_installed,
                 snapshot_bytes_out: disk.snapshot_bytes_out,
                 rows_mended: disk.rows_mended,
+                pushes: fleet.counters.pushes,
+                duplicate_pushes: fleet.counters.duplicate_pushes,
                 ..process_counters()
             },
             ..fleet
         }
+    }
+
+    pub(crate) async fn lag_histogram(&self) -> Option<prometheus::Histogram> {
+        self.0.engine.inspect(|running| running.lag.histogram.clone()).await
     }
 
     pub async fn members(&self) -> Result<Members, ApiError> {
@@ -60,15 +69,16 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
 }
 
-fn fleet_status(running: &Running) -> Status {
+fn fleet_status(running: &Running, region: String) -> Status {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
-    let cards: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, &m.card)).collect();
+    let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
     let peers = status.peers.into_iter().map(|peer| Peer {
-        name: cards.get(&peer.addr).map(|card| card.name.clone()).unwrap_or_default(),
-        http: cards.get(&peer.addr).map(|card| card.http.clone()).unwrap_or_default(),
+        name: members.get(&peer.addr).map(|m| m.card.name.clone()).unwrap_or_default(),
+        http: members.get(&peer.addr).map(|m| m.card.http.clone()).unwrap_or_default(),
         region: peer.region,
         address: peer.addr.to_string(),
         alive: peer.alive,
+        behind: members.get(&peer.addr).map_or(0, |m| m.report().behind),
     });
     let mut peers: Vec<_> = peers.collect();
     peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
@@ -82,9 +92,31 @@ fn fleet_status(running: &Running) -> Status {
         prune_point: ledger.prune_point(),
         pruning_held_by: holders.map(|member| member.card.name.clone()).collect(),
         backlog: status.behind,
+        regions: regions(region, &peers, &running.lag),
         peers,
+        lag: running.lag.history(),
+        counters: Counters {
+            pushes: status.pushes,
+            duplicate_pushes: status.duplicate_pushes,
+            ..Counters::default()
+        },
         ..Status::default()
     }
+}
+
+fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {
+    let mut regions = BTreeMap::from([(own, (1, 1))]);
+    for peer in peers {
+        let (nodes, up) = regions.entry(peer.region.clone()).or_default();
+        (*nodes, *up) = (*nodes + 1, *up + u64::from(peer.alive));
+    }
+    let region = |(name, (nodes, up)): (String, _)| Region {
+        lag_ms: lag.mean_ms_from(&name),
+        name,
+        nodes,
+        up,
+    };
+    regions.into_iter().map(region).collect()
 }
 
 fn holdings(ledger: &Ledger) -> String {

@@ -1,0 +1,62 @@
+//! Metrics and the status page.
+
+use std::process::Command;
+
+use crate::harness::{Http, TestFleet, eventually};
+use crate::process::Process;
+
+fn metric(node: &Http, name: &str) -> f64 {
+    let text = node.get("/metrics").body;
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("no {name} in {text}")).parse().unwrap()
+}
+
+#[test]
+fn metrics_and_the_page_show_lag_and_a_node_that_is_down() {
+    let fleet = TestFleet::up(3, 3);
+    let token = fleet.n(1).write("INSERT INTO items VALUES (1, 1)").token();
+    let node = fleet.n(0);
+    node.rows_after(&token, "SELECT * FROM items");
+    eventually("the lag is in the status", || node.status()["lag"][0]["transactions"] == 1);
+    assert_eq!(metric(&node, "meshrow_lag_seconds_count"), 1.);
+    assert!(metric(&node, "meshrow_lag_seconds_sum") > 0.04, "Frankfurt is 48 ms from Ashburn");
+    assert_eq!(metric(&node, "meshrow_rows_applied_total"), 1.);
+
+    fleet.kill("n2").unwrap();
+    eventually("the node is seen to be down", || metric(&node, "meshrow_peers_down") == 1.);
+    let page = node.get("/").body;
+    assert!(page.contains("Down or cut off</b>n2") && page.contains("<svg"), "{page}");
+}
+
+#[test]
+fn every_metric_that_the_alert_rules_use_exists() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &[]);
+    node.http.await_health();
+    let metrics = node.http.get("/metrics").body;
+    let words = include_str!("../../../../deploy/alerts.yml").split([' ', '(', ')', '[']);
+    let used: Vec<_> = words.filter(|word| word.starts_with("meshrow_")).map(str::trim).collect();
+    assert!(used.len() > 5);
+    for name in used {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+    }
+}
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn a_browser_shows_a_nodes_name_as_text() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(&dir.path().join("node"), &["--name=<img src=x>"]);
+    node.http.await_health();
+    let mut browser = Command::new("chromium");
+    browser.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--dump-dom"]);
+    browser.args([
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+    ]);
+    browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", dir.path().join("browser").display()));
+    let dom = String::from_utf8(browser.arg(&node.http.url).output().unwrap().stdout).unwrap();
+    assert!(dom.contains("<h1>&lt;img src=x&gt;</h1>") && dom.contains("1 of 1"), "{dom}");
+}

@@ -1,0 +1,64 @@
+//! `GET /metrics`, in Prometheus's text format.
+
+use meshrow_api::{State, Status};
+use prometheus::{Counter, Gauge, Histogram, Registry, TextEncoder};
+
+pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Result<String> {
+    let registry = Registry::new();
+    for (name, help, value) in gauges(status) {
+        let gauge = Gauge::new(format!("meshrow_{name}"), help)?;
+        gauge.set(value);
+        registry.register(Box::new(gauge))?;
+    }
+    for (name, help, value) in counters(status) {
+        let counter = Counter::new(format!("meshrow_{name}_total"), help)?;
+        counter.inc_by(value);
+        registry.register(Box::new(counter))?;
+    }
+    if let Some(lag) = lag {
+        registry.register(Box::new(lag))?;
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+type Metric = (&'static str, &'static str, f64);
+
+fn gauges(status: &Status) -> [Metric; 14] {
+    let up = status.peers.iter().filter(|peer| peer.alive).count();
+    let snapshot = status.snapshot.clone().unwrap_or_default();
+    let ready = matches!(status.state, State::Ready | State::Alone);
+    [
+        ("ready", "1 if the node answers reads and takes writes", ready.into()),
+        ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
+        ("peers_up", "Other nodes that answer", up as f64),
+        ("peers_down", "Other nodes that do not answer", (status.peers.len() - up) as f64),
+        ("backlog_transactions", "Transactions known of but not applied", status.backlog as f64),
+        ("markers", "Delete markers held", status.markers as f64),
+        ("pruning_holders", "Members that pruning waits for", status.pruning_held_by.len() as f64),
+        ("prune_point_seconds", "The prune point, as Unix time", status.prune_point as f64 / 1e6),
+        ("stranded_transactions", "Writes that only this node has", status.stranded as f64),
+        ("catch_up_done_bytes", "Received of the snapshot on its way", snapshot.done_bytes as f64),
+        ("catch_up_total_bytes", "Size of the snapshot on its way", snapshot.total_bytes as f64),
+        ("decree", "The number of the last decree applied", status.decree as f64),
+        ("database_bytes", "Size of the SQLite file", status.counters.db_bytes as f64),
+        ("memory_bytes", "Memory besides the page cache", status.counters.rss_anon_bytes as f64),
+    ]
+}
+
+fn counters(status: &Status) -> [Metric; 12] {
+    let totals = &status.counters;
+    [
+        ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
+        ("rows_applied", "Row changes applied, local and peers'", totals.rows_applied as f64),
+        ("rows_mended", "Diverged rows set right from peers", totals.rows_mended as f64),
+        ("peer_received_bytes", "Bytes received from peers", totals.peer_bytes_in as f64),
+        ("peer_sent_bytes", "Bytes sent to peers", totals.peer_bytes_out as f64),
+        ("peer_received_frames", "Frames received from peers", totals.peer_frames_in as f64),
+        ("peer_sent_frames", "Frames sent to peers", totals.peer_frames_out as f64),
+        ("pushes", "Transactions, or pieces of one, pushed to this node", totals.pushes as f64),
+        ("duplicate_pushes", "Pushes that were not the first", totals.duplicate_pushes as f64),
+        ("disk_written_bytes", "Bytes written to disk", totals.disk_write_bytes as f64),
+        ("snapshots_made", "Snapshots made for peers", totals.snapshots_made as f64),
+        ("snapshots_installed", "Snapshots installed", totals.snapshots_installed as f64),
+    ]
+}

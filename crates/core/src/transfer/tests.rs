@@ -1,1 +1,278 @@
+//! Transfers on a virtual network, with images that are only sizes.
 
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::author::Author;
+use crate::control::Card;
+use crate::ids::{FleetId, MILLI, OriginId, SECOND};
+
+const CHUNKS: u64 = 3400;
+/// Compressed, as for the reference workload's 4M rows.
+const CHUNK: usize = 90_000;
+/// How long a donor takes to copy its file, and to compress a chunk.
+const COPY: Micros = SECOND;
+const PACK: Micros = 1200;
+const DONOR: MemberId = MemberId(1);
+
+fn address(node: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], node as u16))
+}
+
+enum Happening {
+    Start,
+    Message(usize, Message),
+    Made(ImageId),
+    Packed(ImageId),
+    Tick,
+}
+
+struct Node {
+    transfer: Transfer,
+    region: usize,
+    held: Ledger,
+    dead: bool,
+    tick_at: Option<Micros>,
+    stored: u64,
+    installed_at: Option<Micros>,
+}
+
+struct Net {
+    nodes: Vec<Node>,
+    /// The first this many nodes hold the fleet's data.
+    donors: usize,
+    agenda: BTreeMap<(Micros, u64), (usize, Happening)>,
+    sequence: u64,
+    now: Micros,
+    rng: fastrand::Rng,
+    /// The shares of frames that are lost, and of chunks that are mangled.
+    loss: f64,
+    mangling: f64,
+    made: usize,
+    /// Each chunk that was sent: from whom, to whom and when.
+    sent: Vec<(usize, usize, Micros)>,
+}
+
+impl Net {
+    /// The nodes after the donors are empty, and each asks for a snapshot within `spread`.
+    fn new(regions: &[usize], donors: usize, spread: Micros, seed: u64) -> Self {
+        let card =
+            Card { name: "a".into(), region: "".into(), address: address(0), http: "".into() };
+        let mut fleet = Ledger::default();
+        fleet.apply(&Author::new(OriginId(1)).found(1, FleetId(1), DONOR, card));
+        let node = |(index, &region): (usize, &usize)| {
+            let is_donor = index < donors;
+            let me = if is_donor { DONOR } else { MemberId(index as u64 + 2) };
+            let mut transfer = Transfer::new(me, Budget::default(), seed << 16 | index as u64);
+            transfer.set_state(if is_donor { State::Ready } else { State::CatchingUp });
+            let held = if is_donor { fleet.clone() } else { Ledger::default() };
+            Node {
+                transfer,
+                region,
+                held,
+                dead: false,
+                tick_at: None,
+                stored: 0,
+                installed_at: None,
+            }
+        };
+        let mut net = Self {
+            nodes: regions.iter().enumerate().map(node).collect(),
+            donors,
+            agenda: BTreeMap::new(),
+            sequence: 0,
+            now: 0,
+            rng: fastrand::Rng::with_seed(seed),
+            loss: 0.0,
+            mangling: 0.0,
+            made: 0,
+            sent: Vec::new(),
+        };
+        for node in donors..regions.len() {
+            let delay = net.rng.u64(..=spread);
+            net.plan(delay, node, Happening::Start);
+        }
+        net
+    }
+
+    fn plan(&mut self, delay: Micros, node: usize, happening: Happening) {
+        self.sequence += 1;
+        self.agenda.insert((self.now + delay, self.sequence), (node, happening));
+    }
+
+    fn is_far(&self, a: usize, b: usize) -> bool {
+        self.nodes[a].region != self.nodes[b].region
+    }
+
+    fn send(&mut self, from: usize, to: SocketAddr, message: Message) {
+        let to = usize::from(to.port());
+        if self.rng.f64() >= self.loss {
+            let delay = if self.is_far(from, to) { 130 * MILLI } else { MILLI / 4 };
+            self.plan(delay, to, Happening::Message(from, message));
+        }
+    }
+
+    fn run_until(&mut self, end: Micros) {
+        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), (node, happening)) = next.remove_entry();
+            self.now = at;
+            if !self.nodes[node].dead {
+                self.happen(node, happening);
+                self.drain(node);
+            }
+        }
+    }
+
+    fn happen(&mut self, at: usize, happening: Happening) {
+        let near = |node: &usize| *node != at && !self.is_far(at, *node);
+        let neighbours = (0..self.nodes.len()).filter(near).map(address).collect();
+        let mut donors: Vec<_> = (0..self.donors).collect();
+        donors.sort_by_key(|donor| (!near(donor), (donor + at) % self.donors));
+        let (now, Node { transfer, held, region, tick_at, .. }) = (self.now, &mut self.nodes[at]);
+        match happening {
+            Happening::Start => {
+                let site = Site { address: address(at), region: region.to_string(), neighbours };
+                transfer.start(now, donors.into_iter().map(address).collect(), site, false, held);
+            }
+            Happening::Message(from, message) => {
+                transfer.on_message(now, address(from), message, held);
+            }
+            Happening::Made(id) => {
+                let bytes = CHUNKS * CHUNK_BYTES as u64;
+                let ledger = held.clone();
+                transfer.on_made(Manifest { id, ledger, db_bytes: bytes, total_bytes: bytes });
+            }
+            Happening::Packed(id) => transfer.on_stored(now, id, CHUNK),
+            Happening::Tick => {
+                tick_at.take_if(|at| *at <= now);
+                transfer.tick(now);
+            }
+        }
+    }
+
+    fn drain(&mut self, at: usize) {
+        while let Some(output) = self.nodes[at].transfer.poll() {
+            let (now, node) = (self.now, &mut self.nodes[at]);
+            match output {
+                Output::Send(to, message) => self.send(at, to, message),
+                Output::SendChunk { to, image, index } => {
+                    self.sent.push((at, to.port().into(), now));
+                    let data = if self.rng.f64() < self.mangling { "bad" } else { "good" }.into();
+                    self.send(at, to, Message::Chunk { image, index, data });
+                }
+                Output::Make(id) => {
+                    self.made += 1;
+                    self.plan(COPY, at, Happening::Made(id));
+                    (1..=CHUNKS)
+                        .for_each(|n| self.plan(COPY + n * PACK, at, Happening::Packed(id)));
+                }
+                Output::Receive(_) => node.stored = 0,
+                Output::Store { image, index, data } if data == "good" => {
+                    assert_eq!(index, node.stored);
+                    node.stored += 1;
+                    node.transfer.on_stored(now, image, CHUNK);
+                }
+                Output::Store { image, .. } => node.transfer.on_bad_chunk(now, image),
+                Output::Install(image) => {
+                    assert_eq!((node.stored, node.installed_at), (CHUNKS, None));
+                    node.installed_at = Some(now);
+                    node.transfer.on_finished(image);
+                }
+                Output::Failed => self.plan(SECOND, at, Happening::Start),
+                Output::Drop(_) => {}
+                Output::LeftOut => panic!("an empty node was left out"),
+            }
+        }
+        let node = &mut self.nodes[at];
+        let due = node.transfer.deadline().filter(|due| node.tick_at.is_none_or(|at| *due < at));
+        if let Some(due) = due {
+            node.tick_at = Some(due);
+            self.plan(due.saturating_sub(self.now).max(1), at, Happening::Tick);
+        }
+    }
+
+    /// Runs until all is quiet, and gives when the last live node had its image.
+    fn finish(&mut self) -> Micros {
+        self.run_until(300 * SECOND);
+        assert!(self.agenda.is_empty(), "an image was never dropped");
+        let askers = self.nodes[self.donors..].iter().filter(|node| !node.dead);
+        askers.map(|node| node.installed_at.expect("a node got no image")).max().unwrap()
+    }
+
+    fn copies(&self, counts: impl Fn(usize, usize) -> bool) -> f64 {
+        self.sent.iter().filter(|(from, to, _)| counts(*from, *to)).count() as f64 / CHUNKS as f64
+    }
+
+    fn source_of(&self, node: usize) -> usize {
+        self.sent.iter().rfind(|(_, to, _)| *to == node).unwrap().0
+    }
+}
+
+#[test]
+fn fifty_nodes_in_four_regions_need_one_image_and_one_wan_copy_each_region() {
+    for seed in 0..3 {
+        let regions: Vec<_> = (0..=50).map(|node| node % 4).collect();
+        let mut net = Net::new(&regions, 1, seed * SECOND, seed);
+        let took = net.finish();
+        assert!(took < 18 * SECOND, "seed {seed} took {took}");
+        assert_eq!(net.made, 1);
+        assert!((3.0..3.1).contains(&net.copies(|from, to| net.is_far(from, to))), "seed {seed}");
+        assert!(net.copies(|from, _| from == 0) < 2.1, "the donor sent more than two copies");
+    }
+}
+
+#[test]
+fn a_region_takes_one_wan_copy_though_its_nodes_prefer_different_donors() {
+    for seed in 0..5 {
+        let mut net = Net::new(&[0, 0, 1, 2, 2, 2, 2, 2, 2], 3, seed * SECOND / 2, seed);
+        net.finish();
+        assert!(net.made == 1 && net.copies(|from, to| net.is_far(from, to)) < 1.1, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_node_sends_faster_than_its_budget() {
+    let mut net = Net::new(&[0, 0, 0, 1, 2], 1, 0, 1);
+    net.finish();
+    let mut by_tenth = BTreeMap::<_, [u64; 2]>::new();
+    for &(from, to, at) in &net.sent {
+        let bytes = by_tenth.entry((from, at / (SECOND / 10))).or_default();
+        bytes[usize::from(net.is_far(from, to))] += CHUNK as u64;
+    }
+    let Budget { total, far } = Budget::default();
+    assert!(by_tenth.values().all(|sent| sent[1] < far / 9 && sent[0] + sent[1] < total / 9));
+    assert!(by_tenth.values().any(|sent| sent[1] > far / 11), "a long link is never filled");
+}
+
+#[test]
+fn lost_frames_and_mangled_chunks_are_made_up_for() {
+    for seed in 0..4 {
+        let mut net = Net::new(&[0, 0, 0, 0, 1, 1], 1, SECOND, seed);
+        (net.loss, net.mangling) = (0.001, 0.001);
+        net.finish();
+    }
+}
+
+#[test]
+fn a_node_whose_relay_dies_resumes_further_up_the_chain() {
+    let mut net = Net::new(&[0; 6], 1, 0, 1);
+    net.run_until(3 * SECOND);
+    let relay = (1..6).map(|node| net.source_of(node)).find(|source| *source != 0).unwrap();
+    net.nodes[relay].dead = true;
+    assert!(net.finish() < 12 * SECOND);
+    assert_eq!(net.made, 1);
+    assert!((1..6).all(|node| net.copies(|_, to| to == node) < 1.1));
+}
+
+#[test]
+fn a_chain_whose_donor_dies_starts_again_from_another() {
+    for seed in 0..5 {
+        let mut net = Net::new(&[0, 1, 2, 2, 2, 2, 2], 2, seed * 100 * MILLI, seed);
+        net.run_until(5 * SECOND);
+        let donor = (2..7).map(|node| net.source_of(node)).find(|source| *source < 2).unwrap();
+        net.nodes[donor].dead = true;
+        let took = net.finish();
+        assert!(took < 30 * SECOND, "seed {seed} took {took}");
+        assert!(net.copies(|from, _| from == 1 - donor) < 1.1, "seed {seed}");
+    }
+}

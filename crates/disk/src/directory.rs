@@ -4,12 +4,8 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use meshrow_core::author::Author;
-use meshrow_core::control::Card;
-use meshrow_core::ids::{FleetId, Micros, OriginId};
-
 use crate::identity::Identity;
-use crate::{Error, random_id, recovery};
+use crate::{Error, recovery};
 
 const DB: &str = "data.db";
 const LOG: &str = "log";
@@ -77,22 +73,6 @@ impl Directory {
         Ok(self.set_aside_states()?.is_empty() && recovery::holds_nothing(self)?)
     }
 
-    /// Founds a new fleet, with this directory as its only member. `wall` is the time.
-    pub fn found(&self, card: Card, wall: Micros) -> Result<FleetId, Error> {
-        if !self.is_empty()? {
-            return Err(Error::NotEmpty(self.path.clone()));
-        }
-        let recovered = recovery::recover(self, &meshrow_log::Options::default())?;
-        let (fleet, mut replica) = (FleetId(random_id()?), recovered.replica);
-        let txn = Author::new(OriginId(random_id()?)).found(wall, fleet, recovered.member, card);
-        replica.begin()?;
-        replica.record(&txn, &[])?;
-        replica.sync()?;
-        replica.commit()?;
-        replica.settle()?;
-        Ok(fleet)
-    }
-
     /// Moves the SQLite file and the log out of the way, keeping them for what they may hold that
     /// the fleet lacks.
     pub(crate) fn set_aside(&self) -> io::Result<PathBuf> {
@@ -103,6 +83,16 @@ impl Directory {
         meshrow_log::sync_dir(&self.set_aside_path())?;
         move_state(&self.path, &target)?;
         Ok(target)
+    }
+
+    /// Undoes the last `set_aside`, if there was one, discarding the files that came after it.
+    pub(crate) fn take_back(&self) -> io::Result<bool> {
+        let Some(state) = self.set_aside_states()?.pop() else { return Ok(false) };
+        let discarded = tempfile::tempdir_in(self.scratch())?;
+        move_state(&self.path, discarded.path())?;
+        move_state(&state, &self.path)?;
+        fs::remove_dir_all(state)?;
+        Ok(true)
     }
 
     /// The folders that `set_aside` has filled, oldest first.

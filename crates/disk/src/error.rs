@@ -17,6 +17,8 @@ pub enum Error {
     Foreign(PathBuf),
     #[error("{} already holds a fleet's data; a fleet is founded only once", .0.display())]
     NotEmpty(PathBuf),
+    #[error("{} holds no data to found a fleet from", .0.display())]
+    NoData(PathBuf),
     /// The files cannot all be believed.
     #[error("{0}")]
     Damaged(String),

@@ -10,6 +10,7 @@ mod audit;
 mod batch;
 mod directory;
 mod error;
+mod founding;
 mod handle;
 mod identity;
 mod queue;

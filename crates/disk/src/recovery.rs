@@ -15,6 +15,9 @@ use crate::{Directory, Error, random_id, replies};
 /// Replay commits after this much log, to bound the open transaction.
 const REPLAY_BATCH: u64 = 4 << 20;
 
+const IF_ALONE: &str =
+    "(if no other member is left, stop it and run `meshrow init --from-existing`)";
+
 pub struct Recovered {
     pub replica: Replica,
     pub member: MemberId,
@@ -34,7 +37,8 @@ pub fn recover(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
 pub fn start_over(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
     let kept = dir.set_aside()?;
     let warning = format!(
-        "{reason}; the files were moved to {}, and this node starts again as a new member",
+        "{reason}; the files were moved to {}, and this node starts again as a new member \
+         {IF_ALONE}",
         kept.display()
     );
     Ok(Recovered { warning: Some(warning), ..recover_in_place(dir, options)? })
@@ -58,7 +62,7 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
     }
 }
 
-fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
+pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
     let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options)?;
     let applied = replica.applied();
@@ -72,7 +76,8 @@ fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Err
     let member = kept.unwrap_or(MemberId(random_id()?));
     Identity::save(dir, member, &mut replica)?;
 
-    let doubt = doubt.map(|doubt| format!("{doubt}, so this node joins as a new member"));
+    let doubt =
+        doubt.map(|doubt| format!("{doubt}, so this node joins as a new member {IF_ALONE}"));
     let damage = damage.map(|at| format!("the log is damaged at {at}; that part is not served"));
     Ok(Recovered { replica, member, new_member: kept.is_none(), warning: doubt.or(damage) })
 }
@@ -114,18 +119,14 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
 fn with_new_log(
     dir: &Directory,
     options: &Options,
-    mut db: Database,
+    db: Database,
     bookmarks: Bookmarks,
 ) -> Result<Replica, Error> {
     if bookmarks.applied != bookmarks.saved.position {
         return Err(Error::Damaged("the log is missing".into()));
     }
     let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
-    db.begin()?;
-    Bookmarks::write(&mut db, &log, &bookmarks.saved.ledger)?;
-    db.commit()?;
-    let saved = SavedLedger { log_id: log.id(), position: log.end(), ..bookmarks.saved };
-    Ok(Replica::new(db, log, Bookmarks { applied: saved.position, saved }))
+    Replica::tie(db, log, bookmarks.saved.ledger)
 }
 
 /// Brings the ledger, and then the tables, up to the end of the log.

@@ -73,6 +73,14 @@ impl Replica {
         Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save: false }
     }
 
+    /// Joins a SQLite file that holds exactly `ledger` to a new log.
+    pub fn tie(mut db: Database, log: Log, ledger: Ledger) -> Result<Self, Error> {
+        db.begin()?;
+        Bookmarks::write(&mut db, &log, &ledger)?;
+        db.commit()?;
+        Ok(Self { applied: log.end(), saved: log.end(), db, log, ledger, save: false })
+    }
+
     pub fn applied(&self) -> Position {
         self.applied
     }

@@ -102,10 +102,14 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
+pub fn forget_all(conn: &Connection) -> Result<(), Error> {
+    Ok(conn.execute_batch("DELETE FROM _meshrow_replies")?)
+}
+
 /// Gives a staged file this node's replies in place of its donor's.
 pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     let txn = to.connection().unchecked_transaction()?;
-    txn.execute("DELETE FROM _meshrow_replies", [])?;
+    forget_all(&txn)?;
     let mut select = from.prepare("SELECT number, key, note FROM _meshrow_replies")?;
     for reply in select.query_map([], |row| <(i64, String, Vec<u8>)>::try_from(row))? {
         txn.prepare_cached("INSERT INTO _meshrow_replies VALUES (?, ?, ?)")?.execute(reply?)?;

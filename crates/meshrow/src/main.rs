@@ -30,7 +30,7 @@ enum Command {
     /// Run a node
     Node(node::Args),
     /// Found a fleet in an empty directory, once
-    Init(node::Args),
+    Init(node::InitArgs),
     /// Run a stand-in fleet on this machine, and break it
     Fleet(fleet::Args),
     /// Run a read-only statement and print its rows

@@ -8,16 +8,29 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// Keep the tables that the directory holds, such as a restored backup's. Nodes of their old
+    /// fleet can join the new one only with empty directories
+    #[arg(long)]
+    from_existing: bool,
+    #[command(flatten)]
+    node: Args,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.resolve()?;
     start_logs(config.log_format)?;
     meshrow_node::run(config)
 }
 
-pub fn init(args: Args) -> anyhow::Result<()> {
-    let config = args.resolve()?;
+pub fn init(args: InitArgs) -> anyhow::Result<()> {
+    let config = args.node.resolve()?;
     start_logs(config.log_format)?;
-    meshrow_node::init(&config)
+    match args.from_existing {
+        true => meshrow_node::init_from_existing(&config),
+        false => meshrow_node::init(&config),
+    }
 }
 
 /// Logs to standard error, at the levels in `MESHROW_LOG`.

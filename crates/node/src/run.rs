@@ -32,6 +32,16 @@ pub fn init(config: &Config) -> Result<()> {
     found(config, &directory, card, &Clock::new(None))
 }
 
+/// Founds a new fleet with the tables that the directory holds.
+pub fn init_from_existing(config: &Config) -> Result<()> {
+    let card = card(config, config.advertise.unwrap_or(config.peer), config.http);
+    let directory = Directory::lock(&config.dir)?;
+    directory.found_from_existing(card, Clock::new(None).wall())?;
+    secret::provide(config)?;
+    tracing::info!(dir = %config.dir.display(), "founded a new fleet from the existing tables");
+    Ok(())
+}
+
 /// Runs a node until SIGTERM or SIGINT.
 pub fn run(config: Config) -> Result<()> {
     let clients = runtime::Builder::new_multi_thread()

@@ -122,3 +122,27 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
     fs::write(dir.path().join("identity"), r#"{"format": 2}"#).unwrap();
     assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(2))));
 }
+
+#[test]
+fn a_new_fleet_can_be_founded_from_a_copy_or_from_a_running_nodes_sqlite_file() {
+    let (dir, copied, _) = directory_and_backup();
+    let (lone, empty) = (tempdir().unwrap(), tempdir().unwrap());
+    let host = Host::start(dir.path(), Options::default());
+    host.write("DELETE FROM t WHERE k = 1").unwrap();
+    let backup = lone.path().join("data.db");
+    host.readers().with(|conn| Ok(conn.backup("main", &backup, None::<fn(_)>)?)).unwrap();
+    // Started by mistake, it finds that the log is missing and sets the file aside.
+    drop(Host::open(lone.path(), Options::default()));
+
+    for (dir, key) in [(copied, 1), (lone, 2)] {
+        Directory::lock(dir.path()).unwrap().found_from_existing(card("b"), 1).unwrap();
+        let founder = Host::start(dir.path(), Options::default());
+        assert_ne!(founder.opened.ledger.fleet(), host.opened.ledger.fleet());
+        founder.write("UPDATE t SET v = 9").unwrap();
+        founder.change_schema("ALTER TABLE t ADD COLUMN w");
+        assert_eq!(founder.number("SELECT sum(k * v) FROM t WHERE w IS NULL"), 9 * key);
+        assert_eq!((founder.disk.stats().markers, &founder.opened.warning), (0, &None));
+    }
+    let refusal = Directory::lock(empty.path()).unwrap().found_from_existing(card("b"), 1);
+    assert!(matches!(refusal, Err(Error::NoData(_))));
+}

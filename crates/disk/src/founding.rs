@@ -1,0 +1,86 @@
+//! The first member of a new fleet.
+
+use std::fs;
+
+use meshrow_core::author::Author;
+use meshrow_core::control::Card;
+use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Options};
+use meshrow_store::Database;
+
+use crate::directory::if_there;
+use crate::identity::Identity;
+use crate::replica::Replica;
+use crate::{Directory, Error, random_id, recovery, replies};
+
+const FORGET_STEP: usize = 100_000;
+
+impl Directory {
+    /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
+    pub fn found(&self, card: Card, wall: Micros) -> Result<(), Error> {
+        if !self.is_empty()? {
+            return Err(Error::NotEmpty(self.path().to_owned()));
+        }
+        let recovered = recovery::recover(self, &Options::default())?;
+        let mut replica = recovered.replica;
+        replica.begin()?;
+        replica.record(&first_txn(recovered.member, card, wall)?, &[])?;
+        replica.sync()?;
+        replica.commit()?;
+        Identity::save(self, recovered.member, &mut replica)
+    }
+
+    /// Founds a new fleet with the tables that this directory holds, for when no other member of
+    /// its old fleet is left. Members of the old fleet cannot join the new one.
+    pub fn found_from_existing(&self, card: Card, wall: Micros) -> Result<(), Error> {
+        if recovery::holds_nothing(self)? && !self.take_back()? {
+            return Err(Error::NoData(self.path().to_owned()));
+        }
+        let mut db = match recovery::recover_in_place(self, &Options::default()) {
+            Ok(recovered) => recovered.replica.db,
+            Err(Error::Damaged(why)) => self.open_without_log(&why)?,
+            Err(error) => return Err(error),
+        };
+        forget_history(&mut db)?;
+        // The log begins after the first transaction, so that a joiner cannot take it for the
+        // whole history, and asks for a snapshot.
+        let (member, mut ledger) = (MemberId(random_id()?), Ledger::default());
+        ledger.apply(&first_txn(member, card, wall)?);
+        let log = Log::create(&self.log_path(), random_id()?, Options::default())?;
+        Identity::save(self, member, &mut Replica::tie(db, log, ledger)?)
+    }
+
+    fn open_without_log(&self, why: &str) -> Result<Database, Error> {
+        let mut db = Database::open(&self.db_path())?;
+        let check: String = db.connection().query_row("PRAGMA quick_check(1)", [], |r| r.get(0))?;
+        if check != "ok" || db.catalog().version == 0 {
+            return Err(Error::Damaged(format!("{why}, and data.db cannot be used by itself")));
+        }
+        let unused = self.path().join(format!("unused-log-{:016x}", random_id()?));
+        if if_there(fs::rename(self.log_path(), &unused))?.is_some() {
+            tracing::warn!(
+                "{why}; using data.db alone, and keeping the log as {}",
+                unused.display()
+            );
+        }
+        replies::create_table(&mut db)?;
+        Ok(db)
+    }
+}
+
+fn first_txn(member: MemberId, card: Card, wall: Micros) -> Result<Txn, Error> {
+    Ok(Author::new(OriginId(random_id()?)).found(wall, FleetId(random_id()?), member, card))
+}
+
+/// Versions, markers and saved replies all name origins that the new fleet does not have.
+fn forget_history(db: &mut Database) -> Result<(), Error> {
+    replies::forget_all(db.connection())?;
+    while db.needs_pruning(Micros::MAX) {
+        db.begin()?;
+        db.prune_step(Micros::MAX, FORGET_STEP)?;
+        db.commit()?;
+    }
+    Ok(())
+}

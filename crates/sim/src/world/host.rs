@@ -6,12 +6,13 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::Decree;
-use meshrow_core::engine::{Action, Boot, Engine, Event, FORKED, Found, Lane, Now, State};
+use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FORKED, Found, Lane, Now, State};
 use meshrow_core::ids::{MILLI, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::txn::{Piece, Txn};
 use meshrow_core::wire::Envelope;
 
 use super::checks::Startup;
+use super::transfer::Snapshots;
 use super::writer::Job;
 use super::{Happening, Step, World, address, host_at, trace};
 use crate::network::{Fate, Host};
@@ -38,6 +39,7 @@ pub struct Run {
     pub proposals: BTreeMap<u64, Decree>,
     /// An operator is using force here.
     pub forcing: bool,
+    pub snapshots: Snapshots,
     pub startup: Startup,
     started: Micros,
     tick_at: Micros,
@@ -73,6 +75,7 @@ impl World {
             strict: BTreeMap::new(),
             proposals: BTreeMap::new(),
             forcing: false,
+            snapshots: Snapshots::new(disk.member, origin.0),
             startup: self.startup(host),
             started: self.now(),
             tick_at: Micros::MAX,
@@ -143,11 +146,11 @@ impl World {
             Step::Tick(_) => {}
             Step::Sync => self.sync(host),
             Step::Prune => self.prune(host),
-            Step::Transfer(transfer) => self.continue_transfer(host, transfer),
+            Step::Snapshots(chore) => self.on_chore(host, chore),
         }
     }
 
-    fn clocks(&mut self, host: Host) -> Now {
+    pub(super) fn clocks(&mut self, host: Host) -> Now {
         Now { steady: self.now() - self.run_mut(host).started, wall: self.wall(host) }
     }
 
@@ -214,8 +217,13 @@ impl World {
                 self.count("pieces: discarded");
                 self.run_mut(host).staged.remove(&id);
             }
-            Action::Snapshot { donors, outcast, .. } => self.begin_transfer(host, &donors, outcast),
-            Action::State(state) => self.on_state(host, state),
+            Action::Snapshot { donors, outcast, site } => {
+                self.begin_transfer(host, donors, outcast, site)
+            }
+            Action::State(state) => {
+                self.on_state(host, state);
+                self.tell_transfer(host, state);
+            }
             Action::CorrectClock(correction) => {
                 self.count("clock: corrected");
                 self.run_mut(host).correction = correction;
@@ -224,6 +232,9 @@ impl World {
                 self.on_confirmed(host, request, confirmed)
             }
             Action::Decided { request, result } => self.on_decided(host, request, result),
+            Action::Deliver { from, channel: Channel::Transfer, payload } => {
+                self.on_transfer_frame(host, from, &payload)
+            }
             Action::Deliver { .. } => {}
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")

@@ -9,12 +9,14 @@ mod writer;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::rc::Rc;
 
 use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Event, State};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::transfer::ImageId;
 use meshrow_geo::Region;
 
 pub use self::clients::{Mode, Outcome, Statement};
@@ -38,7 +40,7 @@ pub struct Settings {
     pub log_limit: usize,
     /// The longest sync.
     pub sync: Micros,
-    /// The longest that a snapshot takes to arrive.
+    /// The longest that making and installing a snapshot take.
     pub transfer: Micros,
     pub log_travels_with_snapshot: bool,
     /// Whether nodes know their regions. The delays apply either way.
@@ -96,7 +98,7 @@ enum Step {
     Tick(Micros),
     Sync,
     Prune,
-    Transfer(transfer::Transfer),
+    Snapshots(transfer::Chore),
 }
 
 pub struct World {
@@ -110,6 +112,7 @@ pub struct World {
     pub outcomes: BTreeMap<u64, Outcome>,
     /// When set, every frame is kept here with its sender.
     pub tap: Option<Vec<(Host, Bytes)>>,
+    images: BTreeMap<ImageId, Rc<Disk>>,
     queue: Queue<(Host, Happening)>,
     serial: u64,
     violation: Option<Violation>,
@@ -150,6 +153,7 @@ impl World {
             settings,
             outcomes: BTreeMap::new(),
             tap: None,
+            images: BTreeMap::new(),
             queue: Queue::default(),
             serial: 0,
             violation: None,

@@ -1,78 +1,196 @@
-//! The model of a snapshot: a copy of a donor's disk that arrives late.
+//! Snapshots. The real transfer protocol decides who sends what; an image is a copy of a disk,
+//! and its chunks are only tokens.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use meshrow_core::engine::Event;
-use meshrow_core::ids::{MILLI, Micros};
-use meshrow_core::ledger::Install;
+use bytes::Bytes;
+use meshrow_core::engine::{Channel, Event, Lane, Site, State};
+use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::ledger::{Install, Ledger};
+use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
-use super::{Step, World, host_at, trace};
+use super::{Step, World, trace};
 use crate::disk::Disk;
 use crate::history::{End, holdings};
 use crate::network::Host;
 
-/// How long a donor that does not answer is waited for.
-const DONOR_TIMEOUT: Micros = 1_000 * MILLI;
-
-pub struct Transfer {
-    donors: VecDeque<Host>,
+/// The model of a node's snapshot thread.
+pub struct Snapshots {
+    pub transfer: Transfer,
     outcast: bool,
-    /// The first donor's disk, once it has been copied.
-    copy: Option<Box<Disk>>,
+    /// An image that waits for the node to stop answering.
+    awaits_outcast: Option<ImageId>,
+    tick_at: Micros,
+}
+
+/// The end of some slow work of that thread.
+pub enum Chore {
+    Tick(Micros),
+    Made(Box<Manifest>),
+    Packed(ImageId),
+    Install { image: ImageId, outcast: bool },
+}
+
+impl Snapshots {
+    pub fn new(member: MemberId, seed: u64) -> Self {
+        let transfer = Transfer::new(member, Budget::default(), seed);
+        Self { transfer, outcast: false, awaits_outcast: None, tick_at: Micros::MAX }
+    }
 }
 
 impl World {
-    pub(super) fn begin_transfer(&mut self, host: Host, donors: &[SocketAddr], outcast: bool) {
-        let donors = donors
-            .iter()
-            .filter_map(|donor| host_at(*donor))
-            .filter(|donor| *donor < self.machines.len())
-            .collect();
+    pub(super) fn begin_transfer(
+        &mut self,
+        host: Host,
+        donors: Vec<SocketAddr>,
+        outcast: bool,
+        site: Site,
+    ) {
         trace!(self, 1, host, "asks {donors:?} for a snapshot");
-        self.later(host, MILLI, Step::Transfer(Transfer { donors, outcast, copy: None }));
+        self.run_mut(host).snapshots.outcast = outcast;
+        self.with_transfer(host, |transfer, now, held| {
+            transfer.start(now, donors, site, outcast, held)
+        });
     }
 
-    pub(super) fn continue_transfer(&mut self, host: Host, mut transfer: Transfer) {
-        let Some(&donor) = transfer.donors.front() else {
-            self.count("snapshot: failed");
-            return self.notify(host, Event::SnapshotFailed);
-        };
-        let awake = self.machines[donor].run.as_ref().is_some_and(|run| run.frozen.is_none());
-        let reachable =
-            awake && !self.network.is_cut(host, donor) && !self.network.is_cut(donor, host);
-        let delay = match transfer.copy.take() {
-            _ if !reachable => DONOR_TIMEOUT,
-            None => {
-                transfer.copy = Some(Box::new(self.disk(donor).clone()));
-                self.rng.u64(..=self.settings.transfer)
-            }
-            Some(copy) if self.install(host, donor, &copy, transfer.outcast) => return,
-            Some(_) => MILLI,
-        };
-        if transfer.copy.is_none() {
-            transfer.donors.pop_front();
+    pub(super) fn on_transfer_frame(&mut self, host: Host, from: SocketAddr, payload: &[u8]) {
+        let Ok(message) = postcard::from_bytes::<Message>(payload) else { return };
+        if matches!(message, Message::Elsewhere { .. }) {
+            self.count("snapshot: referred to another node");
         }
-        self.later(host, delay, Step::Transfer(transfer));
+        trace!(self, 2, host, "from {from}: {:.200}", format!("{message:?}"));
+        self.with_transfer(host, |transfer, now, held| {
+            transfer.on_message(now, from, message, held)
+        });
+    }
+
+    pub(super) fn tell_transfer(&mut self, host: Host, state: State) {
+        let snapshots = &mut self.run_mut(host).snapshots;
+        snapshots.transfer.set_state(state);
+        if let Some(image) = snapshots.awaits_outcast.take() {
+            self.begin_install(host, image);
+        }
+    }
+
+    pub(super) fn on_chore(&mut self, host: Host, chore: Chore) {
+        match chore {
+            Chore::Tick(at) if at != self.run_mut(host).snapshots.tick_at => {}
+            Chore::Tick(_) => {
+                self.run_mut(host).snapshots.tick_at = Micros::MAX;
+                self.with_transfer(host, |transfer, now, _| transfer.tick(now));
+            }
+            Chore::Made(manifest) => {
+                self.with_transfer(host, |transfer, _, _| transfer.on_made(*manifest))
+            }
+            Chore::Packed(image) => self.with_transfer(host, |transfer, now, _| {
+                transfer.on_stored(now, image, CHUNK_BYTES)
+            }),
+            Chore::Install { image, outcast } => {
+                self.with_transfer(host, |transfer, _, _| transfer.on_finished(image));
+                if !self
+                    .images
+                    .get(&image)
+                    .cloned()
+                    .is_some_and(|copy| self.install(host, &copy, outcast))
+                {
+                    self.count("snapshot: refused");
+                    self.notify(host, Event::SnapshotFailed);
+                }
+            }
+        }
+    }
+
+    /// Makes one call, carries out what follows from it, and schedules the next tick.
+    fn with_transfer(&mut self, host: Host, call: impl FnOnce(&mut Transfer, Micros, &Ledger)) {
+        let steady = self.clocks(host).steady;
+        let machine = &mut self.machines[host];
+        let (Some(run), Some(disk)) = (&mut machine.run, &machine.disk) else { return };
+        call(&mut run.snapshots.transfer, steady, &disk.ledger);
+        while let Some(output) = self.run_mut(host).snapshots.transfer.poll() {
+            self.carry_out(host, steady, output);
+        }
+        let snapshots = &mut self.run_mut(host).snapshots;
+        let due = snapshots.transfer.deadline().map(|due| due.max(steady + 1));
+        if let Some(due) = due.filter(|due| *due < snapshots.tick_at) {
+            snapshots.tick_at = due;
+            self.later(host, due - steady, Step::Snapshots(Chore::Tick(due)));
+        }
+    }
+
+    fn carry_out(&mut self, host: Host, now: Micros, output: Output) {
+        match output {
+            Output::Send(to, message) => self.carry(host, to, &message),
+            Output::SendChunk { to, image, index } => {
+                let damaged = self.rng.u8(..100) == 0;
+                let data = if damaged { Bytes::new() } else { chunk(image, index) };
+                self.carry(host, to, &Message::Chunk { image, index, data });
+            }
+            Output::Make(image) => self.make_image(host, image),
+            Output::Store { image, index, data } if data == chunk(image, index) => {
+                self.run_mut(host).snapshots.transfer.on_stored(now, image, CHUNK_BYTES);
+            }
+            Output::Store { image, .. } => {
+                self.count("snapshot: damaged chunk");
+                self.run_mut(host).snapshots.transfer.on_bad_chunk(now, image);
+            }
+            Output::LeftOut => {
+                self.run_mut(host).snapshots.outcast = true;
+                self.notify(host, Event::LeftOut);
+            }
+            Output::Install(image) => self.begin_install(host, image),
+            Output::Failed => {
+                trace!(self, 1, host, "got no snapshot");
+                self.count("snapshot: failed");
+                self.notify(host, Event::SnapshotFailed);
+            }
+            Output::Receive(_) | Output::Drop(_) => {}
+        }
+    }
+
+    fn carry(&mut self, host: Host, to: SocketAddr, message: &Message) {
+        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
+        let payload = postcard::to_stdvec(message).expect("a message always encodes").into();
+        self.notify(host, Event::Carry { to, lane, channel: Channel::Transfer, payload });
+    }
+
+    /// Copying takes up to a third of the time set for a snapshot, and so does packing.
+    fn make_image(&mut self, host: Host, id: ImageId) {
+        trace!(self, 1, host, "makes image {id:016x}");
+        let (copy, chunks) = (self.disk(host).clone(), self.rng.u64(1..6));
+        let bytes = chunks * CHUNK_BYTES as u64;
+        let manifest =
+            Manifest { id, ledger: copy.ledger.clone(), db_bytes: bytes, total_bytes: bytes };
+        self.images.insert(id, copy.into());
+        let third = self.settings.transfer / 3;
+        let mut delay = self.rng.u64(..=third);
+        self.later(host, delay, Step::Snapshots(Chore::Made(manifest.into())));
+        for _ in 0..chunks {
+            delay += self.rng.u64(..=third / chunks);
+            self.later(host, delay, Step::Snapshots(Chore::Packed(id)));
+        }
+    }
+
+    fn begin_install(&mut self, host: Host, image: ImageId) {
+        let run = self.run_mut(host);
+        let outcast = run.state == State::Outcast;
+        if run.snapshots.outcast && !outcast {
+            run.snapshots.awaits_outcast = Some(image);
+            return;
+        }
+        let delay = self.rng.u64(..=self.settings.transfer / 3);
+        self.later(host, delay, Step::Snapshots(Chore::Install { image, outcast }));
     }
 
     /// Says whether the snapshot was taken.
-    fn install(&mut self, host: Host, donor: Host, copy: &Disk, outcast: bool) -> bool {
+    fn install(&mut self, host: Host, copy: &Disk, outcast: bool) -> bool {
         let disk = self.disk(host);
         let before = holdings(&disk.tables, End::First);
         match disk.ledger.plan_install(&copy.ledger, disk.member, outcast) {
-            Install::Refuse(reason) => {
-                trace!(self, 1, host, "refuses the snapshot of n{donor}: {reason}");
-                self.count("snapshot: refused");
-                return false;
-            }
             Install::Merge(ledger) => {
-                trace!(self, 1, host, "merges the snapshot of n{donor}");
-                let ours = disk
-                    .ledger
-                    .origins()
-                    .iter()
-                    .any(|(id, held)| copy.ledger.version(*id) < held.version);
+                trace!(self, 1, host, "merges the snapshot of {}", copy.member);
+                let ours = disk.ledger.is_ahead_anywhere(&copy.ledger);
                 self.count(if ours {
                     "snapshot: merged with own changes"
                 } else {
@@ -82,9 +200,16 @@ impl World {
                 self.notify(host, Event::Installed(ledger));
                 self.later(host, 0, Step::Prune);
             }
-            Install::Replace => {
-                trace!(self, 1, host, "is replaced by the snapshot of n{donor}");
+            Install::Replace if outcast => {
+                trace!(self, 1, host, "is replaced by the snapshot of {}", copy.member);
                 self.replace(host, copy);
+            }
+            refusal => {
+                trace!(
+                    self,
+                    1, host, "cannot install the snapshot of {}: {refusal:?}", copy.member
+                );
+                return false;
             }
         }
         self.note_copies(host, &before);
@@ -118,4 +243,8 @@ impl World {
         self.disk_mut(host).stranded = &old.stranded | &left_out;
         self.check_stranded(host, &old);
     }
+}
+
+fn chunk(image: ImageId, index: u64) -> Bytes {
+    (image ^ index).to_le_bytes().to_vec().into()
 }

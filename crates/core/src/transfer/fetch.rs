@@ -134,6 +134,13 @@ impl Fetch {
         matches!(&self.stage, Stage::Asking(contact) if contact.to.address == peer)
     }
 
+    /// Whether this node could be waiting, through other relays, for `asker`. Every such circle has
+    /// a step from a lower address to a higher one, so refusing those steps breaks it.
+    pub fn may_wait_for(&self, now: Micros, asker: SocketAddr) -> bool {
+        let Stage::Asking(contact) = &self.stage else { return false };
+        contact.to.relay && asker < self.site.address && now >= contact.gained_at + ASK_SILENCE
+    }
+
     /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
     /// lowest address goes outside for it, unless another already has.
     fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {

@@ -175,14 +175,18 @@ impl Transfer {
         }
         if ask.relay {
             let pending = matches!(self.presence(), Presence::Looking | Presence::Asking);
+            let circular = self.fetch.as_ref().is_some_and(|fetch| fetch.may_wait_for(now, from));
             return match &mut self.fetched {
+                _ if circular => Message::No,
                 _ if pending => Message::Wait,
                 Some(source) if source.suits(now, &ask) => source.admit(now, from, ask),
                 _ => Message::No,
             };
         }
-        // A member that is still starting gives one too, or a whole fleet might never restart.
-        if self.state == State::Outcast || held.member(self.me).is_none() {
+        // Whoever offers transactions in its summaries gives an image too, or peers could need what
+        // its log has lost: a starting member, a copied disk, or a node that retired itself.
+        let outcast = self.state == State::Outcast && !held.is_retired(self.me);
+        if outcast || held.is_empty() || held.is_closed_out() {
             return Message::No;
         }
         let unfit = |own: &mut Source| !own.suits(now, &ask) && own.feeds_none_but(from);

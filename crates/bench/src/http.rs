@@ -32,10 +32,11 @@ pub(crate) enum Route {
     Migrate,
     Status,
     Health,
+    Digest,
 }
 
 /// In the order of [`Route`].
-const PATHS: [&str; 7] = [
+const PATHS: [&str; 8] = [
     "/v1/transactions",
     "/v1/transactions?strict=true",
     "/v1/queries",
@@ -43,6 +44,7 @@ const PATHS: [&str; 7] = [
     "/v1/migrations",
     "/v1/status",
     "/v1/health",
+    "/v1/digest",
 ];
 
 pub(crate) struct Reply {
@@ -88,7 +90,7 @@ impl Endpoint {
     pub async fn open(&self, route: Route, body: Bytes) -> Result<Response<Incoming>> {
         let mut request = Request::new(Full::new(body));
         *request.uri_mut() = self.uris[route as usize].clone();
-        if !matches!(route, Route::Status | Route::Health) {
+        if !matches!(route, Route::Status | Route::Health | Route::Digest) {
             *request.method_mut() = Method::POST;
             request
                 .headers_mut()

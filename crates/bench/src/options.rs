@@ -101,6 +101,9 @@ pub struct Options {
     /// Seconds that the nodes get to become identical at the end
     #[arg(long, value_name = "SECS", default_value = "30", value_parser = seconds)]
     pub settle: f64,
+    /// Compare the nodes' own hashes of their tables, where there is too much to download
+    #[arg(long)]
+    pub digests: bool,
 }
 
 impl Options {

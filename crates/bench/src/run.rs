@@ -51,7 +51,10 @@ async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> R
     let (checks, figures) = match options.scenario {
         Scenario::Load => {
             let _bar = progress::stage("Comparing the nodes".into(), None);
-            (vec![check::identical(fleet, settle_deadline(options)).await.0], Figures::default())
+            (
+                vec![check::identical(fleet, options.digests, settle_deadline(options)).await.0],
+                Figures::default(),
+            )
         }
         _ => {
             // A stream that ran twice on the same data would deploy ids that are taken.
@@ -89,7 +92,7 @@ async fn workload(
     drop(bar);
 
     let _bar = progress::stage("Checking the nodes' contents".into(), None);
-    let (identical, since) = check::identical(&run.fleet, deadline).await;
+    let (identical, since) = check::identical(&run.fleet, run.options.digests, deadline).await;
     let sightings = watch.finish().await?;
     let checks = vec![
         check::writes(run, &history),

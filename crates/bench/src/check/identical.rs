@@ -1,4 +1,4 @@
-//! Compares the bytes that each node returns for every table. The nodes' own digests play no part.
+//! Compares the bytes that each node returns for every table or, on request, their own digests.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use meshrow_workload::Table;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Check, Problems};
-use crate::fleet::{Fleet, System};
+use crate::fleet::{Fleet, Member, System};
 use crate::http::{self, Endpoint, Route};
 
 const NODES_AT_ONCE: usize = 8;
@@ -20,10 +22,16 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Scans until the nodes agree or a scan that began after `deadline` finds that they do not.
 /// Also returns when the last scan began.
-pub(crate) async fn identical(fleet: &Arc<Fleet>, deadline: Instant) -> (Check, Instant) {
+pub(crate) async fn identical(
+    fleet: &Arc<Fleet>,
+    digests: bool,
+    deadline: Instant,
+) -> (Check, Instant) {
     loop {
         let began = Instant::now();
-        let check = Check::new("identical", differences(fleet).await);
+        let found =
+            if digests { digest_differences(fleet).await } else { differences(fleet).await };
+        let check = Check::new("identical", found);
         if check.passed || began >= deadline {
             return (check, began);
         }
@@ -44,17 +52,31 @@ async fn differences(fleet: &Arc<Fleet>) -> Result<Problems> {
         };
         let hashes = stream::iter(0..fleet.members.len()).map(scan).buffered(NODES_AT_ONCE);
         let hashes: Vec<u64> = hashes.map(|joined| joined?).try_collect().await?;
-        let mut groups: BTreeMap<u64, Vec<&str>> = BTreeMap::new();
-        for (node, hash) in hashes.into_iter().enumerate() {
-            groups.entry(hash).or_default().push(fleet.name(node));
-        }
-        let mut groups: Vec<_> = groups.into_values().collect();
-        groups.sort_by_key(Vec::len);
-        let usual = groups.pop().unwrap_or_default();
-        let differs = |name| format!("{table} on {name} differs from that on {}", usual[0]);
-        problems.extend(groups.into_iter().flatten().map(differs));
+        problems.extend(odd_ones_out(fleet, table, hashes));
     }
     Ok(problems)
+}
+
+async fn digest_differences(fleet: &Fleet) -> Result<Problems> {
+    let digest = async |member: &Member| {
+        let reply = async { member.http.insist(Route::Digest, Bytes::new()).await?.ok() };
+        reply.await.with_context(|| format!("no digest from {}", member.host.name))
+    };
+    let digests = try_join_all(fleet.members.iter().map(digest)).await?;
+    Ok(odd_ones_out(fleet, "the digest", digests).into_iter().collect())
+}
+
+/// Names the nodes whose hash is not the most common one.
+fn odd_ones_out<T: Ord>(fleet: &Fleet, what: &str, hashes: Vec<T>) -> Vec<String> {
+    let mut groups: BTreeMap<T, Vec<&str>> = BTreeMap::new();
+    for (node, hash) in hashes.into_iter().enumerate() {
+        groups.entry(hash).or_default().push(fleet.name(node));
+    }
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.sort_by_key(Vec::len);
+    let usual = groups.pop().unwrap_or_default();
+    let differs = |name| format!("{what} on {name} differs from that on {}", usual[0]);
+    groups.into_iter().flatten().map(differs).collect()
 }
 
 /// Meshrow promises one order of rows even without `ORDER BY`; Corrosion does not.

@@ -44,6 +44,8 @@ pub enum Code {
     Unconfirmed,
     /// The node did not get the write named by `?after=` in time.
     TokenTimeout,
+    /// A subscription cannot go on from where the client is. Subscribe afresh.
+    StartOver,
     /// The change may or may not take effect.
     UnknownOutcome,
     /// A fault in the node, or a code that this client does not know.
@@ -60,6 +62,7 @@ impl Code {
             Self::NotFound => 404,
             Self::Timeout => 408,
             Self::Constraint | Self::Conflict => 409,
+            Self::StartOver => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
             Self::UnknownOutcome | Self::Internal => 500,

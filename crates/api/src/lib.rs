@@ -20,5 +20,10 @@ pub use write::{MigrationReply, SchemaReply, StatementResult, WriteReply};
 /// Where a node listens for HTTP unless told otherwise.
 pub const DEFAULT_URL: &str = "http://127.0.0.1:7480";
 
+/// The reply header that names a subscription, as in Corrosion.
+pub const QUERY_ID_HEADER: &str = "corro-query-id";
+/// The reply header that is equal for subscriptions to the same statement.
+pub const QUERY_HASH_HEADER: &str = "corro-query-hash";
+
 /// The request header that makes a retried write safe.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

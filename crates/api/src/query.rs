@@ -22,6 +22,12 @@ pub enum QueryEvent {
     },
     /// In a subscription: what happened, to which row, its cells, and the change's id.
     Change(ChangeKind, u64, Vec<Value>, u64),
+    /// In a subscription that asked for it: the changes up to this one make up whole transactions.
+    Boundary {
+        change_id: u64,
+    },
+    /// In a table's updates: whether a changed row now exists, and its key.
+    Notify(ChangeKind, Vec<Value>),
     /// The query failed after the reply began. Nothing follows.
     Error(String),
 }

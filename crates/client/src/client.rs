@@ -9,7 +9,7 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
-use crate::{Error, Rows};
+use crate::{Error, Rows, Subscription};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for what a node answers from memory, and beyond the node's own time limit.
@@ -17,7 +17,7 @@ const PROMPT: Duration = Duration::from_secs(15);
 /// How long to wait for work whose time limit the node chooses.
 const SLOW: Duration = Duration::from_secs(15 * 60);
 
-/// A handle on one node. Clones share its connections. It never retries by itself.
+/// A handle on one node. Clones share its connections. Only a subscription retries by itself.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
@@ -98,6 +98,24 @@ impl Client {
         let request = self.http.post(self.url(&["queries"], &settings)).json(&statement.into());
         let patience = patience(options.timeout);
         Rows::start(Lines::new(self.send(request, patience).await?, patience)).await
+    }
+
+    /// Follows a query's result. It connects at the first [`Subscription::next`].
+    pub fn subscribe(&self, statement: impl Into<Statement>) -> Subscription {
+        Subscription::new(self.clone(), statement.into())
+    }
+
+    /// Opens a subscription's stream, from its start or after a change.
+    pub(crate) async fn listen(
+        &self,
+        statement: &Statement,
+        from: Option<u64>,
+    ) -> Result<Lines, Error> {
+        let settings = [flag("boundaries", true), ("from", from.map(|from| from.to_string()))];
+        let request = self.http.post(self.url(&["subscriptions"], &settings)).json(statement);
+        let response = self.send(request, if from.is_some() { PROMPT } else { SLOW }).await?;
+        // A node repeats its last boundary every few seconds, so a silent one is gone.
+        Ok(Lines::new(response, PROMPT))
     }
 
     /// Runs statements as one transaction.

@@ -22,9 +22,11 @@ mod client;
 mod error;
 mod lines;
 mod rows;
+mod subscription;
 
 pub use client::{Client, QueryOptions, WriteOptions};
 pub use error::Error;
 pub use meshrow_api as api;
 pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
 pub use rows::Rows;
+pub use subscription::{Change, Subscription, Update};

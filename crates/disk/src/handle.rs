@@ -46,6 +46,11 @@ impl Disk {
         &self.shared.db_path
     }
 
+    /// News of every change to the SQLite file, through every reopening.
+    pub fn feed(&self) -> &meshrow_store::Feed {
+        &self.shared.feed
+    }
+
     /// Queues a client's transaction at once, and resolves when it is synced and committed.
     ///
     /// An error other than [`Code::UnknownOutcome`] means that nothing was written. If the future

@@ -17,6 +17,7 @@ use crate::{Error, Notice, Options, Stats, Written};
 pub struct Shared {
     pub db_path: PathBuf,
     pub options: Options,
+    pub feed: meshrow_store::Feed,
     pub queue: Mutex<Queue>,
     /// Signalled when the queue changes.
     pub wake: Condvar,
@@ -48,6 +49,7 @@ impl Shared {
         Self {
             db_path,
             options,
+            feed: Default::default(),
             queue: Mutex::default(),
             wake: Condvar::new(),
             committed: Mutex::default(),

@@ -59,7 +59,8 @@ fn open(dir: &Directory, shared: &Shared, failure: Option<&Error>) -> Result<Rec
 
 /// Runs one origin, until the disk stops, fails, or takes a new identity.
 fn serve(dir: &Directory, shared: &Arc<Shared>, recovered: Recovered) -> Result<(), Error> {
-    let Recovered { replica, member, new_member, warning } = recovered;
+    let Recovered { mut replica, member, new_member, warning } = recovered;
+    replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);

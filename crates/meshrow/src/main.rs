@@ -13,6 +13,7 @@ mod status;
 mod stranded;
 mod target;
 mod verify;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -35,6 +36,8 @@ enum Command {
     Fleet(fleet::Args),
     /// Run a read-only statement and print its rows
     Query(query::Args),
+    /// Show a query's result, and then its changes as they happen
+    Watch(watch::Args),
     /// Run statements as one transaction, or DDL as one schema change
     Exec(exec::Args),
     /// Show the schema, or make it match a file
@@ -58,6 +61,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Node(args) => node::run(args),
         Command::Fleet(args) => fleet::run(args),
         Command::Query(args) => query::run(args),
+        Command::Watch(args) => watch::run(args),
         Command::Exec(args) => exec::run(args),
         Command::Schema(args) => schema::run(args),
         Command::Status(args) => status::run(args),

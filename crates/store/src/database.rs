@@ -17,6 +17,7 @@ use rusqlite::Connection;
 
 use crate::capture::Capture;
 use crate::checkpoint::{Checkpointer, wal_path};
+use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
 use crate::replica::Replica;
@@ -49,6 +50,19 @@ enum Step {
     Unrepeatable,
 }
 
+fn summarise(batch: &[Step]) -> Commit {
+    let mut commit = Commit::default();
+    for step in batch {
+        match step {
+            Step::Rows(_, effects) => commit.effects.push(effects.clone()),
+            Step::Schema(_) => commit.schema = true,
+            Step::Sql(..) => {}
+            Step::Unrepeatable => return Commit::of_anything(),
+        }
+    }
+    commit
+}
+
 /// The one connection that writes. All changes happen between `begin` and `commit`.
 pub struct Database {
     // These hold statements, so they come before the connection and are dropped first.
@@ -62,6 +76,7 @@ pub struct Database {
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
+    feed: Feed,
     saved_markers: u64,
 }
 
@@ -80,6 +95,7 @@ impl Database {
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
+            feed: Feed::default(),
             saved_markers: 0,
         };
         database.reload()?;
@@ -98,7 +114,8 @@ impl Database {
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
         self.capture.detach(&self.conn)?;
         self.conn.execute_batch("PRAGMA synchronous = FULL")?;
-        copy::copy_pages(&other.conn, &mut self.conn, &AtomicBool::new(false))?;
+        let copy = || copy::copy_pages(&other.conn, &mut self.conn, &AtomicBool::new(false));
+        self.feed.around(copy, Commit::of_anything)?;
         self.conn.execute_batch("PRAGMA synchronous = NORMAL")?;
         self.reload()
     }
@@ -127,6 +144,12 @@ impl Database {
         Ok(())
     }
 
+    /// Reports every commit from here on to `feed`, which cannot know what came before.
+    pub fn report_to(&mut self, feed: Feed) {
+        feed.end(Commit::of_anything);
+        self.feed = feed;
+    }
+
     pub fn begin(&mut self) -> Result<()> {
         self.checkpointer.tend(&self.conn)?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
@@ -138,9 +161,9 @@ impl Database {
         if markers != self.saved_markers {
             self.put_meta(MARKERS, &markers.to_le_bytes())?;
         }
-        self.own("COMMIT", &[])?;
+        let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
+        feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.saved_markers = markers;
-        self.batch.clear();
         Ok(())
     }
 

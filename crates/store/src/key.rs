@@ -38,6 +38,18 @@ impl Collation {
     }
 }
 
+/// Bytes that are equal for exactly those keys of `table` that name one row.
+pub fn key_bytes(table: &meshrow_schema::Table, key: &[Value]) -> Vec<u8> {
+    let collations = table.key.iter().map(|part| Collation::named(&part.collation));
+    let mut bytes = Vec::new();
+    encode(
+        table.id,
+        key.iter().zip(collations.map(|it| it.unwrap_or(Collation::Binary))),
+        &mut bytes,
+    );
+    bytes
+}
+
 /// Replaces `out` with the encoding of `key`.
 pub(crate) fn encode<'a>(
     table: TableId,

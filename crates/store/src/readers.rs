@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Digest, Statement};
 use parking_lot::Mutex;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::checkpoint::wal_path;
 use crate::sandbox::{Interrupt, Sandbox};
-use crate::{Result, RowSink, Spool, digest};
+use crate::{Result, RowSink, Spool, digest, policy};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 16;
@@ -65,6 +66,22 @@ impl Readers {
         self.with(digest)
     }
 
+    /// A read-only connection for the caller to keep, and for statements that the sandbox has
+    /// compiled. It guards only against pragmas, which a statement can reach as it runs.
+    pub fn connect(&self) -> Result<Connection> {
+        let mut conn = connect(&self.0.path)?;
+        conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
+            AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
+            _ => Authorization::Allow,
+        }))?;
+        Ok(conn)
+    }
+
+    /// The database's directory.
+    pub fn dir(&self) -> &Path {
+        &self.0.dir
+    }
+
     /// An empty spool that overflows beside the database.
     pub fn spool(&self) -> Spool {
         Spool::new(self.0.dir.clone())
@@ -99,10 +116,14 @@ impl Readers {
     }
 }
 
+fn connect(path: &Path) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    Ok(Connection::open_with_flags(path, flags)?)
+}
+
 impl Reader {
     fn open(path: &Path) -> Result<Self> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let mut conn = Connection::open_with_flags(path, flags)?;
+        let mut conn = connect(path)?;
         Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn })
     }
 }

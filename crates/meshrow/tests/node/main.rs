@@ -2,11 +2,14 @@
 
 mod access;
 mod catch_up;
+mod file;
 mod harness;
 mod limits;
+mod live;
 mod members;
 mod monitoring;
 mod process;
+mod proxy;
 mod restarts;
 mod shapes;
 mod strict;

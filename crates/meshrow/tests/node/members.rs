@@ -81,6 +81,11 @@ fn markers_wait_for_an_absent_member_until_it_is_retired() {
     node.post("/v1/members/n0/retire", "").refused(409, "conflict", "itself");
     assert_eq!(node.post("/v1/members/n2/retire", "").ok()["name"], "n2");
     eventually("the marker goes", || node.status()["markers"] == 0);
+
+    fleet.start("n2").unwrap();
+    eventually("it is a member again", || node.members().len() == 3);
+    fleet.converge();
+    assert_eq!(fleet.n(2).count(), 0);
 }
 
 #[test]

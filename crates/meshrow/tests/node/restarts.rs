@@ -6,7 +6,7 @@ use std::thread;
 use meshrow_fleet::Verb;
 use serde_json::json;
 
-use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 
 /// Inserts pairs of rows that sum to zero until told to stop, and returns the acknowledged ids.
 fn write_pairs(node: &Http, next: &AtomicU64, acked: &AtomicU64, stop: &AtomicBool) -> Vec<u64> {
@@ -35,15 +35,6 @@ fn watch_pairs(node: &Http, stop: &AtomicBool) {
             highest = row[0].as_u64().unwrap();
         }
         thread::sleep(std::time::Duration::from_millis(5));
-    }
-}
-
-/// Ends the threads of a scope even if the test fails inside it.
-struct StopOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for StopOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Relaxed);
     }
 }
 

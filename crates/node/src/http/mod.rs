@@ -2,6 +2,7 @@
 
 mod body;
 mod guard;
+mod live;
 mod metrics;
 mod ndjson;
 mod page;

@@ -50,6 +50,10 @@ impl<'a> Params<'a> {
         })
     }
 
+    pub fn number(&self, name: &str) -> Result<Option<u64>, ApiError> {
+        self.get(name, "a whole number", |text| text.parse().ok())
+    }
+
     /// Zero asks for as long as the node allows.
     pub fn timeout(&self) -> Result<Option<Duration>, ApiError> {
         self.get("timeout", "a number of seconds", |text| {

@@ -7,6 +7,8 @@ use axum::response::{IntoResponse, Response};
 use meshrow_api::ApiError;
 use serde::Serialize;
 
+pub(super) const NDJSON: &str = "application/x-ndjson";
+
 /// What a route returns.
 pub(super) type Reply = Result<Response, Failure>;
 

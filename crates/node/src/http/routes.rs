@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
 
 use super::body::{Budget, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
+use super::live;
 use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
@@ -16,9 +17,9 @@ use super::{metrics, page};
 use crate::{Node, ReadOptions, WriteOptions};
 
 #[derive(Clone)]
-struct App {
-    node: Node,
-    bodies: Budget,
+pub(super) struct App {
+    pub node: Node,
+    pub bodies: Budget,
 }
 
 pub(super) fn router(node: Node) -> Router {
@@ -28,6 +29,9 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/transactions", post(async |State(app), r| reply::of_write(write(app, r).await)))
         .route("/v1/migrations", post(async |State(app), r| reply::of_write(migrate(app, r).await)))
         .route("/v1/queries", post(query))
+        .route("/v1/subscriptions", post(live::subscribe))
+        .route("/v1/subscriptions/{id}", get(live::resume))
+        .route("/v1/updates/{table}", post(live::updates))
         .route("/v1/schema", get(schema))
         .route("/v1/health", get(health))
         .route("/v1/status", get(status))
@@ -83,7 +87,7 @@ async fn query(State(app): State<App>, request: Request) -> Reply {
     let params = Params::of(&head.uri, &["after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     let lines = app.node.query(statement, &options, Lines::new).await?;
-    Ok(reply::with_type("application/x-ndjson", lines.finish()?))
+    Ok(reply::with_type(reply::NDJSON, lines.finish()?))
 }
 
 async fn schema(State(app): State<App>) -> Reply {

@@ -1,6 +1,7 @@
 //! The handle through which every client interface uses a node.
 
 mod decree;
+mod live;
 mod pace;
 mod read;
 mod status;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Health};
 use meshrow_disk::Disk;
+use meshrow_live::Live;
 use meshrow_net::Transport;
 use meshrow_store::Readers;
 use parking_lot::RwLock;
@@ -37,6 +39,7 @@ struct Shared {
     gate: watch::Sender<Gate>,
     disk: Disk,
     readers: RwLock<Readers>,
+    live: Live,
     engine: Link,
     transport: Transport,
     reads: read::Reads,
@@ -53,6 +56,7 @@ impl Node {
             started: Instant::now(),
             gate: watch::Sender::default(),
             readers: RwLock::new(Readers::open(disk.db_path())),
+            live: Live::new(Readers::open(disk.db_path()), disk.feed().clone()),
             disk,
             engine,
             transport,
@@ -96,6 +100,10 @@ impl Node {
                 );
             }
         });
+        let admits_reads = self.0.gate.borrow().admits_reads();
+        if !admits_reads {
+            self.0.live.end_all(&self.not_ready().error);
+        }
     }
 
     /// Takes the engine's word on whether it has heard no peer, and whether it is falling behind.

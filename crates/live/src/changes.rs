@@ -1,0 +1,67 @@
+//! The keys that changed between two of a lane's snapshots.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use meshrow_core::rows::{EffectReader, TableId, Value};
+use meshrow_schema::Catalog;
+use meshrow_store::{Commit, key_bytes};
+
+/// The memory for changed keys. Past it, only the table is noted.
+const KEYS_BYTES: usize = 32 << 20;
+/// About what a noted key costs besides its two spellings.
+const KEY_OVERHEAD: usize = 160;
+
+/// Keys, under the one spelling that all equal keys share.
+pub type Keys = BTreeMap<Vec<u8>, Vec<Value>>;
+
+#[derive(Default)]
+pub struct Changes {
+    /// `None` for a table with too many to list.
+    pub tables: HashMap<TableId, Option<Keys>>,
+    pub schema: bool,
+    pub anything: bool,
+    bytes: usize,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty() && !self.schema && !self.anything
+    }
+
+    /// Notes the changes to the tables that are `wanted`. A table's key never changes, so an older
+    /// catalog serves.
+    pub fn add(
+        &mut self,
+        commits: &[Arc<Commit>],
+        catalog: &Catalog,
+        wanted: impl Fn(TableId) -> bool,
+    ) {
+        for commit in commits {
+            self.schema |= commit.schema;
+            self.anything |= commit.anything;
+            for effects in &commit.effects {
+                let mut reader = EffectReader::new(effects);
+                // The writer has applied these, so they decode.
+                while let Ok(Some(effect)) = reader.read() {
+                    if wanted(effect.table) {
+                        self.add_key(catalog, effect.table, &effect.key);
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_key(&mut self, catalog: &Catalog, id: TableId, key: &[Value]) {
+        let listed = self.tables.entry(id).or_insert_with(|| Some(Keys::new()));
+        match (listed.as_mut(), catalog.table_by_id(id)) {
+            (Some(keys), Some(table)) if self.bytes < KEYS_BYTES => {
+                keys.entry(key_bytes(table, key)).or_insert_with_key(|spelling| {
+                    self.bytes += 2 * spelling.len() + KEY_OVERHEAD;
+                    key.to_vec()
+                });
+            }
+            _ => *listed = None,
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Live queries: streams of the changes to any `SELECT`'s result.
+//!
+//! The writer tells the [`Feed`] of each commit. A *lane* is a thread that takes a snapshot of the
+//! database, learns from the feed exactly which keys changed since its last one, and brings its
+//! subscriptions up to date. Light subscriptions share one lane, and a heavy one gets its own, so
+//! it delays no other. Each keeps its last result, runs its query again where a change may have
+//! reached it, and appends the difference to a bounded log that any number of listeners follow.
+//!
+//! The query's own text always decides the rows. The `plan` module only works out which changes
+//! cannot matter, and where it cannot tell, the whole query runs again.
+
+mod changes;
+mod error;
+mod lane;
+mod lines;
+mod plan;
+mod query;
+mod result;
+mod stream;
+mod subscription;
+mod view;
+mod watches;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_schema::lexer;
+use meshrow_store::{Collected, Feed, Readers};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::lane::Lanes;
+use crate::stream::Stream;
+pub use crate::stream::{Id, Listener, Start};
+use crate::subscription::{Subscription, Topic};
+
+const MAX_SUBSCRIPTIONS: usize = 10_000;
+/// A subscription's statement and parameters, which stay in memory with it.
+const MAX_STATEMENT_BYTES: usize = 256 << 10;
+
+/// A node's subscriptions. Clones share them.
+#[derive(Clone)]
+pub struct Live(Arc<Shared>);
+
+struct Shared {
+    readers: Readers,
+    feed: Feed,
+    lanes: Lanes,
+    streams: Mutex<Streams>,
+}
+
+#[derive(Default)]
+struct Streams {
+    by_id: HashMap<Id, Arc<Stream>>,
+    /// Clients that ask for the same thing share one subscription.
+    by_topic: HashMap<u128, Arc<Stream>>,
+}
+
+impl Live {
+    /// Follows the database that `readers` read. Its writer must report every commit to `feed`.
+    pub fn new(readers: Readers, feed: Feed) -> Self {
+        Self(Arc::new(Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() }))
+    }
+
+    /// Listens to a query, and starts following it if nobody does yet.
+    pub async fn subscribe(&self, query: Checked, start: Start) -> Result<Listener, ApiError> {
+        self.listen(query.hash, Topic::Query(query.statement), start).await
+    }
+
+    /// Listens to the keys of a table's changed rows, from now on.
+    pub async fn updates(&self, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
+        let start = Start { boundaries, skip_rows: true, from: None };
+        let hash = !xxh3_128(table.to_ascii_lowercase().as_bytes());
+        self.listen(hash, Topic::Updates(table.to_owned()), start).await
+    }
+
+    /// Listens to a subscription by its id.
+    pub async fn resume(&self, id: &str, start: Start) -> Result<Listener, ApiError> {
+        let listener = {
+            let streams = self.0.streams.lock();
+            let stream = id.parse().ok().and_then(|id| streams.by_id.get(&id));
+            let unknown = format!("start over: this node has no subscription {id:?}");
+            stream.ok_or_else(|| ApiError::new(Code::NotFound, unknown))?.listener(start)
+        };
+        listener.begin(&self.0.feed).await
+    }
+
+    /// Ends every subscription, and tells its listeners to start over for this reason.
+    pub fn end_all(&self, reason: &str) {
+        let streams = std::mem::take(&mut *self.0.streams.lock());
+        streams.by_id.values().for_each(|stream| stream.end(error::start_over(reason)));
+        self.0.feed.call();
+    }
+
+    /// How many subscriptions are being followed.
+    pub fn count(&self) -> usize {
+        self.0.streams.lock().by_id.len()
+    }
+
+    async fn listen(&self, hash: u128, topic: Topic, start: Start) -> Result<Listener, ApiError> {
+        let (listener, fresh) = {
+            let mut streams = self.0.streams.lock();
+            match streams.by_topic.get(&hash) {
+                Some(stream) => (stream.listener(start), None),
+                None => {
+                    let stream = streams.add(hash, start)?;
+                    (stream.listener(start), Some(Subscription::new(stream, topic)))
+                }
+            }
+        };
+        if let Some(subscription) = fresh {
+            lane::admit(&self.0, subscription);
+        }
+        listener.begin(&self.0.feed).await
+    }
+}
+
+/// A statement that a client may subscribe to.
+pub struct Checked {
+    statement: Statement,
+    hash: u128,
+}
+
+impl Checked {
+    /// Refuses what a client may not subscribe to. It blocks while the statement compiles.
+    pub fn new(statement: Statement, readers: &Readers) -> Result<Self, ApiError> {
+        let text = serde_json::to_vec(&statement).map_err(error::internal)?;
+        if text.len() > MAX_STATEMENT_BYTES {
+            let limit = MAX_STATEMENT_BYTES >> 10;
+            let message = format!("a subscription's statement is over the limit of {limit} KiB");
+            return Err(ApiError::new(Code::TooLarge, message));
+        }
+        let tokens = lexer::tokenize(&statement.sql);
+        let first = tokens.iter().find(|token| !token.is(";"));
+        let Some(first) = first.filter(|token| token.is_any(&["SELECT", "WITH", "VALUES"])) else {
+            return Err(ApiError::new(Code::BadSql, "only a SELECT can be subscribed to"));
+        };
+        // The sandbox judges the statement and its parameters without running it.
+        let sql = statement.sql[first.offset..].to_owned();
+        let explain = Statement { sql: format!("EXPLAIN {sql}"), params: statement.params };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        readers.query(&explain, deadline, None, &mut Collected::with_limit(usize::MAX))?;
+        Ok(Self { statement: Statement { sql, ..explain }, hash: xxh3_128(&text) })
+    }
+}
+
+impl Streams {
+    fn add(&mut self, hash: u128, start: Start) -> Result<Arc<Stream>, ApiError> {
+        if start.from.is_some() {
+            return Err(error::start_over("this node is not following that query"));
+        }
+        if self.by_id.len() >= MAX_SUBSCRIPTIONS {
+            let message = format!("this node has {MAX_SUBSCRIPTIONS} subscriptions already");
+            return Err(ApiError::new(Code::Overloaded, message));
+        }
+        let stream = Arc::new(Stream::new(hash));
+        self.by_id.insert(stream.id, stream.clone());
+        self.by_topic.insert(hash, stream.clone());
+        Ok(stream)
+    }
+
+    /// Forgets a stream, so that the next client to ask for its topic starts a new one.
+    fn end(&mut self, stream: &Stream, error: ApiError) {
+        if self.by_id.remove(&stream.id).is_some() {
+            self.by_topic.remove(&stream.hash);
+        }
+        stream.end(error);
+    }
+}

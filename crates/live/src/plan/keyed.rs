@@ -1,0 +1,163 @@
+//! For a query whose equalities pin every table down to a few rows: which rows those are.
+//!
+//! The result depends on those rows alone, whatever the query does with them. It can change only
+//! when one of them does, or when another row comes to meet the same equalities.
+
+use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_schema::lexer::tokenize;
+use meshrow_schema::{Catalog, Column, Table};
+use meshrow_store::key_bytes;
+
+use super::equalities::{Equality, Operand};
+use super::select::Select;
+use super::select_matching;
+use crate::error::{Result, Stop};
+use crate::view::View;
+use crate::watches::{Watched, key_mark, value_mark};
+
+/// Rows and lookups in one table, past which watching them one by one is not worth it.
+const MOST: usize = 256;
+
+/// One lookup for each table, each after the one that gives it its values.
+pub struct Keyed(Vec<Lookup>);
+
+struct Lookup {
+    source: usize,
+    table: TableId,
+    columns: Vec<ColumnId>,
+    inputs: Vec<Input>,
+    /// The earlier lookup whose rows give the values of [`Input::Cell`].
+    parent: Option<usize>,
+    /// Gives the key and then the `outputs` of the rows whose `columns` equal its parameters.
+    sql: String,
+    outputs: Vec<ColumnId>,
+}
+
+enum Input {
+    Values(Vec<Value>),
+    Cell(usize),
+}
+
+impl Keyed {
+    pub fn plan(select: &Select, equalities: &[Equality], catalog: &Catalog) -> Option<Self> {
+        let mut lookups: Vec<Lookup> = Vec::new();
+        while lookups.len() < select.sources.len() {
+            let open = (0..select.sources.len()).rev();
+            let open = open.filter(|source| lookups.iter().all(|done| done.source != *source));
+            let parents = || (0..lookups.len()).map(Some).chain([None]);
+            let candidates = open.flat_map(|source| parents().map(move |parent| (source, parent)));
+            let candidates = candidates.filter_map(|(source, parent)| {
+                Lookup::plan(select, equalities, source, parent.map(|at| (at, &lookups[at])))
+            });
+            let best = candidates.max_by_key(|lookup| {
+                let table = select.sources[lookup.source].table;
+                let columns = lookup.columns.iter().filter_map(|id| table.column_by_id(*id));
+                (
+                    columns.map(|column| is_indexed(catalog, table, column)).max(),
+                    lookup.columns.len(),
+                )
+            })?;
+            lookups.push(best);
+        }
+        Some(Self(lookups))
+    }
+
+    /// What to watch for, as of this snapshot. Too much gives [`Stop::OverBudget`].
+    pub fn watch(&self, view: &View, watched: &mut Watched) -> Result<()> {
+        let mut found: Vec<Vec<Vec<Value>>> = Vec::new();
+        for lookup in &self.0 {
+            let table = view.catalog.table_by_id(lookup.table).ok_or(Stop::OverBudget)?;
+            let mut rows = Vec::new();
+            let parents = lookup.parent.map_or(&[Vec::new()][..], |at| &found[at]).to_vec();
+            for values in lookup.tuples(&parents)? {
+                watched.marks.push(value_mark(table.id, &values));
+                rows.extend(view.rows(&lookup.sql, &values, MOST - rows.len())?);
+            }
+            let keys = rows.iter().map(|row| key_bytes(table, &row[..table.key.len()]));
+            watched.marks.extend(keys.map(|key| key_mark(&key)));
+            watched.probes.push((table.id, lookup.columns.clone()));
+            found.push(rows);
+        }
+        Ok(())
+    }
+}
+
+impl Lookup {
+    fn plan(
+        select: &Select,
+        equalities: &[Equality],
+        source: usize,
+        parent: Option<(usize, &Lookup)>,
+    ) -> Option<Self> {
+        let table = select.sources[source].table;
+        let mut terms: Vec<(&Column, Input)> = Vec::new();
+        let mut outputs = Vec::new();
+        for Equality { place, operand } in equalities {
+            match operand {
+                Operand::Column(other) if other.source == source => outputs.push(other.column),
+                _ if place.source != source => {}
+                Operand::Values(values) => {
+                    terms.push((place.column, Input::Values(values.clone())))
+                }
+                Operand::Column(other) => {
+                    if let Some((_, parent)) = parent.filter(|(_, it)| it.source == other.source) {
+                        let output = parent.outputs.iter().position(|id| *id == other.column.id)?;
+                        let cell = select.sources[parent.source].table.key.len() + output;
+                        terms.push((place.column, Input::Cell(cell)));
+                    }
+                }
+            }
+        }
+        let linked = terms.iter().any(|(_, input)| matches!(input, Input::Cell(_)));
+        if terms.is_empty() || linked != parent.is_some() {
+            return None;
+        }
+        terms.sort_by_key(|(column, _)| column.id);
+        let (columns, inputs): (Vec<_>, _) = terms.into_iter().unzip();
+        Some(Self {
+            source,
+            table: table.id,
+            sql: select_matching(table, &outputs, &columns),
+            columns: columns.iter().map(|column| column.id).collect(),
+            outputs: outputs.iter().map(|column| column.id).collect(),
+            inputs,
+            parent: parent.map(|(at, _)| at),
+        })
+    }
+
+    /// Every combination of values to look up.
+    fn tuples(&self, parents: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        let mut all = Vec::new();
+        for parent in parents {
+            let mut tuples = vec![Vec::new()];
+            for input in &self.inputs {
+                let choices = match input {
+                    Input::Values(values) => &values[..],
+                    Input::Cell(at) => &parent[*at..=*at],
+                };
+                if all.len() + tuples.len() * choices.len() > MOST {
+                    return Err(Stop::OverBudget);
+                }
+                let longer = tuples.iter().flat_map(|tuple: &Vec<Value>| {
+                    choices.iter().map(|value| tuple.iter().chain([value]).cloned().collect())
+                });
+                tuples = longer.collect();
+            }
+            all.extend(tuples);
+        }
+        all.sort();
+        all.dedup();
+        Ok(all)
+    }
+}
+
+/// Whether the key or an index starts with the column.
+fn is_indexed(catalog: &Catalog, table: &Table, column: &Column) -> bool {
+    let mut indexes =
+        catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&table.name));
+    table.key[0].column == column.id
+        || indexes.any(|index| {
+            let first = tokenize(&index.sql).into_iter().skip_while(|token| !token.is("(")).nth(1);
+            first.is_some_and(|token| token.unquoted().eq_ignore_ascii_case(&column.name))
+        })
+}

@@ -1,0 +1,100 @@
+//! What the words of any statement show: its parameters, and what it may read.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use meshrow_api::{self as api, Params};
+use meshrow_core::rows::{TableId, Value};
+use meshrow_schema::Catalog;
+use meshrow_schema::lexer::{Kind, Token, closing, items, tokenize};
+
+/// A statement's parameters, numbered as SQLite does.
+pub struct Parameters {
+    pub values: Vec<Value>,
+    /// By the offset of each one's token.
+    indexes: HashMap<usize, usize>,
+}
+
+impl Parameters {
+    pub fn of(tokens: &[Token], params: &Params) -> Self {
+        let (mut names, mut indexes) = (Vec::<&str>::new(), HashMap::new());
+        for token in tokens.iter().filter(|token| token.kind == Kind::Parameter) {
+            let index = match token.text.strip_prefix('?') {
+                Some(digits) => digits.parse().ok().and_then(|n: usize| n.checked_sub(1)),
+                None => names.iter().position(|name| *name == token.text),
+            };
+            let index = index.unwrap_or(names.len());
+            names.resize(names.len().max(index + 1), "");
+            if names[index].is_empty() {
+                names[index] = token.text;
+            }
+            indexes.insert(token.offset, index);
+        }
+        let given = names.iter().enumerate().map(|(index, name)| match params {
+            Params::Positional(values) => values.get(index),
+            Params::Named(values) => values.get(*name).or_else(|| values.get(name.get(1..)?)),
+        });
+        Self { values: given.map(|value| value.map_or(Value::Null, stored)).collect(), indexes }
+    }
+
+    pub fn at(&self, token: &Token) -> Option<&Value> {
+        self.values.get(*self.indexes.get(&token.offset)?)
+    }
+}
+
+fn stored(value: &api::Value) -> Value {
+    match value {
+        api::Value::Null => Value::Null,
+        api::Value::Integer(number) => Value::Integer(*number),
+        api::Value::Real(number) => Value::Real(*number),
+        api::Value::Text(text) => Value::Text(text.clone().into()),
+        api::Value::Blob(bytes) => Value::Blob(bytes.clone()),
+    }
+}
+
+/// All that a result may depend on.
+#[derive(Default)]
+pub struct Inputs {
+    /// Every table that is named anywhere. SQLite's authorizer would be more exact, but it misses a
+    /// table that is read only through `USING`.
+    pub tables: BTreeSet<TableId>,
+    /// The result may change by itself, with the clock or by chance.
+    pub volatile: bool,
+}
+
+impl Inputs {
+    pub fn of(sql: &str, params: &Parameters, catalog: &Catalog) -> Self {
+        let now = |value: &Value| matches!(value, Value::Text(text) if means_now(text));
+        let mut inputs = Self { volatile: params.values.iter().any(now), ..Self::default() };
+        let (mut texts, mut views) = (vec![sql], HashSet::new());
+        while let Some(text) = texts.pop() {
+            let tokens = tokenize(text);
+            for (at, token) in tokens.iter().enumerate() {
+                let name = token.unquoted();
+                inputs.volatile |= is_volatile(&tokens, at, &name.to_ascii_lowercase());
+                inputs.tables.extend(catalog.table(&name).map(|table| table.id));
+                let view = catalog.views.iter().find(|view| view.name.eq_ignore_ascii_case(&name));
+                texts.extend(view.filter(|view| views.insert(&view.name)).map(|view| &*view.sql));
+            }
+        }
+        inputs
+    }
+}
+
+fn means_now(text: &[u8]) -> bool {
+    ["now", "subsec", "subsecond"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(text))
+}
+
+fn is_volatile(tokens: &[Token], at: usize, name: &str) -> bool {
+    let arguments = || {
+        tokens.get(at + 1).filter(|token| token.is("("))?;
+        let list = &tokens[at + 2..closing(tokens, at + 1)?];
+        Some(if list.is_empty() { 0 } else { items(list).len() })
+    };
+    match name {
+        "current_date" | "current_time" | "current_timestamp" => true,
+        "random" | "randomblob" => arguments().is_some(),
+        "date" | "time" | "datetime" | "julianday" | "unixepoch" => arguments() == Some(0),
+        "strftime" => arguments() == Some(1),
+        _ => tokens[at].kind != Kind::Word && means_now(name.as_bytes()),
+    }
+}

@@ -1,0 +1,141 @@
+//! A lane's connection to the database, and the limit on its work.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use meshrow_core::rows::Value;
+use meshrow_schema::{Catalog, Table, quote};
+use meshrow_store::Readers;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Row};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::error::{Result, Stop, storage};
+
+const CACHED_STATEMENTS: usize = 512;
+/// SQLite's instructions between looks at the clock.
+const PROGRESS_STEPS: i32 = 500;
+
+pub struct View {
+    pub conn: Connection,
+    pub catalog: Catalog,
+    pub readers: Readers,
+    /// The thread's CPU time, in microseconds, at which statements stop. Unlike wall time, it
+    /// does not run on while the machine is busy with something else.
+    limit: Arc<AtomicU64>,
+}
+
+/// The CPU time that this thread has used.
+pub fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+fn is_past(limit: &AtomicU64) -> bool {
+    cpu_time().as_micros() as u64 > limit.load(Relaxed)
+}
+
+impl View {
+    pub fn open(readers: &Readers) -> Result<Self> {
+        let mut conn = readers.connect().map_err(storage)?;
+        conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
+        let limit = Arc::new(AtomicU64::new(u64::MAX));
+        let shared = limit.clone();
+        conn.progress_handler(PROGRESS_STEPS, Some(move || is_past(&shared)))?;
+        Ok(Self { conn, catalog: Catalog::default(), readers: readers.clone(), limit })
+    }
+
+    /// Fixes what every read sees, until [`View::release`].
+    pub fn snapshot(&self) -> Result<()> {
+        self.release()?;
+        self.conn.prepare_cached("BEGIN")?.execute([])?;
+        self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1")?.exists([])?;
+        Ok(())
+    }
+
+    pub fn release(&self) -> Result<()> {
+        if !self.conn.is_autocommit() {
+            self.conn.prepare_cached("COMMIT")?.execute([])?;
+        }
+        Ok(())
+    }
+
+    pub fn load_catalog(&mut self) -> Result<()> {
+        self.catalog = Catalog::load(&self.conn).map_err(storage)?;
+        Ok(())
+    }
+
+    /// Runs `work` with at most this much CPU time, and no more than any enclosing limit leaves.
+    pub fn within<T>(&self, budget: Duration, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let outer = self.limit.fetch_min((cpu_time() + budget).as_micros() as u64, Relaxed);
+        let result = work();
+        self.limit.store(outer, Relaxed);
+        result
+    }
+
+    /// Visits a statement's rows. Parameters that it does not have are skipped.
+    pub fn each<'v>(
+        &self,
+        sql: &str,
+        params: impl IntoIterator<Item = &'v Value>,
+        mut visit: impl FnMut(&Row<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut statement = self.conn.prepare_cached(sql)?;
+        for (index, value) in (1..=statement.parameter_count()).zip(params) {
+            statement.raw_bind_parameter(index, bound(value))?;
+        }
+        let mut rows = statement.raw_query();
+        while let Some(row) = rows.next()? {
+            visit(row)?;
+        }
+        Ok(())
+    }
+
+    /// The rows of a statement, unless there are more than `most`.
+    pub fn rows(&self, sql: &str, params: &[Value], most: usize) -> Result<Vec<Vec<Value>>> {
+        let mut rows = Vec::new();
+        self.each(sql, params, |row| {
+            if rows.len() == most {
+                return Err(Stop::OverBudget);
+            }
+            rows.push(values(row, 0..row.as_ref().column_count()));
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+}
+
+/// A statement that gives `columns` of the row whose key is its parameters.
+pub fn select_by_key(table: &Table, columns: &str) -> String {
+    format!("SELECT {columns} FROM {} t WHERE {}", quote(&table.name), key_condition(table, "t", 0))
+}
+
+/// Matches the key of `alias` with the parameters that follow the first `skipped`.
+pub fn key_condition(table: &Table, alias: &str, skipped: usize) -> String {
+    let parts = table.key_columns().zip(&table.key).zip(skipped + 1..);
+    let parts = parts.map(|((column, part), number)| {
+        format!("{alias}.{} = ?{number} COLLATE {}", quote(&column.name), part.collation)
+    });
+    parts.collect::<Vec<_>>().join(" AND ")
+}
+
+pub fn values(row: &Row<'_>, columns: std::ops::Range<usize>) -> Vec<Value> {
+    let value = |index| match row.get_ref_unwrap(index) {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(number) => Value::Integer(number),
+        ValueRef::Real(number) => Value::Real(number),
+        ValueRef::Text(bytes) => Value::Text(bytes.to_vec()),
+        ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
+    };
+    columns.map(value).collect()
+}
+
+pub fn bound(value: &Value) -> ValueRef<'_> {
+    match value {
+        Value::Null => ValueRef::Null,
+        Value::Integer(number) => ValueRef::Integer(*number),
+        Value::Real(number) => ValueRef::Real(*number),
+        Value::Text(bytes) => ValueRef::Text(bytes),
+        Value::Blob(bytes) => ValueRef::Blob(bytes),
+    }
+}

@@ -1,0 +1,151 @@
+//! Finds the subscriptions that a change may reach, without looking at the others.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::Hash;
+
+use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_schema::{Table, quote};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::changes::{Changes, Keys};
+use crate::error::Result;
+use crate::view::{View, select_by_key};
+
+/// A subscription's number in its lane.
+pub type Slot = u64;
+
+/// What one subscription waits for.
+#[derive(Clone, Default, PartialEq)]
+pub struct Watched {
+    pub tables: Vec<TableId>,
+    /// Any change to the tables matters. Otherwise only one that has one of the `marks` does.
+    pub wide: bool,
+    pub marks: Vec<u64>,
+    /// The columns whose values in a changed row give a [`value_mark`].
+    pub probes: Vec<(TableId, Vec<ColumnId>)>,
+}
+
+/// Marks the row with this key, as spelt by `key_bytes`.
+pub fn key_mark(key: &[u8]) -> u64 {
+    xxh3_64(key)
+}
+
+/// Marks rows with these values. Values that any collation finds equal have one mark.
+pub fn value_mark(table: TableId, values: &[Value]) -> u64 {
+    values.iter().fold(u64::from(table), |mark, value| {
+        let number = |number: f64| xxh3_64_with_seed(&(number + 0.0).to_le_bytes(), mark);
+        match value {
+            Value::Null => mark,
+            Value::Integer(integer) => number(*integer as f64),
+            Value::Real(real) => number(*real),
+            Value::Text(text) => {
+                let text = text.split(|byte| *byte == 0).next().unwrap_or_default();
+                xxh3_64_with_seed(&text.trim_ascii_end().to_ascii_lowercase(), mark)
+            }
+            Value::Blob(bytes) => xxh3_64_with_seed(bytes, mark),
+        }
+    })
+}
+
+/// Slots by key, with no key left empty.
+struct Index<K>(HashMap<K, BTreeSet<Slot>>);
+
+impl<K> Default for Index<K> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<K: Hash + Eq + Clone> Index<K> {
+    fn set(&mut self, keys: &[K], slot: Slot, present: bool) {
+        for key in keys {
+            let slots = self.0.entry(key.clone()).or_default();
+            if present {
+                slots.insert(slot);
+            } else {
+                slots.remove(&slot);
+            }
+            if slots.is_empty() {
+                self.0.remove(key);
+            }
+        }
+    }
+
+    fn get(&self, key: &K) -> impl Iterator<Item = &Slot> + use<'_, K> {
+        self.0.get(key).into_iter().flatten()
+    }
+}
+
+#[derive(Default)]
+pub struct Watches {
+    all: BTreeMap<Slot, Watched>,
+    tables: Index<TableId>,
+    wide: Index<TableId>,
+    marks: Index<u64>,
+    probes: Index<(TableId, Vec<ColumnId>)>,
+}
+
+impl Watches {
+    /// Replaces what a subscription waits for.
+    pub fn set(&mut self, slot: Slot, watched: Option<&Watched>) {
+        if self.all.get(&slot) == watched {
+            return;
+        }
+        let old = self.all.remove(&slot);
+        for (watched, present) in [(old.as_ref(), false), (watched, true)] {
+            let Some(Watched { tables, wide, marks, probes }) = watched else { continue };
+            self.tables.set(tables, slot, present);
+            self.wide.set(if *wide { tables } else { &[] }, slot, present);
+            self.marks.set(marks, slot, present);
+            self.probes.set(probes, slot, present);
+        }
+        self.all.extend(watched.map(|watched| (slot, watched.clone())));
+    }
+
+    pub fn wants(&self, table: TableId) -> bool {
+        self.tables.0.contains_key(&table)
+    }
+
+    pub fn reached(&self, changes: &Changes, view: &View) -> Result<BTreeSet<Slot>> {
+        let mut reached = BTreeSet::new();
+        for (id, keys) in &changes.tables {
+            match (keys, view.catalog.table_by_id(*id)) {
+                (Some(keys), Some(table)) => {
+                    reached.extend(self.wide.get(id));
+                    reached.extend(keys.keys().flat_map(|key| self.marks.get(&key_mark(key))));
+                    for (_, columns) in self.probes.0.keys().filter(|probe| probe.0 == *id) {
+                        probe(view, table, columns, keys, |mark| {
+                            reached.extend(self.marks.get(&mark))
+                        })?;
+                    }
+                }
+                _ => reached.extend(self.tables.get(id)),
+            }
+        }
+        Ok(reached)
+    }
+}
+
+/// Gives the mark of each changed row's values in `columns`, from its key alone if it can.
+fn probe(
+    view: &View,
+    table: &Table,
+    columns: &[ColumnId],
+    keys: &Keys,
+    mut found: impl FnMut(u64),
+) -> Result<()> {
+    let part = |id: &ColumnId| table.key.iter().position(|part| part.column == *id);
+    if let Some(parts) = columns.iter().map(part).collect::<Option<Vec<_>>>() {
+        for key in keys.values() {
+            let values: Vec<_> = parts.iter().map(|part| key[*part].clone()).collect();
+            found(value_mark(table.id, &values));
+        }
+        return Ok(());
+    }
+    let names = columns.iter().filter_map(|id| table.column_by_id(*id)).map(|it| quote(&it.name));
+    let sql = select_by_key(table, &names.collect::<Vec<_>>().join(", "));
+    for key in keys.values() {
+        view.rows(&sql, key, 1)?.iter().for_each(|values| found(value_mark(table.id, values)));
+    }
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! For random queries, and random writes on several nodes, the folded stream equals a fresh query
+//! at every boundary. `SEEDS=FIRST..END` runs other seeds.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use meshrow_api::Statement;
+use meshrow_core::ids::Stamp;
+
+use crate::harness::{Client, Node, Rows};
+use crate::random::{Random, SCHEMA};
+
+const NODES: usize = 3;
+const QUERIES: usize = 25;
+const STEPS: usize = 150;
+
+struct Watched {
+    query: Statement,
+    client: Client,
+    /// The query's results after each commit, from the one that the client last showed.
+    results: VecDeque<Rows>,
+}
+
+impl Watched {
+    /// Checks each boundary until the client shows the latest result, and counts them.
+    async fn catch_up(&mut self, seed: u64) -> usize {
+        let (mut boundaries, mut silences) = (0, 0);
+        while Some(&self.client.result()) != self.results.back() {
+            let changes = self.client.step().await.unwrap();
+            silences += usize::from(changes.is_empty());
+            let shown = self.client.result();
+            let at = self.results.iter().position(|result| *result == shown);
+            let (query, results) = (&self.query, &self.results);
+            assert!(
+                at.is_some() && silences < 6,
+                "seed {seed}: {query:?} shows {shown:?}, not {results:?}"
+            );
+            self.results.drain(..at.unwrap_or(0));
+            boundaries += 1;
+        }
+        boundaries
+    }
+}
+
+/// Commits a few transactions on one node, its own and others' in any order.
+fn commit(random: &mut Random, node: &mut Node, sent: &mut Vec<(Stamp, Bytes)>) {
+    node.db.begin().unwrap();
+    for _ in 0..random.0.usize(1..=2) {
+        if sent.is_empty() || random.0.bool() {
+            let statements: Vec<_> = (0..random.0.usize(1..=2)).map(|_| random.write()).collect();
+            sent.extend(node.run(&statements).filter(|(_, effects)| !effects.is_empty()));
+        } else {
+            let (stamp, effects) = &sent[random.0.usize(sent.len().saturating_sub(12)..sent.len())];
+            node.db.apply_rows(*stamp, effects).unwrap();
+            node.clock = node.clock.max(stamp.time);
+        }
+    }
+    node.db.commit().unwrap();
+}
+
+async fn run(seed: u64) -> usize {
+    let mut random = Random(fastrand::Rng::with_seed(seed));
+    let mut nodes: Vec<_> = (1..=NODES).map(|origin| Node::new(origin as u64, SCHEMA)).collect();
+    let (mut watched, mut sent, mut boundaries) = (Vec::<Watched>::new(), Vec::new(), 0);
+    for step in 0..STEPS {
+        if watched.len() < QUERIES {
+            let query = random.query();
+            let (client, results) =
+                (nodes[0].subscribe(query.clone()).await, [nodes[0].query(&query)]);
+            assert_eq!(client.result(), results[0], "seed {seed}: {query:?}");
+            watched.push(Watched { query, client, results: results.into() });
+        }
+        commit(&mut random, &mut nodes[1 + step % (NODES - 1)], &mut sent);
+        commit(&mut random, &mut nodes[0], &mut sent);
+        // Waiting shows a change that was missed, and not waiting lets commits race the lane.
+        let waits = random.0.u8(..3) > 0 || step == STEPS - 1;
+        for one in &mut watched {
+            one.results.push_back(nodes[0].query(&one.query));
+            if waits {
+                boundaries += one.catch_up(seed).await;
+            }
+        }
+    }
+    boundaries
+}
+
+#[tokio::test]
+async fn the_folded_stream_equals_a_fresh_query_at_every_boundary() {
+    let given = std::env::var("SEEDS").unwrap_or_else(|_| "0..40".into());
+    let (first, end) = given.split_once("..").expect("SEEDS=FIRST..END");
+    let (seeds, mut boundaries) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
+    for seed in seeds.clone() {
+        boundaries += run(seed).await;
+    }
+    println!("checked {boundaries} boundaries");
+    assert!(boundaries > 100 * seeds.count(), "only {boundaries} boundaries were checked");
+}

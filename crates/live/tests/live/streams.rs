@@ -1,0 +1,199 @@
+//! What listeners are sent, and when they must start over.
+
+use meshrow_api::{Code, QueryEvent, Statement};
+use meshrow_live::Start;
+
+use crate::harness::{BOUNDARIES, Client, Node, numbers};
+
+fn node() -> Node {
+    let schema = "CREATE TABLE services (id INTEGER PRIMARY KEY, app TEXT);
+        CREATE TABLE checks (service INTEGER, name TEXT, ok INTEGER, PRIMARY KEY (service, name))";
+    Node::new(1, schema)
+}
+
+fn from(id: u64) -> Start {
+    Start { from: Some(id), ..BOUNDARIES }
+}
+
+#[tokio::test]
+async fn the_null_side_of_a_left_join_follows_the_other_table() {
+    for filter in ["", "AND s.id = 1"] {
+        let mut node = node();
+        node.write("INSERT INTO services VALUES (1, 'shop')");
+        let sql = format!(
+            "SELECT s.id FROM services s LEFT JOIN checks c ON c.service = s.id AND NOT c.ok
+             WHERE c.service IS NULL {filter}"
+        );
+        let mut client = node.subscribe(sql).await;
+        node.write("INSERT INTO checks VALUES (1, 'http', 0)");
+        assert_eq!(client.changes().await, ["Delete [1]"]);
+        node.write("DELETE FROM checks");
+        assert_eq!(client.changes().await, ["Insert [1]"]);
+    }
+}
+
+#[tokio::test]
+async fn a_changed_row_or_total_is_an_update() {
+    let mut node = node();
+    let mut count = node.subscribe("SELECT count(*) FROM services").await;
+    let mut groups = node.subscribe("SELECT app, count(*) FROM services GROUP BY app").await;
+    node.write("INSERT INTO services VALUES (1, 'a'), (2, 'a')");
+    assert_eq!(count.changes().await, ["Update [2]"]);
+    assert_eq!(groups.changes().await, [r#"Insert ["a",2]"#]);
+    let mut apps = node.subscribe("SELECT app FROM services").await;
+    node.write("UPDATE services SET app = 'b' WHERE id = 2");
+    assert_eq!(groups.changes().await, [r#"Update ["a",1]"#, r#"Insert ["b",1]"#]);
+    assert_eq!(apps.changes().await, [r#"Update ["b"]"#]);
+}
+
+#[tokio::test]
+async fn a_later_listener_shares_the_subscription_and_gets_its_rows_in_order() {
+    let mut node = node();
+    let sql = "SELECT id FROM services ORDER BY app DESC";
+    let first = node.subscribe(sql).await;
+    node.write("INSERT INTO services VALUES (1, 'b'), (2, 'c'), (3, 'a')");
+    let mut second = node.listen(sql, BOUNDARIES).await.unwrap();
+    assert_eq!(first.listener.id(), second.listener.id());
+    assert_eq!(second.event().await, QueryEvent::Columns(vec!["id".into()]));
+    for id in [2, 1, 3] {
+        assert!(matches!(second.event().await, QueryEvent::Row(_, cells) if cells == [id.into()]));
+    }
+}
+
+#[tokio::test]
+async fn a_listener_resumes_after_any_change_that_is_kept_and_at_no_other() {
+    let mut node = node();
+    let sql = "SELECT id FROM services";
+    let mut first = node.subscribe(sql).await;
+    let (id, start) = (first.listener.id().to_string(), first.last_id);
+    node.write("INSERT INTO services (id) VALUES (1), (2), (3)");
+    first.changes().await;
+
+    let mut second = Client::new(node.live.resume(&id, from(start + 1)).await.unwrap());
+    second.last_id = start + 1;
+    assert_eq!(second.changes().await, ["Insert [2]", "Insert [3]"]);
+    for outside in [start - 1, start + 4] {
+        assert_eq!(node.listen(sql, from(outside)).await.err().unwrap().code, Code::StartOver);
+    }
+
+    node.live.end_all("a test");
+    assert_eq!(first.step().await, Err("start over: a test".into()));
+    assert!(first.listener.next().await.is_none());
+    assert_eq!(node.live.resume(&id, from(start)).await.err().unwrap().code, Code::NotFound);
+    assert_eq!(node.listen(sql, from(start)).await.err().unwrap().code, Code::StartOver);
+    let _again = node.subscribe(sql).await;
+    assert_eq!(node.listen(sql, from(start)).await.err().unwrap().code, Code::StartOver);
+}
+
+#[tokio::test]
+async fn a_stalled_listener_is_told_to_start_over_and_holds_up_no_other() {
+    let mut node = node();
+    node.write("INSERT INTO services VALUES (1, '')");
+    let sql = "SELECT app FROM services";
+    let (mut stalled, mut prompt) = (node.subscribe(sql).await, node.subscribe(sql).await);
+    for _ in 0..100 {
+        node.write("UPDATE services SET app = hex(randomblob(5000))");
+        assert_eq!(prompt.changes().await.len(), 1);
+    }
+    assert!(stalled.step().await.unwrap_err().starts_with("start over"));
+}
+
+#[tokio::test]
+async fn a_large_result_stays_right_through_small_and_huge_transactions() {
+    let mut node = node();
+    node.write(&format!("{} INSERT INTO services SELECT i, 'a' FROM n", numbers(200_000)));
+    let query = Statement::from("SELECT * FROM services s LEFT JOIN checks c ON c.service = s.id");
+    let mut client = node.subscribe(query.clone()).await;
+    for (sql, changes) in [
+        ("UPDATE services SET app = 'b' WHERE id = 7; INSERT INTO checks VALUES (9, 'x', 1)", 3),
+        ("DELETE FROM services WHERE id > 10", 199_990),
+        ("DELETE FROM checks", 2),
+    ] {
+        node.write(sql);
+        assert_eq!(client.changes().await.len(), changes);
+        assert_eq!(client.result(), node.query(&query));
+        assert_eq!(node.subscribe(query.clone()).await.rows, client.rows);
+    }
+}
+
+#[tokio::test]
+async fn a_slow_query_holds_up_no_quick_one() {
+    let mut node = node();
+    let mut quick = node.subscribe("SELECT count(*) FROM services").await;
+    let slow = numbers(1).replace("< 1", "< (SELECT count(*) FROM services) * 1e12");
+    let _slow = node.subscribe(format!("{slow} SELECT max(i) FROM n")).await;
+    for id in 1..=3 {
+        node.write(&format!("INSERT INTO services (id) VALUES ({id})"));
+        assert_eq!(quick.changes().await, [format!("Update [{id}]")]);
+    }
+}
+
+#[tokio::test]
+async fn a_schema_change_ends_only_the_streams_whose_columns_it_changes() {
+    let mut node = node();
+    let mut star = node.subscribe("SELECT * FROM services").await;
+    let mut named = node.subscribe("SELECT app FROM services WHERE id = 1").await;
+    let mut doomed = node.subscribe("SELECT ok FROM checks").await;
+    node.migrate("ALTER TABLE services ADD COLUMN port; DROP TABLE checks");
+    node.write("INSERT INTO services VALUES (1, 'a', 80)");
+    assert_eq!(named.changes().await, [r#"Insert ["a"]"#]);
+    assert!(star.step().await.unwrap_err().contains("other columns"));
+    assert!(doomed.step().await.unwrap_err().contains("no such table"));
+}
+
+#[tokio::test]
+async fn a_stream_goes_on_exactly_through_a_snapshot_install() {
+    let (mut node, mut donor) = (node(), node());
+    node.write("INSERT INTO services VALUES (1, 'a'), (2, 'b')");
+    donor.write("INSERT INTO services VALUES (1, 'a'), (3, 'c')");
+    let mut client = node.subscribe("SELECT id FROM services").await;
+    let mut updates = Client::new(node.live.updates("services", true).await.unwrap());
+    node.db.replace_with(&donor.db).unwrap();
+    assert_eq!(client.changes().await, ["Insert [3]", "Delete [2]"]);
+    assert!(updates.step().await.unwrap_err().starts_with("start over"));
+}
+
+#[tokio::test]
+async fn a_query_that_reads_the_clock_changes_without_a_write() {
+    let node = node();
+    let mut client = node.subscribe("SELECT unixepoch('subsec')").await;
+    let before = client.result();
+    client.changes().await;
+    assert!(client.rows.len() == 1 && client.result() != before);
+}
+
+#[tokio::test]
+async fn updates_name_each_changed_key_and_whether_its_row_is_there() {
+    let mut node = node();
+    let mut client = Client::new(node.live.updates("CHECKS", true).await.unwrap());
+    node.write("INSERT INTO services VALUES (1, 'a'); INSERT INTO checks VALUES (1, 'x', 1)");
+    assert_eq!(client.changes().await, [r#"Update [1,"x"]"#]);
+    node.migrate("ALTER TABLE checks ADD COLUMN note");
+    node.write("UPDATE checks SET name = 'y'");
+    assert_eq!(client.changes().await, [r#"Delete [1,"x"]"#, r#"Update [1,"y"]"#]);
+    for table in ["nothing", "_meshrow_meta"] {
+        assert_eq!(node.live.updates(table, true).await.err().unwrap().code, Code::NotFound);
+    }
+}
+
+#[tokio::test]
+async fn only_what_a_query_may_read_can_be_subscribed_to() {
+    let node = node();
+    for (sql, code) in [
+        ("DELETE FROM services", Code::BadSql),
+        ("WITH w AS (SELECT 1) DELETE FROM services", Code::Forbidden),
+        ("SELECT 1; DELETE FROM services", Code::BadSql),
+        ("SELECT * FROM _meshrow_meta", Code::Forbidden),
+        ("SELECT * FROM pragma_database_list", Code::Forbidden),
+        ("SELECT * FROM nothing", Code::BadSql),
+        ("SELECT json('{')", Code::BadSql),
+        ("SELECT ?", Code::BadRequest),
+    ] {
+        assert_eq!(
+            node.listen(sql, BOUNDARIES).await.err().map(|error| error.code),
+            Some(code),
+            "{sql}"
+        );
+    }
+    assert_eq!(node.live.count(), 0);
+}

@@ -1,0 +1,195 @@
+//! Live queries over HTTP, through the Rust client and in `meshrow watch`.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use meshrow_client::api::ChangeKind;
+use meshrow_client::{Client, Subscription, Update};
+use serde_json::{Value, json};
+
+use crate::catch_up::write_much;
+use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually};
+
+/// A stream's id and its events.
+fn open(
+    node: &Http,
+    path: &str,
+    body: Option<&str>,
+) -> (String, impl Iterator<Item = Value> + use<>) {
+    let url = format!("{}{path}", node.url);
+    let response = match body {
+        Some(sql) => node.agent.post(url).send(json!(sql).to_string()),
+        None => node.agent.get(url).call(),
+    };
+    let response = response.unwrap();
+    assert_eq!(response.status(), 200);
+    let id = response.headers()["corro-query-id"].to_str().unwrap().to_owned();
+    let lines = BufReader::new(response.into_body().into_reader()).lines();
+    (id, lines.map(|line| line.unwrap().parse().unwrap()))
+}
+
+#[test]
+fn a_subscription_has_corrosions_shapes_and_resumes_until_its_node_restarts() {
+    let fleet = TestFleet::up(2, 1);
+    let (writer, node, sql) = (fleet.n(0), fleet.n(1), "SELECT * FROM items");
+    let token = writer.write("INSERT INTO items VALUES (1, 'a')").token();
+    let (id, mut events) = open(&node, &format!("/v1/subscriptions?after={token}"), Some(sql));
+    let (_, mut updates) = open(&node, "/v1/updates/items", Some(""));
+    assert_eq!(events.next().unwrap(), json!({"columns": ["id", "value"]}));
+    assert_eq!(events.next().unwrap(), json!({"row": [1, [1, "a"]]}));
+    let start = events.next().unwrap()["eoq"]["change_id"].as_u64().unwrap();
+
+    writer.write("UPDATE items SET value = 'b'").ok();
+    assert_eq!(events.next().unwrap(), json!({"change": ["update", 1, [1, "b"], start + 1]}));
+    assert_eq!(updates.next().unwrap(), json!({"notify": ["update", [1]]}));
+    drop(events);
+    writer.write("DELETE FROM items").ok();
+    assert_eq!(updates.next().unwrap(), json!({"notify": ["delete", [1]]}));
+
+    let resume = format!("/v1/subscriptions/{id}?from={}&boundaries=true", start + 1);
+    let (_, mut events) = open(&node, &resume, None);
+    let change = events.find(|event| event.get("change").is_some());
+    assert_eq!(change.unwrap(), json!({"change": ["delete", 1, [1, "b"], start + 2]}));
+    assert_eq!(events.next().unwrap(), json!({"boundary": {"change_id": start + 2}}));
+
+    fleet.stop("n1").unwrap();
+    assert!(events.last().unwrap()["error"].as_str().unwrap().starts_with("start over"));
+    fleet.start("n1").unwrap();
+    node.get(&resume).refused(404, "not_found", "start over");
+    let again = node.post(&format!("/v1/subscriptions?from={}", start + 2), json!(sql));
+    again.refused(410, "start_over", "start over");
+    node.post("/v1/subscriptions", json!("SELECT * FROM nothing"))
+        .refused(400, "bad_sql", "nothing");
+}
+
+/// A result that a [`Subscription`] keeps current.
+struct Folded {
+    subscription: Subscription,
+    rows: BTreeMap<u64, Vec<meshrow_client::Value>>,
+    resets: usize,
+}
+
+impl Folded {
+    fn new(node: &Http, sql: &str) -> Self {
+        let subscription = Client::new(&node.url).unwrap().subscribe(sql);
+        Self { subscription, rows: BTreeMap::new(), resets: 0 }
+    }
+
+    async fn step(&mut self) {
+        let next =
+            tokio::time::timeout(std::time::Duration::from_secs(90), self.subscription.next());
+        match next.await.expect("nothing came").unwrap() {
+            Update::Reset { rows, .. } => {
+                (self.rows, self.resets) = (rows.into_iter().collect(), self.resets + 1)
+            }
+            Update::Changes(changes) => {
+                for change in changes {
+                    let old = match change.kind {
+                        ChangeKind::Delete => self.rows.remove(&change.row),
+                        _ => self.rows.insert(change.row, change.cells),
+                    };
+                    assert_eq!(old.is_none(), change.kind == ChangeKind::Insert);
+                }
+            }
+            Update::Interrupted(_) => {}
+        }
+    }
+
+    fn column(&self, index: usize) -> impl Iterator<Item = i64> {
+        self.rows.values().map(move |cells| cells[index].as_i64().unwrap())
+    }
+}
+
+#[test]
+fn clients_see_whole_transactions_in_order_while_they_attach_and_their_node_is_killed() {
+    let fleet = TestFleet::up(3, 2);
+    let (writer, node, stop) = (fleet.n(0), fleet.n(1), AtomicBool::new(false));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Transaction n adds the rows n and -n, so a whole and ordered result is -n to n without 0.
+    let check = |folded: &Folded| {
+        let (count, highest) = (folded.rows.len() as i64, folded.column(0).max().unwrap_or(0));
+        assert_eq!((count, folded.column(0).sum::<i64>()), (2 * highest, 0));
+        highest
+    };
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| {
+            for n in (1..).take_while(|_| !stop.load(Relaxed)) {
+                let pair = json!([n, -n].map(|id| format!("INSERT INTO items VALUES ({id}, 0)")));
+                eventually("it is written", || {
+                    writer.post("/v1/transactions", &pair).status == 200
+                });
+            }
+        });
+        let (mut lasting, mut highest) = (Folded::new(&node, "SELECT id FROM items"), 0);
+        for attach in 0..100 {
+            if attach % 40 == 20 {
+                fleet.kill("n1").unwrap();
+                fleet.start("n1").unwrap();
+            }
+            let mut late = Folded::new(&node, "SELECT id FROM items");
+            while late.resets == 0 {
+                runtime.block_on(late.step());
+            }
+            check(&late);
+            runtime.block_on(late.step());
+            let goal = check(&late);
+            while highest < goal {
+                runtime.block_on(lasting.step());
+                assert!(check(&lasting) >= std::mem::replace(&mut highest, check(&lasting)));
+            }
+        }
+        assert_eq!(lasting.resets, 3);
+    });
+}
+
+#[test]
+fn a_subscription_goes_on_through_a_snapshot_install_without_starting_over() {
+    let fleet = TestFleet::up(3, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut folded = Folded::new(&node, "SELECT id FROM items");
+    runtime.block_on(folded.step());
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (-1, 0)").ok();
+    write_much(&peer, 0, 75);
+    fleet.heal().unwrap();
+    while folded.rows.len() < 7501 {
+        runtime.block_on(folded.step());
+    }
+    eventually("it was a snapshot", || node.status()["counters"]["snapshots_installed"] != 0);
+    assert_eq!((folded.resets, folded.column(0).sum::<i64>()), (1, 7500 * 7501 / 2 - 1));
+}
+
+#[test]
+fn watch_prints_the_result_and_then_its_changes() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'a'), (2, 'b')").ok();
+    let mut command = Command::new(BINARY);
+    command.args([
+        "watch",
+        "--url",
+        &node.url,
+        "--timeout",
+        "90",
+        "SELECT * FROM items WHERE id > ?",
+        "-p",
+        "0",
+    ]);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let table: Vec<_> = lines.by_ref().take(4).collect();
+    let step = json!([
+        "UPDATE items SET value = 'c' WHERE id = 1",
+        "UPDATE items SET id = 3 WHERE id = 2"
+    ]);
+    node.post("/v1/transactions", step).ok();
+    let changes: Vec<_> = lines.take(4).collect();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_eq!(table, ["id  value", "--  -----", " 1  a", " 2  b"]);
+    assert_eq!(changes, ["", "~ 1  c", "- 2  b", "+ 3  b"]);
+}

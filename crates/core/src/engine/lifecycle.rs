@@ -11,6 +11,9 @@ use crate::wire::Message;
 
 /// How often a running node swaps summaries with one neighbour.
 const EXCHANGE: Micros = 700 * MILLI;
+/// The same once nothing has been committed for [`LULL`]. A node with news keeps the faster pace.
+const IDLE_EXCHANGE: Micros = 3 * SECOND;
+const LULL: Micros = 10 * SECOND;
 /// How often a starting node asks several peers.
 const ASK: Micros = 300 * MILLI;
 const CHORES: Micros = 500 * MILLI;
@@ -24,6 +27,7 @@ const CLOCK_TOLERANCE: u64 = 500 * MILLI;
 #[derive(Debug, Default)]
 pub struct Timers {
     exchange_at: Micros,
+    busy_until: Micros,
     chores_at: Micros,
     join_at: Micros,
     start_at: Micros,
@@ -32,6 +36,11 @@ pub struct Timers {
 impl Timers {
     pub fn deadline(&self) -> Micros {
         self.exchange_at.min(self.chores_at)
+    }
+
+    pub fn on_commit(&mut self, now: Micros) {
+        self.busy_until = now + LULL;
+        self.exchange_at = self.exchange_at.min(now + 2 * EXCHANGE);
     }
 
     pub fn exchange_now(&mut self) {
@@ -51,7 +60,8 @@ impl Engine {
             self.timers.chores_at = steady + if self.is_ready() { CHORES } else { STARTING_CHORES };
         }
         if self.timers.exchange_at <= steady {
-            let period = if self.is_ready() { EXCHANGE } else { ASK };
+            let usual = if steady < self.timers.busy_until { EXCHANGE } else { IDLE_EXCHANGE };
+            let period = if self.is_ready() { usual } else { ASK };
             self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
             for peer in self.exchange_partners(steady) {
                 self.send_summary(peer, true, None);

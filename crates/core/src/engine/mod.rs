@@ -38,7 +38,8 @@ use crate::overlay::Overlay;
 use crate::txn::Txn;
 use crate::wire::Message;
 
-/// A longer transaction is not pushed. Peers pull it, each from the nearest node that has it.
+/// A longer transaction would overflow the transport's queues, so it is not pushed. Each node that
+/// gets it tells its neighbours, who pull it.
 const MAX_PUSHED_TXN_BYTES: usize = 15 << 20;
 /// The council request of the engine's own proposals.
 const CHORE: u64 = 1 << 63;
@@ -292,10 +293,14 @@ impl Engine {
             }
             if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));
-            } else if own {
-                self.timers.exchange_now();
             }
         }
+        if txns.iter().any(|txn| txn.encoded_len() > MAX_PUSHED_TXN_BYTES) {
+            for neighbour in self.overlay.neighbours() {
+                self.send_summary(neighbour, false, None);
+            }
+        }
+        self.timers.on_commit(now.steady);
         self.inbox.on_committed(txns, &self.durable);
         if members_changed || !sponsored.is_empty() {
             self.on_members_changed();

@@ -34,12 +34,22 @@ fn far(addr: SocketAddr) -> Target {
 impl Abroad {
     pub fn new(directory: &Directory) -> Self {
         let others = directory.regions().iter().filter(|(name, _)| *name != directory.region());
-        let routes = others.map(|(name, members)| Route::new(name.clone(), members)).collect();
+        let routes = others
+            .map(|(name, members)| Route::new(directory.region(), name.clone(), members))
+            .collect();
         Self { routes, alone: directory.regions()[directory.region()].len() == 1, busy_until: 0 }
     }
 
     pub fn rank(&mut self, wall: Micros) {
         self.routes.iter_mut().for_each(|route| route.rank(wall));
+    }
+
+    /// Opens the connections that a plane's relay needs.
+    pub fn dial(&self, now: Micros, plane: Plane, links: &mut Links<Errand>) {
+        for route in &self.routes {
+            let (Way::Open(relay) | Way::Unlikely(relay)) = route.way(plane, links);
+            links.probe(now, far(relay));
+        }
     }
 
     /// Brings a batch from this region to all the others.
@@ -87,8 +97,10 @@ impl Abroad {
         let (mut cut, mut bytes) = (Vec::new(), 0);
         let one_copy = size(&errand.batch) as u64;
         for route in self.routes.iter_mut().filter(|route| wanted(route)) {
-            if let Some(doubted) = route.retry(now, plane, links) {
-                links.probe(now, far(doubted));
+            for peer in
+                route.retry(now, plane, links).into_iter().chain(route.take_successor(plane))
+            {
+                links.probe(now, far(peer));
             }
             let (duty, batch) = (Duty::Enter(plane), errand.batch.clone());
             match route.way(plane, links) {

@@ -59,7 +59,8 @@ impl Duty {
         match self {
             Self::Probe => 0,
             Self::Down(rest) if rest.is_empty() => 500 * MILLI,
-            Self::Enter(_) => 500 * MILLI,
+            Self::Enter(Plane::Main) => 500 * MILLI,
+            Self::Enter(Plane::Spare) => 1000 * MILLI,
             Self::Spread(_) | Self::Share | Self::Detour(_) | Self::Down(_) => 100 * MILLI,
         }
     }

@@ -153,6 +153,13 @@ impl Push {
         let lost = self.links.tick(now);
         self.resend(now, lost, &members.directory);
         self.flush(now, members);
+        for &plane in PLANES {
+            let directory = &members.directory;
+            if self.home(directory).0.take_successor(plane) == Some(directory.me()) {
+                let (abroad, links) = self.abroad(directory);
+                abroad.dial(now, plane, links);
+            }
+        }
     }
 
     /// Sends the batches that are due.
@@ -305,7 +312,7 @@ impl Push {
         }
     }
 
-    /// The other members of this region, the relays first.
+    /// The other members of this region, the relays first: those are nearest the root.
     fn locals(&mut self, directory: &Directory) -> Vec<SocketAddr> {
         let (home, links) = self.home(directory);
         let relays = [Plane::Main, Plane::Spare].map(|plane| home.relay(plane, links).0);
@@ -317,7 +324,7 @@ impl Push {
 
     fn home(&mut self, directory: &Directory) -> (&mut Route, &mut Links<Errand>) {
         let region = directory.region();
-        let build = || Route::new(region.clone(), &directory.regions()[region]);
+        let build = || Route::new(region, region.clone(), &directory.regions()[region]);
         let home = self.home.get_or_insert_with(build);
         home.rank(self.wall);
         (home, &mut self.links)

@@ -2,6 +2,9 @@
 //!
 //! Every node ranks a region's members by the same hash, and uses the first that it does not
 //! doubt. So there is no election. The hash changes with time, which moves the work around.
+//!
+//! Main copies from everywhere enter a region through one node, which can then batch them. Spare
+//! copies need no batching, so each region of origin picks its own entry and no node gets many.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -12,8 +15,10 @@ use super::message::Plane;
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::directory::{mix, scatter};
 
-/// How long a relay serves. Terms end at different times, so one plane is always warm.
+/// How long a relay serves. Terms end at different times in each region and on each plane.
 const TERM: Micros = 900 * SECOND;
+/// Connections for the next term are dialled this long before it.
+const HANDOVER: Micros = 3 * SECOND;
 const RETRY_GAP: Micros = 500 * MILLI;
 /// With this many relays failed, the fault is more likely in the path than in the nodes.
 const SUSPICIOUS: usize = 2;
@@ -45,13 +50,21 @@ impl Retries {
     }
 }
 
+fn hash(region: &str) -> u64 {
+    region.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte)))
+}
+
 pub struct Route {
     pub region: Arc<str>,
+    /// A hash of the region that the route starts in.
+    source: u64,
     /// Each plane's candidates, best first.
     ranks: [Vec<SocketAddr>; 2],
     retries: [Retries; 2],
-    /// The span of wall time for which `ranks` hold.
+    /// The span of wall time for which `ranks` and `successors` hold.
     valid: std::ops::Range<Micros>,
+    /// The next term's relays, from shortly before it until somebody asks for them.
+    successors: [Option<SocketAddr>; 2],
     /// The regions that had no way here either, and when they said so.
     refusals: BTreeMap<Arc<str>, Micros>,
     /// When this region's uplink should be done with the work that this node has given it.
@@ -60,12 +73,14 @@ pub struct Route {
 
 impl Route {
     /// `members` must not be empty.
-    pub fn new(region: Arc<str>, members: &[SocketAddr]) -> Self {
+    pub fn new(source: &str, region: Arc<str>, members: &[SocketAddr]) -> Self {
         Self {
             region,
+            source: hash(source),
             ranks: [members.to_vec(), members.to_vec()],
             retries: Default::default(),
             valid: 0..0,
+            successors: [None; 2],
             refusals: BTreeMap::new(),
             busy_until: 0,
         }
@@ -80,18 +95,36 @@ impl Route {
         if self.valid.contains(&wall) {
             return;
         }
-        let name = self.region.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte)));
-        let time = wall.saturating_add(name % TERM);
-        for (plane, rank) in (0..).zip(&mut self.ranks) {
-            let term = time.saturating_add(plane * TERM / 2) / TERM;
-            rank.sort_by_cached_key(|addr| scatter(*addr, name ^ (2 * term + plane)));
+        let left = TERM / 2 - self.local_time(wall) % (TERM / 2);
+        self.successors = [None; 2];
+        if left <= HANDOVER {
+            self.sort(wall.saturating_add(left));
+            self.successors = [self.ranks[0][0], self.ranks[1][0]].map(Some);
         }
-        // Each plane turns to the other's relay last.
-        for (plane, other) in [(1, 0), (0, 1)] {
-            let taken = self.ranks[other][0];
-            self.ranks[plane].sort_by_key(|addr| *addr == taken);
-        }
-        self.valid = wall..wall.saturating_add(TERM / 2 - time % (TERM / 2));
+        self.sort(wall);
+        self.valid =
+            wall..wall.saturating_add(if left <= HANDOVER { left } else { left - HANDOVER });
+    }
+
+    /// Who will be a plane's relay in a moment, once for each term.
+    pub fn take_successor(&mut self, plane: Plane) -> Option<SocketAddr> {
+        self.successors[plane as usize].take()
+    }
+
+    fn local_time(&self, wall: Micros) -> Micros {
+        wall.saturating_add(hash(&self.region) % TERM)
+    }
+
+    fn sort(&mut self, wall: Micros) {
+        let (name, time) = (hash(&self.region), self.local_time(wall));
+        let [main, spare] = &mut self.ranks;
+        main.sort_by_cached_key(|addr| scatter(*addr, name ^ (time / TERM)));
+        let salt = mix(name) ^ self.source ^ (time.saturating_add(TERM / 2) / TERM);
+        spare.sort_by_cached_key(|addr| scatter(*addr, salt));
+        // The spare plane turns to the main relay last. At home, where one node takes all of a
+        // plane, it also keeps clear of the one that would replace it.
+        let second = main.get(1).filter(|_| self.source == name);
+        spare.sort_by_key(|addr| (*addr == main[0], Some(addr) == second));
     }
 
     /// The first candidate that is not doubted, and those before it that are.

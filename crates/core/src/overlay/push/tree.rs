@@ -14,7 +14,6 @@ pub fn branches(trusted: &[SocketAddr], doubted: &[SocketAddr]) -> Vec<Vec<Socke
     let largest = trusted.len().div_ceil(DEGREE).max(DEGREE + 1);
     let (mut branches, mut rest) = (Vec::new(), trusted);
     while !rest.is_empty() {
-        // The first node is the spare relay, which must hear early, so it only listens if it can.
         let later = DEGREE - branches.len() - 1;
         let size = rest.len().saturating_sub(later * largest).max(1);
         branches.push(rest[..size].to_vec());

@@ -100,9 +100,12 @@ impl Engine {
     }
 
     fn on_disowned(&mut self, now: Now, from: SocketAddr, retired: bool) {
-        if retired || self.durable.member(self.member).is_none() {
-            self.disowned = true;
-            return self.review_state(now);
+        // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
+        let adrift = self.durable.member(self.member).is_none()
+            && self.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
+        if retired || adrift {
+            // The snapshot's ledger will show that this node's state cannot be kept.
+            return self.repair.demand_snapshot(now.steady, from);
         }
         self.gate.iter_mut().for_each(|gate| gate.forget(from));
         self.out.act(Action::Rejected { from, reason: FORKED });

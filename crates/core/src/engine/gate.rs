@@ -39,7 +39,7 @@ pub struct Gate {
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
     others: usize,
-    /// What a disk that is not a member came with.
+    /// What the disk came with.
     brought: Vec<(OriginId, u64)>,
     targets: BTreeMap<SocketAddr, Target>,
     /// When it started, or last heard from a running peer.
@@ -136,10 +136,28 @@ impl Gate {
         if !enough && now < first_at + SECOND_OPINION {
             return Passage::CatchingUp;
         }
-        if held.member(self.me).is_some() {
+        let is_member = held.member(self.me).is_some();
+        if is_member && !self.had_a_double(held) {
             return Passage::Open { alone: false };
         }
-        self.sponsors(now, held)
+        match self.sponsors(now, held) {
+            Passage::Sponsors(peers) if is_member && peers.is_empty() => Passage::CatchingUp,
+            Passage::Sponsors(_) if is_member => Passage::Open { alone: false },
+            passage => passage,
+        }
+    }
+
+    /// Whether another copy of this disk has run as this member. That copy's reports may already
+    /// allow a seal that leaves out what only this one holds. Any peer that took it now would be
+    /// closed out too, so this disk is held to the same rule as one that is not a member.
+    fn had_a_double(&self, held: &Ledger) -> bool {
+        let mut own = held.origins().iter().filter(|(_, origin)| origin.member == self.me);
+        own.any(|(id, _)| self.brought.iter().all(|brought| brought.0 != *id))
+    }
+
+    /// Whether no running peer has answered for a long while.
+    pub fn is_friendless(&self, now: Micros) -> bool {
+        now >= self.quiet_since + ALONE
     }
 
     /// No peer answers, or all that do are starting too.

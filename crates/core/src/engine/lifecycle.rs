@@ -114,7 +114,6 @@ impl Engine {
     pub(super) fn review_state(&mut self, now: Now) {
         let ledger = &self.durable;
         let outcast = self.state == State::Outcast
-            || self.disowned
             || ledger.is_closed_out()
             || ledger.is_retired(self.member)
             || ledger.is_ended(self.origin)

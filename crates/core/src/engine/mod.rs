@@ -55,8 +55,6 @@ pub struct Engine {
     durable: Ledger,
     state: State,
     alone: bool,
-    /// A peer has said that this member is not of its fleet any more.
-    disowned: bool,
     /// Present until the node first answers.
     gate: Option<Gate>,
     overlay: Overlay,
@@ -89,7 +87,6 @@ impl Engine {
             origin,
             state: State::Waiting,
             alone: false,
-            disowned: false,
             gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             pushes: 0,

@@ -216,6 +216,11 @@ impl Repair {
         }
     }
 
+    /// Asks for this peer's snapshot, unless another is on its way.
+    pub fn demand_snapshot(&mut self, now: Micros, donor: SocketAddr) {
+        self.plan_snapshot(now, 0, donor, Vec::new());
+    }
+
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
         self.views.remove(&peer);
         self.pulls.retain(|_, pull| pull.peer != peer);

@@ -56,8 +56,10 @@ impl World {
 
     pub(super) fn on_transfer_frame(&mut self, host: Host, from: SocketAddr, payload: &[u8]) {
         let Ok(message) = postcard::from_bytes::<Message>(payload) else { return };
-        if matches!(message, Message::Elsewhere { .. }) {
-            self.count("snapshot: referred to another node");
+        match message {
+            Message::Elsewhere { .. } => self.count("snapshot: referred to another node"),
+            Message::Leave(_) => self.count("snapshot: refused"),
+            _ => {}
         }
         trace!(self, 2, host, "from {from}: {:.200}", format!("{message:?}"));
         self.with_transfer(host, |transfer, now, held| {
@@ -94,7 +96,7 @@ impl World {
                     .cloned()
                     .is_some_and(|copy| self.install(host, &copy, outcast))
                 {
-                    self.count("snapshot: refused");
+                    self.count("snapshot: overtaken before its install");
                     self.notify(host, Event::SnapshotFailed);
                 }
             }

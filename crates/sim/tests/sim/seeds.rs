@@ -4,7 +4,7 @@ use meshrow_sim::scenario;
 use meshrow_sim::sweep::Sweep;
 use meshrow_sim::verdict::{Bug, Check};
 
-const RARE_PATHS: [&str; 27] = [
+const RARE_PATHS: [&str; 28] = [
     "clock: corrected",
     "crash: between a sync and its news",
     "crash: dropped unsynced work",
@@ -27,6 +27,7 @@ const RARE_PATHS: [&str; 27] = [
     "report: claims an ended origin",
     "snapshot: failed",
     "snapshot: merged with own changes",
+    "snapshot: referred to another node",
     "snapshot: refused",
     "snapshot: replaced an outcast",
     "strict: origin destroyed at once",

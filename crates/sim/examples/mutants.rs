@@ -1,0 +1,75 @@
+//! Plants one bug at a time in a copy of the protocol's source, and shows which check catches it.
+//!
+//! `cargo run -p meshrow-sim --example mutants [SEEDS [NAME…]]`
+
+use std::error::Error;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+/// A name, a file under `crates/core/src`, text in it, and what to put there instead.
+#[rustfmt::skip]
+const MUTANTS: &[(&str, &str, &str, &str)] = &[
+    ("one-strict-copy", "engine/strict.rs", "waiting.holders.len() >= STRICT_COPIES", "true"),
+    ("confirm-before-sync", "engine/frames.rs", "if self.durable.contains(id) {", "if true {"),
+    ("any-region", "engine/strict.rs", "needs_other_region: other_region", "needs_other_region: false"),
+    ("skip-versions", "ledger/mod.rs", "id.version != held.map_or(0, |held| held.version) + 1", "held.is_none() && id.version != 1"),
+    ("no-schema-dependency", "author.rs", "unsealed.chain([ledger.schema_stamp()])", "unsealed"),
+    ("wall-clock-stamps", "author.rs", "wall.max(ledger.clock() + 1)", "wall.max(ledger.origins().get(&self.origin).map_or(ledger.clock(), |own| own.time).max(ledger.schema_stamp().time) + 1)"),
+    ("old-update-wins", "rows/merge.rs", "filter(|(_, at)| *at > stamp).map", "filter(|_| false).map"),
+    ("no-hidden-updates", "rows/merge.rs", "self.hidden = newer;", "self.assigned.clear();"),
+    ("seal-one-round-early", "ledger/horizon.rs", "self.lowest_reported(|report| report.heard).min(heard)", "heard"),
+    ("no-claims", "engine/upkeep.rs", "let deps = ledger.unclaimed();", "let deps = Vec::new();"),
+    ("count-old-reports", "ledger/horizon.rs", "report.epoch == self.decreed.epoch", "true"),
+    ("take-ended-origins", "engine/inbox.rs", "is_ended(txn, &self.admitted) && !needed()", "false && needed()"),
+    ("leave-short-origins-open", "ledger/horizon.rs", "held.time < point && self.is_ended(origin)", "false"),
+    ("merge-what-is-left-out", "ledger/install.rs", "self.is_left_out_by(donor)", "false"),
+    ("take-older-snapshots", "ledger/install.rs", "donor.prune_point() < self.prune_point()", "false"),
+    ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "(true || self.goal.held.iter().all(reached))"),
+    ("trust-old-summaries", "engine/frames.rs", "echo == Some(self.run_tag())", "true"),
+    ("half-is-a-majority", "council/mod.rs", "voters / 2 + 1", "(voters / 2).max(1)"),
+    ("ignore-accepted-values", "council/attempt.rs", "found.or_else(|| own.cloned())", "own.cloned().or(found)"),
+    ("no-vote-recovery", "council/voter.rs", "trust: Trust::None,", "trust: Trust::All,"),
+    ("refuse-what-may-pass", "council/mod.rs", "expired.then_some(Err(Refusal::Undecided))", "expired.then_some(Err(Refusal::Busy))"),
+];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let seeds = env::args().nth(1).unwrap_or_else(|| "500".to_owned());
+    let names: Vec<_> = env::args().skip(2).collect();
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let copy = root.join("target/mutants");
+    fs::create_dir_all(&copy)?;
+    Command::new("cp")
+        .current_dir(&root)
+        .args(["-R", "Cargo.toml", "Cargo.lock", "crates"])
+        .arg(&copy)
+        .status()?;
+    for (name, file, from, to) in
+        MUTANTS.iter().filter(|m| names.is_empty() || names.iter().any(|name| name == m.0))
+    {
+        let path = copy.join("crates/core/src").join(file);
+        let source = fs::read_to_string(&path)?;
+        if !source.contains(from) {
+            println!("{name:26}its text is no longer in {file}");
+            continue;
+        }
+        fs::write(&path, source.replacen(from, to, 1))?;
+        let run = Command::new("cargo")
+            .current_dir(&copy)
+            .args(["run", "--release", "-p", "meshrow-sim", "--", "--seeds", &seeds])
+            .output();
+        fs::write(&path, source)?;
+        println!("{name:26}{}", verdict(&String::from_utf8(run?.stdout)?));
+    }
+    Ok(())
+}
+
+fn verdict(report: &str) -> String {
+    let caught: Vec<_> =
+        report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
+    match caught.join(", ") {
+        _ if report.is_empty() => "did not build".to_owned(),
+        none if none.is_empty() => "not caught".to_owned(),
+        caught => caught,
+    }
+}

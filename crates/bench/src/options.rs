@@ -94,6 +94,9 @@ pub struct Options {
     #[arg(long, value_name = "ROWS", default_value = "1M", value_parser = changes)]
     #[arg(help_heading = "Catch-up")]
     pub gap: u64,
+    /// How many of them the cut-off nodes write [default: a sixtieth or a half]
+    #[arg(long, value_name = "ROWS", value_parser = changes, help_heading = "Catch-up")]
+    pub away_gap: Option<u64>,
     /// When they come back
     #[arg(long, value_name = "AT", default_value = "10", value_parser = seconds)]
     #[arg(help_heading = "Catch-up")]
@@ -113,6 +116,10 @@ impl Options {
         let bursts = self.burst.iter().map(|burst| ("--burst", burst.at + burst.secs));
         let faults = self.fault.iter().map(|fault| ("--fault", fault.at));
         let bulks = self.bulk_at.iter().map(|&at| ("--bulk-at", at));
+        ensure!(
+            self.away_gap <= Some(self.gap),
+            "--away-gap is a part of --gap, and cannot be more"
+        );
         let catches_up = !matches!(self.scenario, Scenario::Workload | Scenario::Load);
         let back = catches_up.then_some(("--back-at", self.back_at));
         for (flag, at) in bursts.chain(faults).chain(bulks).chain(back) {

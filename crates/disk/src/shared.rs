@@ -7,7 +7,7 @@ use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::queue::{Queue, Status, Work, Write};
@@ -28,6 +28,8 @@ pub struct Shared {
     pub is_ready: AtomicBool,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
+    /// Read-locked by work that needs the log to keep all that it gets.
+    pub trimming: RwLock<()>,
     host: Mutex<Host>,
 }
 
@@ -57,6 +59,7 @@ impl Shared {
             clock_correction: AtomicI64::new(0),
             is_ready: AtomicBool::new(false),
             stranded: Mutex::default(),
+            trimming: RwLock::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }
     }

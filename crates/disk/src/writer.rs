@@ -112,6 +112,7 @@ impl<'a> Writer<'a> {
 
     /// Cuts the log back once it is a quarter over its bound, since each cut costs several syncs.
     fn trim(&mut self) -> Result<(), Error> {
+        let Some(_alone) = self.shared.trimming.try_write() else { return Ok(()) };
         let by_size = (self.shared.stats.lock().db_bytes / 4).clamp(64 << 20, 1 << 30);
         let bound = self.shared.options.log_bytes.unwrap_or(by_size);
         let log = &self.replica.log;

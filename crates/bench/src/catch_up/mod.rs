@@ -102,8 +102,8 @@ impl Sides {
                 tokio::task::spawn_blocking(move || stand_in.wipe(&names)).await??;
                 return Ok(Gap::default());
             }
-            Scenario::Region => options.gap / REGIONS,
-            Scenario::Halves => options.gap / 2,
+            Scenario::Region => options.away_gap.unwrap_or(options.gap / REGIONS),
+            Scenario::Halves => options.away_gap.unwrap_or(options.gap / 2),
             _ => 0,
         };
         let started = Instant::now();

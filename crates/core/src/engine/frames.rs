@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::inbox::MAX_ARREARS_BYTES;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
 use crate::ids::{FleetId, MemberId, Micros, TxnId};
@@ -47,8 +48,12 @@ impl Engine {
             }
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
+                let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
                 for piece in pieces.iter().filter(|_| self.state != State::Outcast) {
                     self.inbox.offer(steady, from, piece, false, &mut self.out);
+                    if self.state == State::Ready && bytes > MAX_ARREARS_BYTES {
+                        self.inbox.count_as_arrears(piece.id);
+                    }
                 }
                 if self.repair.on_pulled(steady, from, request, rest) {
                     self.look_for_donors(steady, from);

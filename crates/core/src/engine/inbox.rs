@@ -21,6 +21,9 @@ const MAX_PUSHED_BYTES: usize = 12 << 20;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The most that the writer is given before it commits.
 const MAX_WRITER_BYTES: usize = 4 << 20;
+/// The part of that which may be arrears. Live transactions queue behind it, so it is about one
+/// batch of the writer's.
+pub const MAX_ARREARS_BYTES: usize = 96 << 10;
 /// An origin's queue is dropped after this long without progress.
 const STUCK: Micros = 30 * SECOND;
 
@@ -35,8 +38,10 @@ pub struct Inbox {
     admitted: Ledger,
     queues: BTreeMap<OriginId, Queue>,
     waiting_bytes: usize,
-    with_writer: VecDeque<(TxnId, usize)>,
+    /// Each with its weight, and whether it is arrears.
+    with_writer: VecDeque<(TxnId, usize, bool)>,
     writer_bytes: usize,
+    arrears_bytes: usize,
     assembly: Assembly,
     /// Something changed that may let a waiting transaction go.
     stirred: bool,
@@ -45,6 +50,8 @@ pub struct Inbox {
 #[derive(Debug)]
 struct Queue {
     txns: BTreeMap<u64, Txn>,
+    /// Versions up to this one came in a long pull.
+    arrears_to: u64,
     moved_at: Micros,
     /// Who sent the latest of them, and so is likely to hold what they wait for.
     source: Option<SocketAddr>,
@@ -62,6 +69,7 @@ impl Inbox {
             waiting_bytes: 0,
             with_writer: VecDeque::new(),
             writer_bytes: 0,
+            arrears_bytes: 0,
             assembly: Assembly::default(),
             stirred: false,
         }
@@ -83,6 +91,23 @@ impl Inbox {
     /// Whether the writer has all the work that it may be given.
     pub fn is_writer_busy(&self) -> bool {
         self.writer_bytes >= MAX_WRITER_BYTES
+    }
+
+    /// Whether the writer has all the arrears that it may be given.
+    pub fn is_in_arrears(&self) -> bool {
+        self.arrears_bytes >= MAX_ARREARS_BYTES
+    }
+
+    /// Whether pushed transactions are being dropped for want of room.
+    pub fn is_full(&self) -> bool {
+        self.waiting_bytes >= MAX_PUSHED_BYTES
+    }
+
+    /// Lets live transactions overtake this one, and its origin's earlier ones.
+    pub fn count_as_arrears(&mut self, id: TxnId) {
+        if let Some(queue) = self.queues.get_mut(&id.origin) {
+            queue.arrears_to = queue.arrears_to.max(id.version);
+        }
     }
 
     /// Takes a piece, and says whether it was new and is kept.
@@ -126,7 +151,7 @@ impl Inbox {
 
     fn enqueue(&mut self, now: Micros, source: Option<SocketAddr>, txn: Txn) {
         let id = txn.id();
-        let fresh = || Queue { txns: BTreeMap::new(), moved_at: now, source };
+        let fresh = || Queue { txns: BTreeMap::new(), arrears_to: 0, moved_at: now, source };
         let queue = self.queues.entry(id.origin).or_insert_with(fresh);
         queue.source = source.or(queue.source);
         self.waiting_bytes += weight(&txn);
@@ -142,7 +167,8 @@ impl Inbox {
             }
         }
         let over = |id: TxnId| durable.contains(id) || durable.is_closed(id.origin);
-        while let Some((_, bytes)) = self.with_writer.pop_front_if(|(id, _)| over(*id)) {
+        while let Some((_, bytes, late)) = self.with_writer.pop_front_if(|(id, ..)| over(*id)) {
+            self.arrears_bytes -= if late { bytes } else { 0 };
             self.writer_bytes -= bytes;
         }
         self.stirred = true;
@@ -152,7 +178,7 @@ impl Inbox {
     pub fn reset(&mut self, durable: &Ledger) {
         self.admitted = durable.clone();
         self.with_writer.clear();
-        self.writer_bytes = 0;
+        (self.writer_bytes, self.arrears_bytes) = (0, 0);
         self.stirred = true;
     }
 
@@ -175,10 +201,13 @@ impl Inbox {
             let txn = head.get();
             let verdict = self.admitted.check(txn);
             let needed = || needs.get(&txn.id().origin).is_some_and(|n| n.0 >= txn.stamp().time);
+            let late = txn.id().version <= queue.arrears_to;
             let waits = match verdict {
                 Verdict::Early => true,
                 Verdict::Ready => {
-                    self.is_writer_busy() || is_ended(txn, &self.admitted) && !needed()
+                    self.is_writer_busy()
+                        || late && self.is_in_arrears()
+                        || is_ended(txn, &self.admitted) && !needed()
                 }
                 Verdict::Held | Verdict::Refused => false,
             };
@@ -192,7 +221,8 @@ impl Inbox {
             if verdict == Verdict::Ready {
                 self.admitted.apply(&txn);
                 self.writer_bytes += weight(&txn);
-                self.with_writer.push_back((txn.id(), weight(&txn)));
+                self.arrears_bytes += if late { weight(&txn) } else { 0 };
+                self.with_writer.push_back((txn.id(), weight(&txn), late));
                 out.act(Action::Apply(txn));
             }
         }
@@ -241,7 +271,7 @@ impl Inbox {
 
     pub fn expire(&mut self, now: Micros, out: &mut Outbox) {
         self.assembly.expire(now, &self.admitted, out);
-        if self.is_writer_busy() {
+        if self.is_writer_busy() || self.is_in_arrears() {
             return;
         }
         for (_, queue) in self.queues.extract_if(.., |_, queue| queue.moved_at + STUCK < now) {

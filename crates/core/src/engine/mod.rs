@@ -135,6 +135,7 @@ impl Engine {
     /// Whether peers' transactions arrive faster than the writer takes them.
     pub fn is_overloaded(&self) -> bool {
         self.inbox.is_writer_busy() && !self.inbox.is_empty()
+            || self.inbox.is_in_arrears() && self.inbox.is_full()
     }
 
     /// It takes time in proportion to the fleet.

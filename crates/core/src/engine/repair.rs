@@ -272,7 +272,9 @@ impl Repair {
                 let want = around.inbox.want(now, id.origin, id.version, &needs);
                 self.pull(now, holder, want, around.inbox, out);
             }
-            self.pull_from_views(now, around, &needs, out);
+            if !around.inbox.is_in_arrears() {
+                self.pull_from_views(now, around, &needs, out);
+            }
             self.pull_gaps(now, around, &needs, out);
         }
         self.urgent.clear();

@@ -4,7 +4,9 @@
 //! runs on. The writer then adds the last moments' transactions and copies the staged pages over
 //! the live file in one synced SQLite transaction. A crash before that commit leaves the old state.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::Receiver;
+use std::thread;
 
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::Event;
@@ -15,6 +17,7 @@ use meshrow_log::{Position, Reader};
 use meshrow_store::Database;
 use rusqlite::Connection;
 
+use super::difference::Difference;
 use super::receive::Received;
 use super::{Context, ScratchFile};
 use crate::identity::Identity;
@@ -35,22 +38,39 @@ struct Staged {
     position: Position,
 }
 
-pub fn install(
-    context: &Context,
-    image: Received,
-    outcast: bool,
-    cancel: &AtomicBool,
-) -> Result<(), Error> {
-    let Context { run, log, .. } = context;
-    let Received { manifest, staged, recent } = image;
-    if outcast {
-        let db = Database::open_scratch(staged.path())?;
-        let staged = Staged { db, _file: staged, donor: manifest.ledger, position: 0 };
-        return run.on_writer(move |writer| replace(writer, staged, &recent))?;
+/// An image that is still on its way.
+pub struct Awaited<'a> {
+    pub donor: Ledger,
+    pub whole: Receiver<Received>,
+    pub cancel: &'a AtomicBool,
+}
+
+impl Awaited<'_> {
+    fn wait(&self) -> Result<Received, Error> {
+        self.whole.recv().map_err(|_| Error::Storage("the transfer was given up".into()))
     }
+}
+
+/// Installs an image in place of an outcast's state.
+pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result<(), Error> {
+    let db = Database::open_scratch(image.staged.path())?;
+    let staged = Staged { db, _file: image.staged, donor, position: 0 };
+    context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
+}
+
+/// Merges an image with this node's state. The work on this node's side begins at once.
+pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
+    let Context { run, log, .. } = context;
+    // The log must keep what the node takes from here on.
+    let _no_trimming = run.shared.trimming.read();
     let local = run.on_writer(|writer| writer.replica.freeze())?;
-    merged_ledger(&local.ledger, &manifest.ledger, run.member)?;
-    let mut staged = merge(context, local, staged, manifest.ledger, cancel)?;
+    merged_ledger(&local.ledger, &image.donor, run.member)?;
+    let position = local.position;
+    let (db, file, recent) = match starts_from_local(&local.ledger, &image.donor) {
+        true => merge_into_local(context, local, &image)?,
+        false => merge_into_image(context, local, &image)?,
+    };
+    let mut staged = Staged { db, _file: file, donor: image.donor, position };
     for _ in 0..MAX_ROUNDS {
         if log.end() - staged.position > HANDOVER {
             staged.follow(log)?;
@@ -67,50 +87,42 @@ fn merged_ledger(local: &Ledger, donor: &Ledger, me: MemberId) -> Result<Ledger,
     }
 }
 
-/// Starts from the side with the newer schema, and merges in what only the other side holds.
-fn merge(
-    context: &Context,
-    local: Frozen,
-    image: ScratchFile,
-    donor: Ledger,
-    cancel: &AtomicBool,
-) -> Result<Staged, Error> {
-    let (mut db, file);
-    if local.ledger.schema_number() > donor.schema_number() {
-        file = ScratchFile::new(context.dir)?;
-        meshrow_store::copy_to_file(&local.conn, file.path(), cancel)?;
-        db = Database::open_scratch(file.path())?;
-        absorb(&mut db, &local.ledger, &Connection::open(image.path())?, &donor, cancel)?;
-    } else {
-        file = image;
-        db = Database::open_scratch(file.path())?;
-        absorb(&mut db, &donor, &local.conn, &local.ledger, cancel)?;
-        replies::copy(&local.conn, &mut db)?;
-    }
-    Ok(Staged { db, _file: file, donor, position: local.position })
+/// A merge starts from the file with the newer schema, or else from the one that leaves less to
+/// merge. The other must not have pruned anything that it alone holds.
+fn starts_from_local(local: &Ledger, donor: &Ledger) -> bool {
+    let lead = |a: &Ledger, b: &Ledger| (a.schema_number(), a.lead_over(b));
+    !local.is_empty()
+        && local.prune_point() == donor.prune_point()
+        && lead(local, donor) > lead(donor, local)
 }
 
-/// Merges into `db`, which holds `held`, the cells and markers that only `other` holds.
-fn absorb(
-    db: &mut Database,
-    held: &Ledger,
-    other: &Connection,
-    other_held: &Ledger,
-    cancel: &AtomicBool,
-) -> Result<(), Error> {
-    if !other_held.is_ahead_anywhere(held) {
-        return Ok(());
-    }
-    db.begin()?;
-    meshrow_store::for_each_remembered(
-        other,
-        |stamp| !held.holds(stamp),
-        |stamp, effect| match cancel.load(Relaxed) {
-            true => Err(meshrow_store::Error::Storage("the node is stopping".into())),
-            false => db.apply_effect(stamp, effect),
-        },
-    )?;
-    Ok(db.commit()?)
+type Merged = (Database, ScratchFile, Vec<Txn>);
+
+fn merge_into_image(context: &Context, local: Frozen, image: &Awaited) -> Result<Merged, Error> {
+    let Frozen { conn, ledger, .. } = local;
+    thread::scope(|scope| {
+        let ours = Difference::read(scope, context.dir, conn, &ledger, &image.donor, image.cancel)?;
+        let Received { staged, recent } = image.wait()?;
+        let mut db = Database::open_scratch(staged.path())?;
+        ours.merge_into(&mut db)?;
+        // Replies that come later are in the log, and repeating some does no harm.
+        replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?.conn, &mut db)?;
+        Ok((db, staged, recent))
+    })
+}
+
+fn merge_into_local(context: &Context, local: Frozen, image: &Awaited) -> Result<Merged, Error> {
+    let (Frozen { conn, ledger, .. }, file) = (local, ScratchFile::new(context.dir)?);
+    meshrow_store::copy_to_file(&conn, file.path(), image.cancel)?;
+    drop(conn);
+    let mut db = Database::open_scratch(file.path())?;
+    let Received { staged, recent } = image.wait()?;
+    let conn = Connection::open(staged.path())?;
+    thread::scope(|scope| {
+        Difference::read(scope, context.dir, conn, &image.donor, &ledger, image.cancel)?
+            .merge_into(&mut db)
+    })?;
+    Ok((db, file, recent))
 }
 
 impl Staged {

@@ -1,5 +1,6 @@
 //! The thread that carries out what [`meshrow_core::transfer`] decides.
 
+mod difference;
 mod install;
 mod make;
 mod progress;
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -21,8 +22,9 @@ use meshrow_core::engine::{Channel, Event, Lane, Site, State};
 use meshrow_core::ids::Micros;
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
+use self::install::Awaited;
 pub use self::progress::CatchUp;
-use self::receive::Receiving;
+use self::receive::{Received, Receiving};
 use self::shelf::Shelf;
 use crate::{Directory, Error, Run, random_id, stranded};
 
@@ -36,7 +38,7 @@ pub enum Input {
     Made(Box<Manifest>),
     Packed(ImageId, usize),
     MakeFailed(ImageId, Error),
-    Installed(ImageId, Result<(), Error>),
+    Merged(ImageId, Result<(), Error>),
     Stop,
 }
 
@@ -78,10 +80,13 @@ struct Snapshots<'scope, 'env> {
     transfer: Transfer,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
+    /// The merge that waits for the image being received.
+    merge: Option<Sender<Received>>,
     state: State,
     outcast: bool,
     /// An image that waits for the node to stop answering.
     awaits_outcast: Option<ImageId>,
+    installing: Option<ImageId>,
     epoch: Instant,
     began: Instant,
     reported_at: Instant,
@@ -96,14 +101,17 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             transfer: Transfer::new(run.member, run.shared.options.transfer, run.origin.0),
             images: HashMap::new(),
             receiving: None,
+            merge: None,
             state: State::Waiting,
             outcast: false,
             awaits_outcast: None,
+            installing: None,
             epoch,
             began: epoch,
             reported_at: epoch,
         };
         while snapshots.step(&inputs) {}
+        snapshots.merge = None;
         snapshots.images.values().for_each(|image| image.cancel.store(true, Relaxed));
     });
     run.shared.stats.lock().catch_up = None;
@@ -146,7 +154,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             Input::Made(manifest) => self.transfer.on_made(*manifest),
             Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
             Input::MakeFailed(image, error) => self.give_up(image, "make", &error),
-            Input::Installed(image, outcome) => self.on_installed(image, outcome),
+            Input::Merged(image, outcome) => self.on_merged(image, outcome),
             Input::Stop => {}
         }
     }
@@ -163,7 +171,14 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         }
     }
 
-    fn on_installed(&mut self, image: ImageId, outcome: Result<(), Error>) {
+    fn on_merged(&mut self, image: ImageId, outcome: Result<(), Error>) {
+        if self.installing.take_if(|installing| *installing == image).is_none() {
+            // It failed before the image was whole, unless the image was dropped first.
+            if let (Err(error), true) = (outcome, self.images.contains_key(&image)) {
+                self.give_up(image, "merge", &error);
+            }
+            return;
+        }
         self.transfer.on_finished(image);
         match outcome {
             Ok(()) => {
@@ -210,7 +225,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             }
             Output::Install(image) => self.install(image),
             Output::Failed => {
-                self.receiving = None;
+                (self.receiving, self.merge) = (None, None);
                 self.context.run.emit(Event::SnapshotFailed);
             }
             Output::Drop(image) => {
@@ -251,10 +266,20 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     }
 
     fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
-        self.receiving = None;
-        self.add_image(manifest.id)?;
-        let own_db_bytes = self.context.run.shared.stats.lock().db_bytes;
-        self.receiving = Some(Receiving::new(self.context.dir, manifest, own_db_bytes)?);
+        (self.receiving, self.merge) = (None, None);
+        let (context, id, donor) = (self.context, manifest.id, manifest.ledger.clone());
+        let image = self.add_image(id)?;
+        let own_db_bytes = context.run.shared.stats.lock().db_bytes;
+        self.receiving = Some(Receiving::new(context.dir, manifest, own_db_bytes)?);
+        if !self.outcast {
+            let (merge, whole) = mpsc::channel();
+            self.merge = Some(merge);
+            self.spawn("snapshot-merge", move || {
+                let awaited = Awaited { donor, whole, cancel: &image.cancel };
+                let outcome = install::merge_with(context, awaited);
+                context.run.tell_snapshots(Input::Merged(id, outcome));
+            });
+        }
         Ok(())
     }
 
@@ -278,16 +303,17 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             self.awaits_outcast = Some(id);
             return;
         }
-        let (Some(receiving), Some(image)) = (self.receiving.take(), self.images.get(&id).cloned())
-        else {
-            return self.on_installed(id, Err(Error::Storage("its chunks were lost".into())));
-        };
-        let (context, outcast) = (self.context, self.state == State::Outcast);
-        tracing::debug!("fetched a snapshot in {:.1?}", self.began.elapsed());
-        self.spawn("snapshot-merge", move || {
-            let outcome = install::install(context, receiving.finish(), outcast, &image.cancel);
-            context.run.tell_snapshots(Input::Installed(id, outcome));
-        });
+        let Some(receiving) = self.receiving.take() else { return };
+        let (context, donor, image) = (self.context, receiving.donor().clone(), receiving.finish());
+        self.installing = Some(id);
+        match self.merge.take() {
+            // A merge that has failed says so itself.
+            Some(merge) => drop(merge.send(image)),
+            None => self.spawn("snapshot-merge", move || {
+                let outcome = install::replace_with(context, donor, image);
+                context.run.tell_snapshots(Input::Merged(id, outcome));
+            }),
+        }
     }
 
     fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'scope) {

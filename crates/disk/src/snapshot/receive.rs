@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Write};
 
 use bytes::{Buf, Bytes};
+use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
 
@@ -24,7 +25,6 @@ pub struct Receiving {
 
 /// A whole image.
 pub struct Received {
-    pub manifest: Manifest,
     pub staged: ScratchFile,
     pub recent: Vec<Txn>,
 }
@@ -58,6 +58,10 @@ impl Receiving {
         Ok(true)
     }
 
+    pub fn donor(&self) -> &Ledger {
+        &self.manifest.ledger
+    }
+
     pub fn finish(self) -> Received {
         let mut tail = Bytes::from(self.tail);
         let next = || {
@@ -65,6 +69,6 @@ impl Receiving {
             Txn::decode((len <= tail.len()).then(|| tail.split_to(len))?).ok()
         };
         let recent = std::iter::from_fn(next).collect();
-        Received { manifest: self.manifest, staged: self.staged, recent }
+        Received { staged: self.staged, recent }
     }
 }

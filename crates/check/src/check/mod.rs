@@ -1,0 +1,85 @@
+//! One check for each promise. Each file gives its reasoning.
+//!
+//! A write whose outcome is unknown may be present or absent, so no check demands either. A check also counts
+//! the cases that could have broken its promise; with none, it has shown nothing and is *vacuous*.
+
+mod converges;
+mod forward;
+mod local;
+mod no_stale_answers;
+mod one_schema;
+mod ordered;
+mod report;
+mod same_winner;
+mod saved;
+mod stays_deleted;
+mod strict;
+mod whole;
+
+pub use report::{Finding, Report};
+
+use crate::model::Model;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Promise {
+    Saved,
+    Strict,
+    Whole,
+    Forward,
+    Ordered,
+    Converges,
+    SameWinner,
+    StaysDeleted,
+    OneSchema,
+    Local,
+    NoStaleAnswers,
+}
+
+impl Promise {
+    pub fn all() -> &'static [Promise] {
+        clap::ValueEnum::value_variants()
+    }
+
+    pub fn name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self)
+            .map(|value| value.get_name().into())
+            .unwrap_or_default()
+    }
+
+    fn check(self, model: &Model) -> Finding {
+        let mut finding = Finding::new(self);
+        let check = match self {
+            Promise::Saved => saved::check,
+            Promise::Strict => strict::check,
+            Promise::Whole => whole::check,
+            Promise::Forward => forward::check,
+            Promise::Ordered => ordered::check,
+            Promise::Converges => converges::check,
+            Promise::SameWinner => same_winner::check,
+            Promise::StaysDeleted => stays_deleted::check,
+            Promise::OneSchema => one_schema::check,
+            Promise::Local => local::check,
+            Promise::NoStaleAnswers => no_stale_answers::check,
+        };
+        check(model, &mut finding);
+        finding
+    }
+}
+
+/// The promises that a run must put to the test unless it says otherwise: all of them under the nemesis,
+/// and those that need no fault when somebody else makes the faults.
+pub fn required_by_default(model: &Model) -> Vec<Promise> {
+    match model.sees_faults {
+        true => Promise::all().to_vec(),
+        false => vec![Promise::Whole, Promise::Ordered, Promise::Converges, Promise::SameWinner],
+    }
+}
+
+pub fn check(model: &Model, required: &[Promise]) -> Report {
+    let findings = std::thread::scope(|scope| {
+        let running: Vec<_> =
+            Promise::all().iter().map(|promise| scope.spawn(|| promise.check(model))).collect();
+        running.into_iter().map(|thread| thread.join().expect("a check panicked")).collect()
+    });
+    Report::new(model, findings, required)
+}

@@ -1,0 +1,84 @@
+//! 11. No stale answers: a node that starts with an old or empty disk catches up before it answers or votes.
+//!
+//! It must first get what its peers held when it started. It may ask any of them, so the bar is what *every*
+//! peer that it could have asked had shown by then. Its first answer must hold all of that. A peer that was
+//! down throughout does not lower the bar, and one that was itself catching up moves it back to that peer's
+//! start. The nemesis starts a disk that was rolled back in place only with peers in reach, as the manual asks.
+//!
+//! A vote from a stale disk cannot be seen from outside. Its harm, two schemas, is the ninth check's.
+
+use super::Finding;
+use crate::{
+    history::{FaultKind, NodeId, SECOND, Time},
+    model::{Holder, Model, View},
+};
+
+/// A peer that gave no answer this near to the catch-up was down.
+const NEAR: Time = 2 * SECOND;
+
+struct Arrival<'a> {
+    node: NodeId,
+    began: Time,
+    first: &'a View,
+}
+
+pub fn check(model: &Model, finding: &mut Finding) {
+    let arrivals = arrivals(model);
+    let mut tested = 0;
+    for arrival in &arrivals {
+        let overlapping = arrivals.iter().filter(|other| other.first.done >= arrival.began);
+        let began = overlapping.map(|other| other.began).min().unwrap_or(arrival.began);
+        let peers = peers(model, arrival, began);
+        let Some(any) = peers.first() else { continue };
+        let common = |txn: &&_| peers.iter().all(|peer| peer.holds(txn));
+        let listed = peers.iter().flat_map(|peer| peer.listed());
+        let bar: Vec<_> = listed.filter_map(|id| model.txn(id)).filter(common).collect();
+        tested += usize::from(!bar.is_empty());
+
+        let first = arrival.first;
+        let changes = peers.iter().map(|peer| peer.schema().changes.len()).min().unwrap_or(0);
+        let old_schema = any.schema().changes[..changes].get(first.schema().changes.len());
+        let lacking = bar.iter().find(|txn| !first.holds(txn)).map(|txn| model.describe(txn.id));
+        if let Some(what) = lacking.or(old_schema.map(|id| format!("schema change {id}"))) {
+            let first = first.describe(model);
+            finding.violation(format_args!("{first}, its first on a new or old disk, lacks {what}, which all its peers had shown"));
+        }
+    }
+    // An empty database answers too, by saying that the run's tables do not exist.
+    for (read, failure) in
+        model.failed_reads.iter().filter(|(_, failure)| failure.code() == "bad_sql")
+    {
+        let (node, at) = (&model.names[read.node], crate::model::seconds(read.sent));
+        finding.violation(format_args!("{node} answered at {at} without the tables: {failure:?}"));
+    }
+    finding.needs(tested, "first answers from an old or empty disk");
+}
+
+fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
+    let mut arrivals = Vec::new();
+    for (node, views) in model.views.iter().enumerate() {
+        let joins = model.timeline.faults_of(node).filter(|fault| fault.kind == FaultKind::Join);
+        let joins = joins.map(|fault| (fault.began, fault.began));
+        let losses = model.timeline.losses[node].iter().map(|loss| (loss.from, loss.to));
+        for (began, reborn) in joins.chain(losses) {
+            arrivals.extend(views.iter().find(|view| view.sent > reborn).map(|first| Arrival {
+                node,
+                began,
+                first,
+            }));
+        }
+    }
+    arrivals
+}
+
+/// The last answer before `began` of each other node that was up while this one caught up.
+fn peers<'a>(model: &'a Model, arrival: &Arrival, began: Time) -> Vec<&'a View> {
+    let others = model.views.iter().enumerate().filter(|&(node, _)| node != arrival.node);
+    others
+        .filter_map(|(_, views)| {
+            let next = views.get(views.partition_point(|view| view.done + NEAR < began))?;
+            let before = views[..views.partition_point(|view| view.done < began)].last();
+            before.filter(|_| next.sent < arrival.first.done + NEAR)
+        })
+        .collect()
+}

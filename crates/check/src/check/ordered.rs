@@ -1,0 +1,101 @@
+//! 5. Ordered: one node's transactions apply everywhere in the order that it committed them.
+//!
+//! Transaction A certainly precedes B if both have one origin and A's stamp is lower, or if both ran in one
+//! life of one node, restarts included, and A was acknowledged before B was sent. Whoever holds B must hold A.
+//! It is enough to test the first transaction that each stream lacks against the newest that are held.
+//!
+//! A read lists only a stream's newest transactions, so it also counts one stream's to find deeper holes.
+
+use std::collections::HashMap;
+
+use super::Finding;
+use crate::{
+    history::NEWEST,
+    model::{Holder, Life, Model, Txn, View},
+};
+
+pub fn check(model: &Model, finding: &mut Finding) {
+    let mut behind = 0;
+    for view in model.all_views() {
+        let lacking: Vec<_> = (0..model.streams.len())
+            .filter_map(|stream| first_lacking(model, view, stream))
+            .collect();
+        behind += usize::from(lacking.iter().any(|txn| txn.acknowledged < Some(view.sent)));
+        check_holder(model, view, view.listed().filter_map(|id| model.txn(id)), &lacking, finding);
+        check_count(model, view, finding);
+    }
+    for ending in &model.endings {
+        let lacking: Vec<_> =
+            model.txns().filter(|txn| txn.acknowledged.is_some() && !ending.holds(txn)).collect();
+        check_holder(
+            model,
+            ending,
+            model.txns().filter(|txn| ending.holds(txn)),
+            &lacking,
+            finding,
+        );
+    }
+    finding.needs(behind, "reads on a node that lacked an acknowledged write");
+}
+
+fn first_lacking<'a>(model: &'a Model, view: &View, stream: usize) -> Option<&'a Txn> {
+    let (committed, newest) = (&model.streams[stream], view.newest_of(stream));
+    let from = committed.partition_point(|&id| id < newest[NEWEST - 1]);
+    model.txn(*committed[from..].iter().find(|id| !newest.contains(id))?)
+}
+
+fn check_holder<'a>(
+    model: &Model,
+    holder: &dyn Holder,
+    held: impl Iterator<Item = &'a Txn>,
+    lacking: &[&Txn],
+    finding: &mut Finding,
+) {
+    let mut by_life: HashMap<Life, &Txn> = HashMap::new();
+    let mut by_origin: HashMap<u64, &Txn> = HashMap::new();
+    for txn in held {
+        if let Some(life) = txn.life {
+            let latest = by_life.entry(life).or_insert(txn);
+            *latest = std::cmp::max_by_key(*latest, txn, |txn| txn.sent);
+        }
+        if let Some(stamp) = txn.stamp {
+            let latest = by_origin.entry(stamp.origin).or_insert(txn);
+            *latest = std::cmp::max_by_key(*latest, txn, |txn| txn.stamp);
+        }
+    }
+    let overtaken = lacking.iter().find_map(|txn| {
+        let in_origin = txn
+            .stamp
+            .and_then(|stamp| by_origin.get(&stamp.origin))
+            .filter(|later| later.stamp > txn.stamp);
+        let in_life = txn
+            .life
+            .and_then(|life| by_life.get(&life))
+            .filter(|later| Some(later.sent) > txn.acknowledged);
+        Some((txn.id, in_origin.or(in_life)?.id))
+    });
+    if let Some((earlier, later)) = overtaken {
+        let (earlier, later) = (model.describe(earlier), model.describe(later));
+        finding.violation(format_args!(
+            "{} has {later} but not the earlier {earlier}",
+            holder.describe(model)
+        ));
+    }
+}
+
+fn check_count(model: &Model, view: &View, finding: &mut Finding) {
+    let newest = view.newest_of(view.counted);
+    let older = model
+        .streams
+        .get(view.counted)
+        .map_or(0, |ids| ids.partition_point(|&id| id < newest[NEWEST - 1]));
+    let expected = older + newest.iter().filter(|&&id| id != 0).count();
+    if view.seen.count < expected {
+        finding.violation(format_args!(
+            "{} has {} transactions of stream {}, and {expected} lead up to its newest",
+            view.describe(model),
+            view.seen.count,
+            view.counted
+        ));
+    }
+}

@@ -1,0 +1,144 @@
+//! The verdict on a history, and what the run reached.
+
+use std::{collections::BTreeMap, fmt};
+
+use super::Promise;
+use crate::{
+    history::Failure,
+    model::{Fate, Model},
+};
+
+const EXAMPLES: usize = 5;
+
+#[derive(Debug)]
+pub struct Finding {
+    pub promise: Promise,
+    pub violations: usize,
+    pub examples: Vec<String>,
+    /// Counts of the cases that could have broken the promise. If any is 0 the check is vacuous.
+    pub needs: Vec<(&'static str, usize)>,
+    pub notes: Vec<String>,
+}
+
+impl Finding {
+    pub(super) fn new(promise: Promise) -> Finding {
+        Finding {
+            promise,
+            violations: 0,
+            examples: Vec::new(),
+            needs: Vec::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    pub(super) fn violation(&mut self, text: fmt::Arguments) {
+        self.violations += 1;
+        if self.examples.len() < EXAMPLES {
+            self.examples.push(text.to_string());
+        }
+    }
+
+    pub(super) fn needs(&mut self, count: usize, what: &'static str) {
+        self.needs.push((what, count));
+    }
+
+    pub(super) fn note(&mut self, value: impl fmt::Display, what: &str) {
+        self.notes.push(format!("{value} {what}"));
+    }
+
+    pub fn is_vacuous(&self) -> bool {
+        self.needs.iter().any(|&(_, count)| count == 0)
+    }
+}
+
+#[derive(Debug)]
+pub struct Report {
+    pub findings: Vec<Finding>,
+    /// Counts of faults, requests and their outcomes, under a heading each.
+    pub reached: BTreeMap<&'static str, BTreeMap<String, usize>>,
+    required: Vec<Promise>,
+    title: String,
+}
+
+impl Report {
+    pub(super) fn new(model: &Model, findings: Vec<Finding>, required: &[Promise]) -> Report {
+        let mut reached: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        let mut count = |heading, name: &str| {
+            *reached.entry(heading).or_default().entry(name.into()).or_default() += 1
+        };
+        model
+            .timeline
+            .faults
+            .iter()
+            .for_each(|fault| count("faults", &format!("{:?}", fault.kind)));
+        for txn in model.txns() {
+            count("writes", txn.attempts[0].reply.as_ref().err().map_or("ok", Failure::code));
+            if txn.attempts.len() > 1 {
+                count(
+                    "retried",
+                    if txn.fate == Fate::Committed { "committed" } else { "in doubt" },
+                );
+            }
+        }
+        model.all_views().for_each(|view| count("reads", &format!("{:?}", view.via)));
+        model.failed_reads.iter().for_each(|(_, failure)| count("failed reads", failure.code()));
+        for migration in &model.migrations {
+            count("schema changes", migration.reply.as_ref().err().map_or("ok", Failure::code));
+        }
+        let length =
+            model.all_views().map(|view| view.done).max().unwrap_or(0) / crate::history::SECOND;
+        let title = format!("{} nodes, {length} s, seed {}", model.names.len(), model.seed);
+        Report { findings, reached, required: required.to_vec(), title }
+    }
+
+    pub fn violated(&self) -> Vec<Promise> {
+        self.findings
+            .iter()
+            .filter(|finding| finding.violations > 0)
+            .map(|finding| finding.promise)
+            .collect()
+    }
+
+    /// Required promises that the run did not put to the test.
+    pub fn vacuous(&self) -> Vec<Promise> {
+        let vacuous = self.findings.iter().filter(|finding| finding.is_vacuous());
+        vacuous
+            .map(|finding| finding.promise)
+            .filter(|promise| self.required.contains(promise))
+            .collect()
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violated().is_empty() && self.vacuous().is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}", self.title)?;
+        for (heading, counts) in &self.reached {
+            let counts: Vec<_> =
+                counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
+            writeln!(f, "{heading}: {}", counts.join(", "))?;
+        }
+        writeln!(f)?;
+        for (number, finding) in (1..).zip(&self.findings) {
+            let verdict = match (finding.violations, finding.is_vacuous()) {
+                (0, false) => "kept".into(),
+                (0, true) if self.required.contains(&finding.promise) => "VACUOUS".into(),
+                (0, true) => "no violation, not fully tested".into(),
+                (count, _) => format!("VIOLATED {count} times"),
+            };
+            let needs = finding.needs.iter().map(|(what, count)| format!("{count} {what}"));
+            let evidence: Vec<_> = needs.chain(finding.notes.iter().cloned()).collect();
+            writeln!(
+                f,
+                "{number:2} {:16} {verdict}: {}",
+                finding.promise.name(),
+                evidence.join("; ")
+            )?;
+            finding.examples.iter().try_for_each(|example| writeln!(f, "     - {example}"))?;
+        }
+        writeln!(f, "\n{}", if self.passed() { "PASSED" } else { "FAILED" })
+    }
+}

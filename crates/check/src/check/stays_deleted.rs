@@ -1,0 +1,48 @@
+//! 8. Stays deleted: a deleted row comes back only by a later insert.
+//!
+//! Each key of the insert-once table is inserted by one transaction, while all nodes, cut-off ones included,
+//! keep updating the rows. A transaction's reply names the rows that it deleted. Whoever holds that
+//! transaction must not show them, however much later, and whatever old disk has come back.
+//!
+//! A retry on a disk that forgot its key can insert a key twice, so those keys are left out.
+
+use std::collections::HashMap;
+
+use super::Finding;
+use crate::{
+    history::Id,
+    model::{Model, Txn},
+};
+
+pub fn check(model: &Model, finding: &mut Finding) {
+    let mut deleters: HashMap<Id, Vec<&Txn>> = HashMap::new();
+    for txn in model.txns() {
+        let deleted = txn.results.iter().flat_map(|results| &results.deleted);
+        for &row in deleted.filter(|&&row| model.txn(row).is_some_and(inserted_once)) {
+            deleters.entry(row).or_default().push(txn);
+        }
+    }
+    for holder in model.holders() {
+        let deleter =
+            |row: &Id| Some((*row, deleters.get(row)?.iter().find(|txn| holder.holds(txn))?.id));
+        if let Some((row, deleter)) = holder.once().iter().find_map(deleter) {
+            let (holder, deleter) = (holder.describe(model), model.describe(deleter));
+            finding.violation(format_args!(
+                "{holder} has row {row}, and also {deleter}, which deleted it"
+            ));
+        }
+    }
+    let pruned_past = model.timeline.pruned_past();
+    let pruned = |txns: &&Vec<&Txn>| {
+        txns.iter().any(|txn| txn.stamp.and_then(|stamp| pruned_past(stamp.time)).is_some())
+    };
+    finding.needs(
+        deleters.values().filter(pruned).count(),
+        "deleted rows fell behind the prune point",
+    );
+    finding.note(deleters.len(), "deleted");
+}
+
+fn inserted_once(txn: &Txn) -> bool {
+    txn.attempts.len() == 1 || txn.life.is_some() || txn.stamp.is_some()
+}

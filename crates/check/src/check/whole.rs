@@ -1,0 +1,86 @@
+//! 3. Whole: no reader sees part of a transaction.
+//!
+//! Each read is one statement. A transaction's first and last rows are in different tables and are never
+//! deleted, so both tables must list the same transactions. A row from the middle of a transaction may show
+//! only if its first row does. A large transaction's rows are inserted together and deleted together, so all
+//! of those probed are there or none, and none only if a transaction that could delete them is held.
+
+use std::collections::HashSet;
+
+use super::Finding;
+use crate::{
+    history::LARGE_PROBES,
+    model::{Ending, Holder, Model, Txn, View},
+};
+
+pub fn check(model: &Model, finding: &mut Finding) {
+    let large: Vec<_> = model.txns().filter(|txn| txn.large).collect();
+    model.all_views().for_each(|view| check_view(model, view, &large, finding));
+    model.endings.iter().for_each(|ending| check_ending(model, ending, finding));
+    for holder in model.holders() {
+        let cells = holder.contest().1.iter().flat_map(|&(_, a, b)| [a, b]);
+        let mut writers = cells.chain(holder.once().iter().copied());
+        if let Some(id) = writers.find(|&id| !model.txn(id).is_some_and(|txn| holder.holds(txn))) {
+            finding.violation(format_args!(
+                "{} has a middle row of {} without its first",
+                holder.describe(model),
+                model.describe(id)
+            ));
+        }
+    }
+    let moving = model
+        .views
+        .iter()
+        .flat_map(|views| views.windows(2))
+        .filter(|pair| pair[0].newest != pair[1].newest);
+    finding.needs(moving.count(), "reads while transactions were arriving");
+    finding
+        .note(large.iter().filter(|txn| model.endings[0].holds(txn)).count(), "large transactions");
+}
+
+fn check_view(model: &Model, view: &View, large: &[&Txn], finding: &mut Finding) {
+    if let Some((stream, closed)) = view.seen.closed.first() {
+        finding.violation(format_args!(
+            "{} has the first rows of {:?} and the last rows of {closed:?} in stream {stream}",
+            view.describe(model),
+            view.newest_of(*stream)
+        ));
+    }
+    for &(id, probes) in &view.seen.large {
+        if probes != LARGE_PROBES || !model.txn(id).is_some_and(|txn| view.holds(txn)) {
+            finding.violation(format_args!(
+                "{} has part of the large {}",
+                view.describe(model),
+                model.describe(id)
+            ));
+        }
+    }
+    let held: Vec<_> = large.iter().filter(|txn| view.holds(txn)).collect();
+    // The newest of several has nothing after it to delete its rows, unless one of them ran twice.
+    if view.seen.large.is_empty()
+        && held.iter().all(|txn| txn.attempts.len() == 1)
+        && let Some(txn) = held.last()
+    {
+        finding.violation(format_args!(
+            "{} has none of the large {}",
+            view.describe(model),
+            model.describe(txn.id)
+        ));
+    }
+}
+
+fn check_ending(model: &Model, ending: &Ending, finding: &mut Finding) {
+    let contents = &ending.contents;
+    let opened: HashSet<_> = contents.opened.iter().copied().collect();
+    let closed =
+        contents.closed.iter().filter(|&&(id, echo)| echo == Some(id)).map(|row| row.0).collect();
+    let short =
+        contents.large.iter().filter(|(_, rows, inserted)| rows != inserted).map(|large| &large.0);
+    for &id in opened.symmetric_difference(&closed).chain(short) {
+        finding.violation(format_args!(
+            "{} has part of {}",
+            ending.describe(model),
+            model.describe(id)
+        ));
+    }
+}

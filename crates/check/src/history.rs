@@ -1,0 +1,326 @@
+//! The history: one JSON object on each line, for every request, fault and comparison of a run.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Write as _},
+    path::Path,
+    sync::Mutex,
+    time::{Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub const FORMAT: u32 = 1;
+/// How many of a stream's newest transactions a read lists.
+pub const NEWEST: usize = 3;
+/// How many rows of a large transaction, spread from its first to its last, a read looks for.
+pub const LARGE_PROBES: u32 = 9;
+
+/// Microseconds since the run began, on the recorder's monotonic clock.
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000;
+/// A node's position among the history's `node` events.
+pub type NodeId = usize;
+/// Numbers a transaction or a schema change. Never 0, and rising within a stream.
+pub type Id = u32;
+/// A row of the contested table: its key and the transactions that wrote its two cells.
+pub type ContestRow = (u32, Id, Id);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// `sees_faults` is false when somebody else may break the fleet.
+    Start {
+        format: u32,
+        seed: u64,
+        unix_ms: u64,
+        sees_faults: bool,
+    },
+    Node {
+        name: String,
+        url: String,
+    },
+    Write(Write),
+    Read(Read),
+    Migration(Migration),
+    Status(Status),
+    Fault(Fault),
+    Settle(Settle),
+    Contents(Contents),
+}
+
+/// Why a request has no answer.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// No connection was made, so the node never saw the request.
+    Unreachable,
+    /// The connection broke or the client gave up.
+    NoReply(String),
+    Error {
+        code: String,
+        message: String,
+        token: Option<String>,
+    },
+}
+
+impl Failure {
+    pub fn code(&self) -> &str {
+        match self {
+            Failure::Unreachable => "unreachable",
+            Failure::NoReply(_) => "no_reply",
+            Failure::Error { code, .. } => code,
+        }
+    }
+
+    /// The manual: only these can leave a write behind.
+    pub fn may_have_committed(&self) -> bool {
+        matches!(self.code(), "no_reply" | "unconfirmed" | "unknown_outcome")
+    }
+}
+
+/// What a transaction asks of its contested row.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Edit {
+    InsertIfAbsent,
+    SetA,
+    SetB,
+    SetBoth,
+    UpsertA,
+    Replace,
+    Delete,
+    DeleteAndInsert,
+}
+
+/// One attempt at a transaction. A retry has the same `id` and `Idempotency-Key`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Write {
+    pub node: NodeId,
+    pub stream: usize,
+    pub id: Id,
+    pub sent: Time,
+    pub done: Time,
+    pub strict: bool,
+    pub large: bool,
+    pub key: u32,
+    pub edit: Edit,
+    pub reply: Result<Written, Failure>,
+}
+
+impl Write {
+    /// The token of a write that is certainly committed.
+    pub fn token(&self) -> Option<&str> {
+        match &self.reply {
+            Ok(written) => Some(&written.token),
+            Err(Failure::Error { code, token, .. }) if code == "unconfirmed" => token.as_deref(),
+            Err(_) => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    pub token: String,
+    /// The contested row's cells just before the edit.
+    pub found: Option<(Id, Id)>,
+    /// The insert-once rows that it deleted.
+    pub deleted: Vec<Id>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    Http,
+    File,
+    Postgres,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Read {
+    pub node: NodeId,
+    pub via: Via,
+    pub sent: Time,
+    pub done: Time,
+    /// The transaction whose token went in `?after=`.
+    pub after: Option<Id>,
+    /// The first and last contested key asked for.
+    pub keys: (u32, u32),
+    /// The stream whose transactions were counted.
+    pub counted: usize,
+    pub reply: Result<Seen, Failure>,
+}
+
+/// One query's answer. To keep the file small, `opened` and `schema` hold only what differs from the
+/// node's previous answer.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Seen {
+    /// Streams' newest transactions, newest first, by the row that each writes first.
+    pub opened: Vec<(usize, Vec<Id>)>,
+    /// The same by the row that each writes last, for streams where that differs from `opened`.
+    pub closed: Vec<(usize, Vec<Id>)>,
+    pub count: usize,
+    pub contest: Vec<ContestRow>,
+    pub once: Vec<Id>,
+    /// Each large transaction with any rows, and how many of the probed rows are there.
+    pub large: Vec<(Id, u32)>,
+    pub schema: Option<Schema>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    /// The changes that the node has applied, in its order.
+    pub changes: Vec<Id>,
+    /// Of the text of all the run's tables, indexes and views.
+    pub hash: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Migration {
+    pub node: NodeId,
+    pub id: Id,
+    pub sent: Time,
+    pub done: Time,
+    pub statements: Vec<String>,
+    pub reply: Result<(), Failure>,
+}
+
+/// A node's own account of itself, recorded when it changes.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Status {
+    pub node: NodeId,
+    /// When the previous status was asked for: the change came after that.
+    pub since: Time,
+    pub at: Time,
+    pub state: String,
+    pub member: Option<String>,
+    pub origin: Option<String>,
+    pub prune_point: u64,
+    pub stranded: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Stop,
+    Pause,
+    Resume,
+    Start,
+    /// The nodes and the rest cannot hear each other.
+    Partition,
+    /// What the nodes send to the rest is lost.
+    Mute,
+    /// What the rest send to the nodes is lost.
+    Deafen,
+    /// A cut between two groups, both of which still reach the rest.
+    PartialCut,
+    Heal,
+    Loss,
+    SkewHour,
+    SkewYear,
+    Wipe,
+    CopiedDisk,
+    RolledBackDisk,
+    Retire,
+    Join,
+    // These only name what the faults around them add up to.
+    OverlappingCuts,
+    DestroyAfterStrict,
+    FleetRestart,
+    LargeTransaction,
+}
+
+/// It took effect at some time from `began` to `done`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub nodes: Vec<NodeId>,
+    pub began: Time,
+    pub done: Time,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub detail: String,
+}
+
+/// From `began`, the network was whole and no client wrote.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Settle {
+    pub began: Time,
+    pub scans: Vec<Scan>,
+}
+
+/// Every running node's hash of its replies to a scan of each table, all asked at `sent`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Scan {
+    pub sent: Time,
+    pub hashes: BTreeMap<NodeId, Result<u64, Failure>>,
+}
+
+/// The tables at the end of the run: one event for each different outcome.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub node: NodeId,
+    pub opened: Vec<Id>,
+    /// With the cell that schema changes keep renaming, which should repeat the id.
+    pub closed: Vec<(Id, Option<Id>)>,
+    pub contest: Vec<ContestRow>,
+    pub once: Vec<Id>,
+    /// Each large transaction's rows, and how many it inserted.
+    pub large: Vec<(Id, u32, u32)>,
+    pub schema: Schema,
+}
+
+/// Writes a history, and is its clock.
+pub struct Log {
+    began: Instant,
+    /// The first error sticks, so a history with a hole in it is never taken for whole.
+    file: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Log {
+    pub fn create(path: &Path, seed: u64, sees_faults: bool) -> Result<Log> {
+        let file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let log = Log { began: Instant::now(), file: Mutex::new(Ok(BufWriter::new(file))) };
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        log.add(Event::Start { format: FORMAT, seed, unix_ms, sees_faults });
+        Ok(log)
+    }
+
+    pub fn now(&self) -> Time {
+        self.began.elapsed().as_micros() as Time
+    }
+
+    pub fn add(&self, event: Event) {
+        let mut line = serde_json::to_vec(&event).expect("events are plain data");
+        line.push(b'\n');
+        let mut file = self.file.lock().unwrap();
+        if let Ok(writer) = &mut *file
+            && let Err(error) = writer.write_all(&line)
+        {
+            *file = Err(error);
+        }
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        match &mut *self.file.lock().unwrap() {
+            Ok(writer) => writer.flush().context("cannot write the history"),
+            Err(error) => anyhow::bail!("cannot write the history: {error}"),
+        }
+    }
+}
+
+pub fn read(path: &Path) -> Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let lines = BufReader::new(file).lines().enumerate();
+    lines
+        .map(|(index, line)| {
+            serde_json::from_str(&line?).with_context(|| {
+                format!("line {} of {} is not an event", index + 1, path.display())
+            })
+        })
+        .collect()
+}

@@ -1,0 +1,109 @@
+//! A plain HTTP client that never retries, and tells a request that was not sent from one without a reply.
+
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use hyper::{Request, http::request::Builder};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use serde_json::{Value, json};
+
+use crate::history::Failure;
+
+#[derive(Clone)]
+pub struct Http {
+    client: Client<HttpConnector, String>,
+    patience: Duration,
+}
+
+impl Http {
+    pub fn new(patience: Duration) -> Http {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(Duration::from_secs(2)));
+        Http { client: Client::builder(TokioExecutor::new()).build(connector), patience }
+    }
+
+    pub fn with_patience(&self, patience: Duration) -> Http {
+        Http { patience, ..self.clone() }
+    }
+
+    pub async fn get(&self, url: &str, path: &str) -> Result<Value, Failure> {
+        parse(&self.send(Request::get(format!("{url}{path}")), String::new()).await?)
+    }
+
+    pub async fn post(
+        &self,
+        url: &str,
+        path: &str,
+        body: &Value,
+        key: Option<&str>,
+    ) -> Result<Value, Failure> {
+        let mut request = Request::post(format!("{url}{path}"));
+        if let Some(key) = key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let text = self.send(request, body.to_string()).await?;
+        if text.is_empty() { Ok(Value::Null) } else { parse(&text) }
+    }
+
+    /// The reply's bytes, without the last line, which holds the time taken.
+    pub async fn query_text(&self, url: &str, params: &str, sql: &str) -> Result<String, Failure> {
+        let request = Request::post(format!("{url}/v1/queries{params}"));
+        let mut text = self.send(request, json!(sql).to_string()).await?;
+        let end = text.rfind("{\"eoq\"").ok_or_else(|| malformed("a result has no end"))?;
+        text.truncate(end);
+        Ok(text)
+    }
+
+    /// The first cell of a query's first row.
+    pub async fn cell(&self, url: &str, params: &str, sql: &str) -> Result<Value, Failure> {
+        let rows = rows(&self.query_text(url, params, sql).await?)?;
+        rows.first().map(|row| row[0].clone()).ok_or_else(|| malformed("a result has no row"))
+    }
+
+    async fn exchange(&self, request: Builder, body: String) -> Result<(bool, String), Failure> {
+        let broke = |error: anyhow::Error| Failure::NoReply(format!("{error:#}"));
+        let request = request.body(body).map_err(|_| Failure::Unreachable)?;
+        let response =
+            self.client.request(request).await.map_err(|error| match error.is_connect() {
+                true => Failure::Unreachable,
+                false => broke(error.into()),
+            })?;
+        let succeeded = response.status().is_success();
+        let body = response.into_body().collect().await.map_err(|error| broke(error.into()))?;
+        Ok((succeeded, String::from_utf8(body.to_bytes().into()).map_err(malformed)?))
+    }
+
+    async fn send(&self, request: Builder, body: String) -> Result<String, Failure> {
+        let reply = tokio::time::timeout(self.patience, self.exchange(request, body)).await;
+        let (succeeded, text) =
+            reply.map_err(|_| Failure::NoReply("the client gave up".into()))??;
+        if succeeded {
+            return Ok(text);
+        }
+        let error = parse(&text)?;
+        let field = |name: &str| error[name].as_str().map(String::from);
+        Err(Failure::Error {
+            code: field("code").unwrap_or_default(),
+            message: field("error").unwrap_or(text),
+            token: field("token"),
+        })
+    }
+}
+
+/// The rows in the text of a query's reply, each an array.
+pub fn rows(text: &str) -> Result<Vec<Value>, Failure> {
+    text.lines().skip(1).map(|line| Ok(parse(line)?["row"][1].take())).collect()
+}
+
+fn parse(text: &str) -> Result<Value, Failure> {
+    serde_json::from_str(text).map_err(malformed)
+}
+
+/// A reply that cannot be understood says nothing of the outcome.
+pub fn malformed(why: impl std::fmt::Display) -> Failure {
+    Failure::NoReply(format!("malformed reply: {why}"))
+}

@@ -1,0 +1,12 @@
+//! Checks Meshrow's eleven promises from outside, knowing only the manual.
+//!
+//! [`record`] drives clients and writes a [`history`]. [`nemesis`] breaks a stand-in fleet meanwhile.
+//! [`check`] judges the history afterwards, and needs no fleet.
+
+pub mod check;
+pub mod history;
+mod http;
+pub mod model;
+pub mod nemesis;
+pub mod record;
+mod workload;

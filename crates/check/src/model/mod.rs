@@ -1,0 +1,172 @@
+//! A history, arranged for the checks. Nothing here passes judgement.
+
+mod timeline;
+mod txn;
+mod view;
+
+use std::{collections::HashMap, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+
+pub use timeline::{Life, Loss, Timeline};
+pub use txn::{Fate, Stamp, Txn};
+pub use view::{Ending, Holder, View};
+
+use crate::history::{
+    Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema, Settle, Time, Via,
+};
+
+/// What somebody else did to the fleet for good, which the recorder could not see.
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct Outside {
+    /// Nodes that were destroyed and did not come back
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    pub destroyed: Vec<String>,
+    /// Nodes that lost their disk or were retired, and came back as new members
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    pub replaced: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Model {
+    pub seed: u64,
+    pub sees_faults: bool,
+    pub names: Vec<String>,
+    txns: Vec<Option<Txn>>,
+    /// Each stream's transactions that are certainly committed, in order.
+    pub streams: Vec<Vec<Id>>,
+    /// Each node's answers, in order. They never overlap.
+    pub views: Vec<Vec<View>>,
+    pub failed_reads: Vec<(Read, Failure)>,
+    pub migrations: Vec<Migration>,
+    pub settles: Vec<Settle>,
+    pub endings: Vec<Ending>,
+    pub timeline: Timeline,
+}
+
+impl Model {
+    pub fn new(events: Vec<Event>, outside: &Outside) -> Result<Model> {
+        let mut model = Model::default();
+        let Some(&Event::Start { format, seed, sees_faults, .. }) = events.first() else {
+            bail!("the history has no start");
+        };
+        ensure!(
+            format == FORMAT,
+            "the history has format {format}, and this program reads {FORMAT}"
+        );
+        (model.seed, model.sees_faults) = (seed, sees_faults);
+        for event in &events {
+            match event {
+                Event::Node { name, .. } => model.names.push(name.clone()),
+                Event::Fault(fault) => model.timeline.faults.push(fault.clone()),
+                Event::Status(status) => model.timeline.statuses.push(status.clone()),
+                _ => {}
+            }
+        }
+        let (destroyed, replaced) =
+            (model.find(&outside.destroyed)?, model.find(&outside.replaced)?);
+        model.timeline.index(model.names.len(), destroyed, &replaced);
+        model.views.resize_with(model.names.len(), Vec::new);
+        let mut latest = HashMap::new();
+        for event in events {
+            match event {
+                Event::Write(write) => {
+                    let id = write.id as usize;
+                    model.txns.resize_with(model.txns.len().max(id + 1), || None);
+                    model.txns[id].get_or_insert_with(|| Txn::new(&write)).attempts.push(write);
+                }
+                Event::Read(read) => model.add_read(read, &mut latest),
+                Event::Migration(migration) => model.migrations.push(migration),
+                Event::Settle(settle) => model.settles.push(settle),
+                Event::Contents(contents) => model.endings.push(Ending::new(contents)),
+                _ => {}
+            }
+        }
+        ensure!(
+            !model.endings.is_empty(),
+            "the history has no final contents: the run was cut short, or no node answered"
+        );
+        model.conclude_txns()?;
+        Ok(model)
+    }
+
+    fn find(&self, names: &[String]) -> Result<Vec<NodeId>> {
+        let find = |name| {
+            let found = self.names.iter().position(|known| known == name);
+            found.with_context(|| {
+                format!("no node is named `{name}`; there are {}", self.names.join(", "))
+            })
+        };
+        names.iter().map(find).collect()
+    }
+
+    fn add_read(
+        &mut self,
+        mut read: Read,
+        latest: &mut HashMap<NodeId, (Vec<[Id; NEWEST]>, Arc<Schema>)>,
+    ) {
+        let mut seen = match std::mem::replace(&mut read.reply, Err(Failure::Unreachable)) {
+            Ok(seen) => seen,
+            Err(failure) => return self.failed_reads.push((read, failure)),
+        };
+        let (newest, schema) = latest.entry(read.node).or_default();
+        for (stream, ids) in std::mem::take(&mut seen.opened) {
+            newest.resize(newest.len().max(stream + 1), [0; NEWEST]);
+            newest[stream] = std::array::from_fn(|index| ids.get(index).copied().unwrap_or(0));
+        }
+        if let Some(changed) = seen.schema.take() {
+            *schema = Arc::new(changed);
+        }
+        let views = &mut self.views[read.node];
+        // A file read counts only if its node has run on since an answer; otherwise it may be of an old disk.
+        let asked =
+            views.last().filter(|_| read.via == Via::File).map_or(read.sent, |view| view.sent);
+        let life = self.timeline.life(read.node, asked, read.done);
+        if read.via != Via::File || self.timeline.undisturbed(read.node, asked, read.done) {
+            views.push(View::new(&read, life, newest.clone(), seen, schema.clone()));
+        }
+    }
+
+    fn conclude_txns(&mut self) -> Result<()> {
+        for txn in self.txns.iter_mut().flatten() {
+            txn.conclude(&self.timeline)?;
+            self.streams.resize_with(self.streams.len().max(txn.stream + 1), Vec::new);
+            if txn.fate == Fate::Committed {
+                self.streams[txn.stream].push(txn.id);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn txn(&self, id: Id) -> Option<&Txn> {
+        self.txns.get(id as usize)?.as_ref()
+    }
+
+    pub fn txns(&self) -> impl Iterator<Item = &Txn> {
+        self.txns.iter().flatten()
+    }
+
+    pub fn all_views(&self) -> impl Iterator<Item = &View> {
+        self.views.iter().flatten()
+    }
+
+    /// Every answer, and then the final contents.
+    pub fn holders(&self) -> impl Iterator<Item = &dyn Holder> {
+        let views = self.all_views().map(|view| view as &dyn Holder);
+        views.chain(self.endings.iter().map(|ending| ending as &dyn Holder))
+    }
+
+    /// Names a transaction in a finding.
+    pub fn describe(&self, id: Id) -> String {
+        let Some(txn) = self.txn(id) else { return format!("transaction {id}, which nobody sent") };
+        let last = &txn.attempts[txn.attempts.len() - 1];
+        let outcome =
+            last.token().or(last.reply.as_ref().err().map(Failure::code)).unwrap_or_default();
+        let (node, sent) = (&self.names[txn.node], seconds(txn.sent));
+        format!("transaction {id} (stream {} on {node}, sent at {sent}, {outcome})", txn.stream)
+    }
+}
+
+pub fn seconds(time: Time) -> String {
+    format!("{:.3} s", time as f64 / SECOND as f64)
+}

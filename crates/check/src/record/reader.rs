@@ -1,0 +1,140 @@
+//! A client that reads one node, one query at a time, by each of the ways that there are.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use rusqlite::{Connection, OpenFlags};
+use tokio::time::sleep;
+
+use super::{Node, Recorder};
+use crate::{
+    history::{Event, Failure, Id, Read, Schema, Seen, Status, Via},
+    workload::Probe,
+};
+
+pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
+    let mut rng = recorder.rng(("reader", node.id));
+    let rate = recorder.load.read_rate / recorder.first_size as f64;
+    let mut previous = Previous::default();
+    let mut serving = false;
+    while recorder.pace(rate, &mut rng).await {
+        // The manual offers the file only while its node runs, so a file read follows an answer.
+        let via = match rng.u8(..4) {
+            0 if serving && node.target.file.is_some() => Via::File,
+            _ => Via::Http,
+        };
+        let after = match via == Via::Http && serving && rng.u8(..20) == 0 {
+            true => recorder.latest_token.lock().unwrap().clone(),
+            false => None,
+        };
+        let keys = recorder.hot_keys();
+        let counted = rng.usize(..recorder.streams.load(Relaxed).max(1));
+        let sql = recorder.workload.probe(keys, counted);
+        let sent = recorder.log.now();
+        let text = match via {
+            Via::File => read_file(node.clone(), sql).await,
+            _ => read_http(&recorder, &node, &sql, after.as_ref()).await,
+        };
+        let done = recorder.log.now();
+        let reply = text.and_then(|text| Probe::parse(&text)).map(|probe| previous.compress(probe));
+        serving = reply.is_ok() && via != Via::File;
+        let after = after.map(|(id, _)| id);
+        recorder.log.add(Event::Read(Read {
+            node: node.id,
+            via,
+            sent,
+            done,
+            after,
+            keys,
+            counted,
+            reply,
+        }));
+    }
+}
+
+async fn read_http(
+    recorder: &Recorder,
+    node: &Node,
+    sql: &str,
+    after: Option<&(Id, String)>,
+) -> Result<String, Failure> {
+    let params = after.map(|(_, token)| format!("?after={token}&timeout=0.5")).unwrap_or_default();
+    let cell = recorder.http.cell(&node.target.url, &params, sql).await?;
+    Ok(cell.as_str().unwrap_or_default().into())
+}
+
+async fn read_file(node: Arc<Node>, sql: String) -> Result<String, Failure> {
+    let read = move || {
+        let _open = node.files.lock().unwrap();
+        let path = node.target.file.as_ref().expect("only a node with a file is read this way");
+        let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        connection.busy_timeout(Duration::from_secs(1))?;
+        connection.query_row(&sql, [], |row| row.get(0))
+    };
+    let text = tokio::task::spawn_blocking(read).await.expect("reading a file does not panic");
+    text.map_err(|error| Failure::Error {
+        code: "sqlite".into(),
+        message: error.to_string(),
+        token: None,
+    })
+}
+
+/// The node's last answer, which the next is recorded against.
+#[derive(Default)]
+struct Previous {
+    opened: Vec<Vec<Id>>,
+    schema: Option<Schema>,
+}
+
+impl Previous {
+    fn compress(&mut self, probe: Probe) -> Seen {
+        let schema = Some(probe.schema());
+        let seen = Seen {
+            opened: differences(&self.opened, &probe.opened),
+            closed: differences(&probe.opened, &probe.closed),
+            count: probe.count,
+            contest: probe.contest,
+            once: probe.once,
+            large: probe.large,
+            schema: schema.clone().filter(|_| schema != self.schema),
+        };
+        *self = Previous { opened: probe.opened, schema };
+        seen
+    }
+}
+
+fn differences(old: &[Vec<Id>], new: &[Vec<Id>]) -> Vec<(usize, Vec<Id>)> {
+    let none = Vec::new();
+    (0..old.len().max(new.len()))
+        .map(|stream| (stream, old.get(stream).unwrap_or(&none), new.get(stream).unwrap_or(&none)))
+        .filter(|(_, old, new)| old != new)
+        .map(|(stream, _, new)| (stream, new.clone()))
+        .collect()
+}
+
+pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
+    let mut since = 0;
+    while !recorder.stopping.load(Relaxed) {
+        let sent = recorder.log.now();
+        let reply = recorder.http.get(&node.target.url, "/v1/status").await;
+        if let Some(status) =
+            reply.ok().and_then(|reply| serde_json::from_value::<Status>(reply).ok())
+        {
+            let mut last = node.status.lock().unwrap();
+            if *last != status {
+                let at = recorder.log.now();
+                recorder.log.add(Event::Status(Status {
+                    node: node.id,
+                    since,
+                    at,
+                    ..status.clone()
+                }));
+            }
+            *last = status;
+            since = sent;
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+}

@@ -1,0 +1,135 @@
+//! A client that writes to one node, one transaction at a time.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use tokio::time::sleep;
+
+use super::{Node, Recorder};
+use crate::{
+    history::{Edit, Event, Failure, Write},
+    workload::{Plan, Workload},
+};
+
+const EDITS: [Edit; 8] = [
+    Edit::InsertIfAbsent,
+    Edit::SetA,
+    Edit::SetB,
+    Edit::SetBoth,
+    Edit::UpsertA,
+    Edit::Replace,
+    Edit::Delete,
+    Edit::DeleteAndInsert,
+];
+const BACK_OFF: Duration = Duration::from_millis(200);
+/// With [`BACK_OFF`], long enough to outlast most restarts.
+const RETRIES: usize = 50;
+
+struct Stream {
+    number: usize,
+    origin: Option<String>,
+}
+
+impl Stream {
+    fn new(recorder: &Recorder) -> Stream {
+        Stream { number: recorder.streams.fetch_add(1, Relaxed), origin: None }
+    }
+
+    /// Whether the stream is still certainly one origin's after this attempt.
+    fn survives(&mut self, write: &Write) -> bool {
+        match write.token().and_then(|token| token.split('-').next()) {
+            Some(origin) => self.origin.get_or_insert_with(|| origin.into()) == origin,
+            None => !write.reply.as_ref().is_err_and(Failure::may_have_committed),
+        }
+    }
+}
+
+pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
+    let mut rng = recorder.rng(("writer", node.id, client));
+    let rate = recorder.load.rate / (recorder.first_size * recorder.writers_per_node()) as f64;
+    let mut stream = Stream::new(&recorder);
+    while recorder.pace(rate, &mut rng).await {
+        let plan = plan(&recorder, &node, stream.number, &mut rng);
+        let awaited = node.on_strict.lock().unwrap().clone();
+        let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
+        let Some(first) = attempt(&recorder, &node, &plan, strict).await else { return };
+        if let (Some(awaited), Ok(_)) = (awaited, &first.reply) {
+            _ = awaited.send(());
+        }
+        let mut survives = stream.survives(&first);
+        match &first.reply {
+            Ok(written) => {
+                *recorder.latest_token.lock().unwrap() = Some((plan.id, written.token.clone()))
+            }
+            Err(failure) if failure.may_have_committed() => {
+                survives &= retry(&recorder, &node, &plan, &mut stream).await;
+            }
+            Err(_) => sleep(BACK_OFF).await,
+        }
+        if !survives {
+            stream = Stream::new(&recorder);
+        }
+    }
+}
+
+fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng) -> Plan {
+    let (first, last) = recorder.hot_keys();
+    // An old key's versions may have been pruned since it was last written.
+    let first = if rng.u8(..10) == 0 { 0 } else { first };
+    Plan {
+        stream,
+        id: recorder.next_id(),
+        key: rng.u32(first..=last),
+        edit: EDITS[rng.usize(..EDITS.len())],
+        large: node.wants_large.swap(false, Relaxed) && recorder.load.large_rows > 0,
+    }
+}
+
+/// Repeats a write under its key to learn its results. Says whether the stream survives.
+async fn retry(recorder: &Recorder, node: &Node, plan: &Plan, stream: &mut Stream) -> bool {
+    let mut survives = true;
+    for _ in 0..RETRIES {
+        let Some(write) = attempt(recorder, node, plan, false).await else { break };
+        survives &= stream.survives(&write);
+        match &write.reply {
+            Err(failure) if !matches!(failure.code(), "constraint" | "conflict") => {
+                sleep(BACK_OFF).await
+            }
+            _ => break,
+        }
+    }
+    survives
+}
+
+/// `None` once the run is over.
+async fn attempt(recorder: &Recorder, node: &Node, plan: &Plan, strict: bool) -> Option<Write> {
+    let _writing = recorder.gate.read().await;
+    if recorder.stopping.load(Relaxed) {
+        return None;
+    }
+    let path = if strict {
+        "/v1/transactions?strict=true&timeout=3"
+    } else {
+        "/v1/transactions?strict=false"
+    };
+    let body = recorder.workload.transaction(plan);
+    let key = format!("{}{}", recorder.workload.prefix, plan.id);
+    let sent = recorder.log.now();
+    let reply = recorder.http.post(&node.target.url, path, &body, Some(&key)).await;
+    let write = Write {
+        node: node.id,
+        stream: plan.stream,
+        id: plan.id,
+        sent,
+        done: recorder.log.now(),
+        strict,
+        large: plan.large,
+        key: plan.key,
+        edit: plan.edit,
+        reply: reply.and_then(|reply| Workload::written(&reply)),
+    };
+    recorder.log.add(Event::Write(write.clone()));
+    Some(write)
+}

@@ -1,0 +1,219 @@
+//! The SQL, built so that one query reveals exactly which transactions a node holds.
+//!
+//! A *stream* is one client's run of transactions on one node, one at a time. It ends at the first
+//! transaction whose outcome is in doubt or whose origin is new, so all but its last are certainly one
+//! origin's, in order. Every transaction writes these tables, in this order:
+//!
+//! | Table | Write | Shows |
+//! |---|---|---|
+//! | `opened` | Inserts (stream, id) | Which transactions a node holds |
+//! | `contest` | Edits one of a few keys that all nodes fight over | The conflict rule |
+//! | `once` | Inserts its id, updates any row and deletes the oldest | That a deleted row stays away |
+//! | `large` | Rarely: replaces the table by thousands of rows | Wholeness across chunks |
+//! | `closed` | Inserts (stream, id, id) | That the transaction is there to its end |
+//!
+//! Each schema change adds a column to `changes`, so that table's columns are the node's order of changes.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    history::{ContestRow, Edit, Failure, Id, LARGE_PROBES, NEWEST, Schema, Written},
+    http::malformed,
+};
+
+/// The insert-once table stays near this size.
+const ONCE_ROWS: u32 = 24;
+pub const TABLES: [&str; 5] = ["opened", "closed", "contest", "once", "large"];
+
+pub struct Workload {
+    /// Starts the name of everything that the run creates.
+    pub prefix: String,
+    pub large_rows: u32,
+}
+
+pub struct Plan {
+    pub stream: usize,
+    pub id: Id,
+    pub key: u32,
+    pub edit: Edit,
+    pub large: bool,
+}
+
+/// The answer to [`Workload::probe`].
+#[derive(Debug, Default, PartialEq, Deserialize)]
+pub struct Probe {
+    pub opened: Vec<Vec<Id>>,
+    pub closed: Vec<Vec<Id>>,
+    pub count: usize,
+    pub contest: Vec<ContestRow>,
+    pub once: Vec<Id>,
+    pub large: Vec<(Id, u32)>,
+    changes: Vec<Id>,
+    definitions: String,
+}
+
+impl Probe {
+    pub fn parse(text: &str) -> Result<Probe, Failure> {
+        serde_json::from_str(text).map_err(malformed)
+    }
+
+    pub fn schema(&self) -> Schema {
+        Schema { changes: self.changes.clone(), hash: hash(&self.definitions) }
+    }
+}
+
+pub fn hash(value: &impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Workload {
+    pub fn schema(&self) -> Vec<String> {
+        let tables = [
+            "opened (stream INTEGER, id INTEGER, PRIMARY KEY (stream, id))",
+            "closed (stream INTEGER, id INTEGER, echo INTEGER, PRIMARY KEY (stream, id))",
+            "contest (k INTEGER PRIMARY KEY, a INTEGER, b INTEGER)",
+            "once (id INTEGER PRIMARY KEY, touched INTEGER)",
+            "large (id INTEGER, i INTEGER, filler BLOB, PRIMARY KEY (id, i))",
+            "changes (k INTEGER PRIMARY KEY)",
+        ];
+        tables.map(|table| format!("CREATE TABLE IF NOT EXISTS {}{table}", self.prefix)).into()
+    }
+
+    pub fn transaction(&self, plan: &Plan) -> Value {
+        let (p, Plan { stream, id, key, .. }) = (&self.prefix, plan);
+        let mut statements = vec![
+            json!([format!("INSERT INTO {p}opened VALUES (?, ?)"), [stream, id]]),
+            json!([format!("SELECT a, b FROM {p}contest WHERE k = ?"), [key]]),
+            json!(format!(
+                "DELETE FROM {p}once WHERE id IN \
+                 (SELECT id FROM {p}once ORDER BY id DESC LIMIT 3 OFFSET {ONCE_ROWS}) RETURNING id"
+            )),
+            json!([
+                format!(
+                    "UPDATE {p}once SET touched = ?1 WHERE id = \
+                     (SELECT id FROM {p}once ORDER BY id LIMIT 1 OFFSET ?1 % {ONCE_ROWS})"
+                ),
+                [id]
+            ]),
+            json!([format!("INSERT INTO {p}once (id) VALUES (?)"), [id]]),
+        ];
+        statements.extend(self.edit(plan));
+        if plan.large {
+            statements.push(json!(format!("DELETE FROM {p}large")));
+            statements.push(json!(format!(
+                "WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i + 1 < {}) \
+                 INSERT INTO {p}large SELECT {id}, i, randomblob(64) FROM s",
+                self.large_rows
+            )));
+        }
+        // Names no columns, because schema changes keep renaming the last.
+        statements
+            .push(json!([format!("INSERT INTO {p}closed VALUES (?1, ?2, ?2)"), [stream, id]]));
+        Value::Array(statements)
+    }
+
+    fn edit(&self, plan: &Plan) -> Vec<Value> {
+        let table = format!("{}contest", self.prefix);
+        let bound = |sql: String| json!([sql, [plan.key, plan.id]]);
+        let into = format!("INTO {table} (k, a, b) VALUES (?1, ?2, ?2)");
+        let set = |cells: &str| bound(format!("UPDATE {table} SET {cells} WHERE k = ?1"));
+        let delete = json!([format!("DELETE FROM {table} WHERE k = ?"), [plan.key]]);
+        match plan.edit {
+            Edit::InsertIfAbsent => vec![bound(format!("INSERT OR IGNORE {into}"))],
+            Edit::SetA => vec![set("a = ?2")],
+            Edit::SetB => vec![set("b = ?2")],
+            Edit::SetBoth => vec![set("a = ?2, b = ?2")],
+            Edit::UpsertA => vec![bound(format!("INSERT {into} ON CONFLICT DO UPDATE SET a = ?2"))],
+            Edit::Replace => vec![bound(format!("INSERT OR REPLACE {into}"))],
+            Edit::Delete => vec![delete],
+            Edit::DeleteAndInsert => vec![delete, bound(format!("INSERT {into}"))],
+        }
+    }
+
+    /// Understands the reply to [`transaction`](Self::transaction).
+    pub fn written(reply: &Value) -> Result<Written, Failure> {
+        let rows = |statement: usize| match &reply["results"][statement]["rows"] {
+            Value::Null => Ok(Vec::new()),
+            rows => Vec::<Vec<Id>>::deserialize(rows).map_err(malformed),
+        };
+        Ok(Written {
+            token: reply["token"].as_str().ok_or_else(|| malformed("no token"))?.into(),
+            found: rows(1)?.first().map(|row| (row[0], row[1])),
+            deleted: rows(2)?.concat(),
+        })
+    }
+
+    /// One statement, and so one snapshot, whose single cell is a [`Probe`].
+    pub fn probe(&self, (first, last): (u32, u32), counted: usize) -> String {
+        let p = &self.prefix;
+        let newest = |table: &str| {
+            format!(
+                "json((SELECT json_group_array(json((SELECT json_group_array(id) FROM \
+                 (SELECT id FROM {p}{table} WHERE stream = s.n ORDER BY id DESC LIMIT {NEWEST})))) FROM s))"
+            )
+        };
+        let (opened, closed) = (newest("opened"), newest("closed"));
+        let top = u64::from(self.large_rows.saturating_sub(1));
+        let steps = u64::from(LARGE_PROBES) - 1;
+        let probes: Vec<_> = (0..=steps).map(|step| (top * step / steps).to_string()).collect();
+        let probes = probes.join(", ");
+        format!(
+            "WITH RECURSIVE s(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s \
+               WHERE n < (SELECT max(stream) FROM {p}opened) OR n < (SELECT max(stream) FROM {p}closed)), \
+             l(n) AS (SELECT min(id) FROM {p}large UNION ALL \
+               SELECT (SELECT min(id) FROM {p}large WHERE id > n) FROM l WHERE n IS NOT NULL) \
+             SELECT json_object('opened', {opened}, 'closed', {closed}, \
+             'count', (SELECT count(*) FROM {p}opened WHERE stream = {counted}), \
+             'contest', json((SELECT json_group_array(json_array(k, a, b)) FROM {p}contest \
+               WHERE k BETWEEN {first} AND {last})), \
+             'once', json((SELECT json_group_array(id) FROM {p}once)), \
+             'large', json((SELECT json_group_array(json_array(n, \
+               (SELECT count(*) FROM {p}large WHERE id = n AND i IN ({probes})))) FROM l WHERE n IS NOT NULL)), \
+             'changes', json((SELECT json_group_array(substr(name, 2) + 0) \
+               FROM pragma_table_info('{p}changes') WHERE cid > 0)), \
+             'definitions', (SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema \
+               WHERE name GLOB '{p}*'))"
+        )
+    }
+
+    /// The names that [`migration`](Self::migration) may act on, as JSON pairs of a kind and a name.
+    pub fn objects(&self) -> String {
+        let p = &self.prefix;
+        format!(
+            "SELECT json_group_array(json_array(kind, name)) FROM (\
+             SELECT 'echo' AS kind, name FROM pragma_table_info('{p}closed') WHERE cid = 2 UNION ALL \
+             SELECT 'column', name FROM pragma_table_info('{p}contest') WHERE cid > 2 UNION ALL \
+             SELECT type, name FROM sqlite_schema WHERE name GLOB '{p}x*')"
+        )
+    }
+
+    /// A change that signs `changes`, and alters something that is being written to.
+    pub fn migration(
+        &self,
+        id: Id,
+        objects: &[(String, String)],
+        rng: &mut fastrand::Rng,
+    ) -> Vec<String> {
+        let p = &self.prefix;
+        let kind = ["echo", "column", "index", "view", "table"][rng.usize(..5)];
+        let existing = objects.iter().find(|object| object.0 == kind).map(|object| &object.1);
+        let change = match (kind, existing) {
+            ("echo", Some(name)) => {
+                format!("ALTER TABLE {p}closed RENAME COLUMN {name} TO echo{id}")
+            }
+            ("column", Some(name)) => format!("ALTER TABLE {p}contest DROP COLUMN {name}"),
+            ("table", Some(name)) if rng.bool() => format!("ALTER TABLE {name} RENAME TO {p}x{id}"),
+            (kind, Some(name)) => format!("DROP {kind} {name}"),
+            ("index", None) => format!("CREATE INDEX {p}x{id} ON {p}contest (b)"),
+            ("view", None) => format!("CREATE VIEW {p}x{id} AS SELECT id FROM {p}once"),
+            ("table", None) => format!("CREATE TABLE {p}x{id} (k TEXT PRIMARY KEY)"),
+            (_, None) => format!("ALTER TABLE {p}contest ADD COLUMN x{id} INTEGER DEFAULT {id}"),
+        };
+        vec![format!("ALTER TABLE {p}changes ADD COLUMN c{id}"), change]
+    }
+}

@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use super::assembly::Assembly;
 use super::outbox::Outbox;
 use super::{Action, Want};
-use crate::control::Control;
-use crate::ids::{Micros, OriginId, SECOND, TxnId};
+use crate::control::{Control, Decree};
+use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
 
@@ -233,8 +233,7 @@ impl Inbox {
         let mut waiting: Vec<_> =
             self.queues.values().filter(|queue| !queue.is_ended(&self.admitted)).collect();
         while let Some(queue) = waiting.pop() {
-            let deps = queue.txns.values().next().map_or(&[][..], Txn::deps);
-            for dep in deps.iter().filter(|dep| !self.admitted.satisfies(**dep)) {
+            for dep in queue.txns.values().next().map_or(Vec::new(), |head| self.unmet(head)) {
                 if !needs.contains_key(&dep.origin) {
                     waiting.extend(self.queues.get(&dep.origin));
                 }
@@ -243,6 +242,19 @@ impl Inbox {
             }
         }
         needs
+    }
+
+    fn unmet(&self, txn: &Txn) -> Vec<Stamp> {
+        let mut unmet = txn.deps().to_vec();
+        unmet.retain(|dep| !self.admitted.satisfies(*dep));
+        if let Some(Control::Decree { number, decree: Decree::Seal(seal) }) = txn.control()
+            && *number == self.admitted.decree_number() + 1
+        {
+            // The seal does not say when these origins next wrote after its point.
+            let short = self.admitted.short_of(seal);
+            unmet.extend(short.map(|origin| Stamp { time: Micros::MAX, origin }));
+        }
+        unmet
     }
 
     /// The origins that hold something up, each with a peer that may have what is missing.

@@ -107,8 +107,18 @@ impl Ledger {
     /// Whether this node holds all that a seal covers, or can tell that it never will.
     pub(super) fn has_reached(&self, seal: &Seal) -> bool {
         let whole = self.heard() >= seal.point
+            && self.short_of(seal).next().is_none()
             && seal.born.iter().chain(&seal.ends).all(|stamp| self.holds(*stamp));
         whole || self.exceeds(seal)
+    }
+
+    /// The origins that a seal leaves open, of which this node holds too little. A member that
+    /// was rolled back and started again looks heard from, whatever is missing before that start.
+    pub fn short_of(&self, seal: &Seal) -> impl Iterator<Item = OriginId> {
+        let short = self.origins.iter().filter(|(_, held)| held.time < seal.point);
+        short
+            .map(|(origin, _)| *origin)
+            .filter(|origin| seal.ends.iter().all(|end| end.origin != *origin))
     }
 
     /// Whether this node holds something that a seal leaves out.

@@ -72,6 +72,17 @@ const FAULTS: [(Fault, &str, usize); 22] = [
     (Fault::LoseMostVoters, "fault: most voters gone for good", 1),
 ];
 
+/// Every fourth seed has only these. Old disks meet seals only when little else stops the seals.
+const OLD_DISKS: [Fault; 7] = [
+    Fault::Crash,
+    Fault::CrashAtAMoment,
+    Fault::Partition,
+    Fault::DetectedRollback,
+    Fault::UndetectedRollback,
+    Fault::OriginalReturns,
+    Fault::Clone,
+];
+
 /// The names of all faults in [`Counts`].
 pub fn fault_names() -> impl Iterator<Item = &'static str> {
     FAULTS.iter().map(|fault| fault.1)
@@ -152,7 +163,10 @@ impl Scenario {
             trace,
         };
         let share = pick(&mut rng, &[0.2, 0.4, 0.8]);
-        let on = FAULTS.iter().filter(|_| rng.f64() < share);
+        let on = FAULTS.iter().filter(|(fault, ..)| match seed % 4 {
+            3 => OLD_DISKS.contains(fault) && rng.f64() < 0.8,
+            _ => rng.f64() < share,
+        });
         let deck = on.flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect();
         let anchor = rng.usize(..size);
         if trace > 0 {
@@ -390,6 +404,15 @@ impl Scenario {
                     return None;
                 }
                 let original = self.world.restore(host, disk, how);
+                if self.rng.u8(..4) == 0 {
+                    // Long enough for a disk that looks intact to start alone.
+                    let cut = self.world.isolate(&[host]);
+                    self.world.boot(host);
+                    self.undo.at(
+                        self.world.now() + self.rng.u64(4 * SECOND..8 * SECOND),
+                        Undo::Heal(cut),
+                    );
+                }
                 self.originals.extend(original.map(|disk| (host, disk)));
             }
             _ => {}

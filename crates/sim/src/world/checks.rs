@@ -20,7 +20,7 @@ pub struct Startup {
     /// What every peer that has answered clients since this node started held at the time.
     floor: Option<Holdings>,
     /// No fault has kept it from such a peer.
-    undisturbed: bool,
+    pub undisturbed: bool,
     /// Its member had caught up and started before this run.
     returning: bool,
     pub heard_at: Micros,

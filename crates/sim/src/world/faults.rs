@@ -98,6 +98,9 @@ impl World {
         trace!(self, 1, host, "loses its disk");
         let disk = self.machines[host].disk.take()?;
         self.history.lost.insert(disk.past.lineage);
+        for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
+            run.startup.undisturbed = false;
+        }
         Some(disk)
     }
 

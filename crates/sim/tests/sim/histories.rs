@@ -176,3 +176,20 @@ fn summaries_return_to_their_size_after_200_members_are_replaced() -> Outcome {
     assert!(size(&world).1 <= bytes + origins + 1, "{:?} after {bytes}", size(&world));
     Ok(())
 }
+
+/// Its own new origin makes the member look heard from, though it lacks the old one's writes.
+#[test]
+fn a_rolled_back_disk_that_started_alone_fetches_its_lost_writes_before_it_applies_a_seal() {
+    play(3, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        let backup = world.disk(2).clone();
+        world.commit(2, Upsert(1, 7))?;
+        world.prune(0)?;
+        world.restore(2, backup, Restore::Undetected);
+        world.isolate(&[2]);
+        world.start(2)?;
+        world.converge()?;
+        assert_eq!(world.holders(7), [0, 1, 2]);
+        Ok(())
+    });
+}

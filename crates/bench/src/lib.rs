@@ -11,7 +11,7 @@ mod fleet;
 mod http;
 mod load;
 mod options;
-mod progress;
+pub mod progress;
 mod report;
 mod run;
 mod target;

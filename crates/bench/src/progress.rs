@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// A stage with `total` steps, or with no known end. The bar goes when it is dropped.
-pub(crate) fn stage(title: String, total: Option<u64>) -> ProgressBar {
+pub fn stage(title: String, total: Option<u64>) -> ProgressBar {
     let (bar, template) = match total {
         Some(total) => (ProgressBar::new(total), "{prefix} [{bar:30}] {percent}% {msg}"),
         None => (ProgressBar::new_spinner(), "{prefix} {spinner} {elapsed}"),

@@ -9,7 +9,7 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
-use crate::{Error, Rows, Subscription};
+use crate::{Backup, Error, Rows, Subscription};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for what a node answers from memory, and beyond the node's own time limit.
@@ -170,6 +170,11 @@ impl Client {
     /// Scans and compares every member's contents.
     pub async fn verify(&self) -> Result<Verify, Error> {
         self.get("verify", SLOW).await
+    }
+
+    /// Makes a backup of the node, and starts to download it.
+    pub async fn backup(&self) -> Result<Backup, Error> {
+        Backup::new(self.send(self.http.get(self.url(&["backup"], &[])), SLOW).await?)
     }
 
     /// The fleet's members, as this node knows them.

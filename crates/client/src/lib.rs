@@ -18,12 +18,14 @@
 //! # }
 //! ```
 
+mod backup;
 mod client;
 mod error;
 mod lines;
 mod rows;
 mod subscription;
 
+pub use backup::Backup;
 pub use client::{Client, QueryOptions, WriteOptions};
 pub use error::Error;
 pub use meshrow_api as api;

@@ -8,6 +8,7 @@ use crate::identity::Identity;
 use crate::{Error, recovery};
 
 const DB: &str = "data.db";
+pub(crate) const SCRATCH: &str = "tmp";
 const LOG: &str = "log";
 /// The SQLite file goes last, so that its WAL is never left beside another one.
 const STATE: [&str; 4] = [LOG, "data.db-shm", "data.db-wal", DB];
@@ -61,7 +62,7 @@ impl Directory {
 
     /// For files that no restart needs.
     pub fn scratch(&self) -> PathBuf {
-        self.path.join("tmp")
+        self.path.join(SCRATCH)
     }
 
     fn set_aside_path(&self) -> PathBuf {

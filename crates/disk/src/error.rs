@@ -7,6 +7,10 @@ use meshrow_api::{ApiError, Code};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error("{} has been used by a node: restore into an empty directory", .0.display())]
+    Occupied(PathBuf),
+    #[error("{} is not a usable backup: {cause}", path.display())]
+    BadBackup { path: PathBuf, cause: String },
     #[error("cannot use the directory {}: {source}", path.display())]
     Unusable { path: PathBuf, source: io::Error },
     #[error("{} is in use by another Meshrow process", .0.display())]

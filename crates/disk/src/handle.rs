@@ -101,7 +101,12 @@ impl Disk {
 
     pub fn stats(&self) -> Stats {
         let queued = self.shared.queue.lock().len() as u64;
-        Stats { queued, ..self.shared.stats.lock().clone() }
+        let stats = self.shared.stats.lock().clone();
+        let busy = self.shared.busy_since.lock().map(|since| since.elapsed());
+        let hung = busy.filter(|busy| *busy >= self.shared.options.stuck_after).map(|busy| {
+            format!("the writer has been at one step for {} s: check the disk", busy.as_secs())
+        });
+        Stats { queued, stuck: hung.or(stats.stuck), ..stats }
     }
 
     /// The oldest stranded transactions. This blocks.

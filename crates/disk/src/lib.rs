@@ -7,6 +7,7 @@
 //! works.
 
 mod audit;
+mod backup;
 mod batch;
 mod directory;
 mod error;
@@ -28,7 +29,7 @@ mod vote;
 mod writer;
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use meshrow_api::StatementResult;
 use meshrow_core::council::Vote;
@@ -57,6 +58,8 @@ pub struct Options {
     pub log: meshrow_log::Options,
     /// How fast snapshots are sent to peers.
     pub transfer: Budget,
+    /// The writer counts as stuck once one piece of its work has taken this long.
+    pub stuck_after: Duration,
 }
 
 impl Default for Options {
@@ -68,6 +71,7 @@ impl Default for Options {
             log_bytes: None,
             log: meshrow_log::Options::default(),
             transfer: Budget::default(),
+            stuck_after: Duration::from_secs(60),
         }
     }
 }
@@ -119,7 +123,7 @@ pub struct Stats {
     pub log_bytes: u64,
     /// Transactions waiting for the writer.
     pub queued: u64,
-    /// A peer's transaction that cannot be applied, and why. Its origin waits behind it.
+    /// Why replication has stopped: the writer is stuck, or a peer's transaction cannot be applied.
     pub stuck: Option<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::time::Instant;
 
 use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
@@ -23,6 +24,8 @@ pub struct Shared {
     pub wake: Condvar,
     pub committed: Mutex<Committed>,
     pub stats: Mutex<Stats>,
+    /// When the writer began its present work; `None` while it waits for some.
+    pub busy_since: Mutex<Option<Instant>>,
     pub clock_correction: AtomicI64,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
@@ -56,6 +59,7 @@ impl Shared {
             wake: Condvar::new(),
             committed: Mutex::default(),
             stats: Mutex::default(),
+            busy_since: Mutex::default(),
             clock_correction: AtomicI64::new(0),
             is_ready: AtomicBool::new(false),
             stranded: Mutex::default(),

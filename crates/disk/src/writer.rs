@@ -57,7 +57,10 @@ impl<'a> Writer<'a> {
     pub fn work(&mut self) -> Result<(), Error> {
         while !self.restart && !self.shared.is_stopping() {
             self.do_chores()?;
-            if self.wait()? {
+            *self.shared.busy_since.lock() = None;
+            let has_jobs = self.wait()?;
+            *self.shared.busy_since.lock() = Some(Instant::now());
+            if has_jobs {
                 Batch::new(self.shared, self.origin, &mut self.replica, &mut self.author).run()?;
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
                 self.shared.stats.lock().markers = self.replica.db.markers();

@@ -1,9 +1,11 @@
 //! The `meshrow` command. Each subcommand lives in a module with an `Args` type and a `run`.
 
+mod backup;
 mod bench;
 mod completions;
 mod exec;
 mod fleet;
+mod import;
 mod member;
 mod node;
 mod output;
@@ -50,6 +52,12 @@ enum Command {
     Member(member::Args),
     /// List, replay or discard writes that the fleet closed out
     Stranded(stranded::Args),
+    /// Save a node's tables to one file, while it runs
+    Backup(backup::Args),
+    /// Put a backup in an empty directory
+    Restore(node::RestoreArgs),
+    /// Copy the tables of a SQLite file, such as Corrosion's, into the fleet
+    Import(import::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
     /// Drive the Larkspan workload against a fleet, check the answers and measure
@@ -68,6 +76,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Verify(args) => verify::run(args),
         Command::Member(args) => member::run(args),
         Command::Stranded(args) => stranded::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => node::restore(args),
+        Command::Import(args) => import::run(args),
         Command::Completions(args) => completions::run(args),
         Command::Init(args) => node::init(args),
         Command::Bench(args) => bench::run(args),

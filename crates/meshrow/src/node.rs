@@ -1,6 +1,7 @@
-//! `meshrow node` and `meshrow init`.
+//! `meshrow node`, `init` and `restore`.
 
 use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
 
 use meshrow_node::LogFormat;
 pub use meshrow_node::Options as Args;
@@ -16,6 +17,25 @@ pub struct InitArgs {
     from_existing: bool,
     #[command(flatten)]
     node: Args,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A file that `meshrow backup` wrote
+    file: PathBuf,
+    /// Found a new fleet with its tables. Otherwise it is a head start for a node that will join
+    /// the fleet that it came from
+    #[arg(long)]
+    new_fleet: bool,
+    #[command(flatten)]
+    node: Args,
+}
+
+pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let config = args.node.resolve()?;
+    start_logs(config.log_format)?;
+    meshrow_node::restore(&config, &args.file)?;
+    if args.new_fleet { meshrow_node::init_from_existing(&config) } else { Ok(()) }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

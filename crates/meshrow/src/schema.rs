@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
+pub async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
     Catalog::from_ddl(&client.schema().await?.statements).context("cannot read the live schema")
 }
 

@@ -21,5 +21,5 @@ mod usage;
 pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
 pub use node::{Node, ReadOptions, WriteOptions};
-pub use run::{init, init_from_existing, run};
+pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;

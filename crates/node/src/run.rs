@@ -1,6 +1,7 @@
 //! Founding a fleet, and a node's life from start to shutdown.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,13 @@ pub fn init_from_existing(config: &Config) -> Result<()> {
     directory.found_from_existing(card, Clock::new(None).wall())?;
     secret::provide(config)?;
     tracing::info!(dir = %config.dir.display(), "founded a new fleet from the existing tables");
+    Ok(())
+}
+
+/// Puts a backup in an empty directory.
+pub fn restore(config: &Config, backup: &Path) -> Result<()> {
+    Directory::lock(&config.dir)?.restore(backup)?;
+    tracing::info!(dir = %config.dir.display(), "restored the backup");
     Ok(())
 }
 

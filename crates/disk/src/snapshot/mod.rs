@@ -26,6 +26,7 @@ use self::install::Awaited;
 pub use self::progress::CatchUp;
 use self::receive::{Received, Receiving};
 use self::shelf::Shelf;
+pub(crate) use self::shelf::check_room;
 use crate::{Directory, Error, Run, random_id, stranded};
 
 /// How often progress is logged.

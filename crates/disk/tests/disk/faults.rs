@@ -1,4 +1,6 @@
 use std::fs;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
 
 use meshrow_api::Code;
 use meshrow_core::engine::{Action, Event};
@@ -7,7 +9,7 @@ use meshrow_core::txn::Txn;
 use meshrow_disk::{Notice, Options};
 use tempfile::tempdir;
 
-use crate::host::{Host, PATIENCE, copy, crash_into};
+use crate::host::{Host, PATIENCE, block_on, copy, crash_into, wait_until};
 
 /// Checks that the engine heard of nothing between now and the failure.
 fn expect_failure(host: &Host) -> String {
@@ -113,4 +115,28 @@ fn a_vote_is_saved_for_its_member_alone_and_an_unsaved_one_fails_the_disk() {
     fs::create_dir(dir.path().join("vote.tmp")).unwrap();
     host.act(Action::SaveVote(Default::default()));
     expect_failure(&host);
+}
+
+#[test]
+fn a_writer_that_does_not_finish_its_work_is_reported_until_it_does() {
+    let dir = tempdir().unwrap();
+    let (pass, held) = mpsc::channel::<()>();
+    let gate = Arc::new(Mutex::new(None));
+    let for_clock = gate.clone();
+    // The writer reads the clock for each write, so a clock that blocks holds it up.
+    let clock = Arc::new(move || {
+        let held: Option<mpsc::Receiver<()>> = for_clock.lock().unwrap().take();
+        held.map(|held| held.recv());
+        1
+    });
+    let stuck_after = Duration::from_millis(200);
+    let host = Host::found(dir.path(), Options { clock, stuck_after, ..Options::default() });
+    *gate.lock().unwrap() = Some(held);
+    let write = host.disk.write(vec!["INSERT INTO t VALUES (1, 1)".into()], None);
+    wait_until("it is reported", || {
+        host.disk.stats().stuck.is_some_and(|it| it.contains("writer"))
+    });
+    drop(pass);
+    block_on(write).unwrap();
+    wait_until("the report ends", || host.disk.stats().stuck.is_none());
 }

@@ -8,6 +8,7 @@ mod limits;
 mod live;
 mod members;
 mod monitoring;
+mod moving_data;
 mod process;
 mod proxy;
 mod restarts;

@@ -42,7 +42,7 @@ pub(crate) struct Running {
     pub member: MemberId,
     pub origin: OriginId,
     pub lag: LagMeter,
-    run: Run,
+    pub run: Run,
     clock: Clock,
     confirming: Waiting<(bool, usize)>,
     deciding: Waiting<Result<u64, Refusal>>,

@@ -1,12 +1,14 @@
 //! The routes, each a thin layer over [`Node`].
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Path, Request, State};
-use axum::http::header::CONTENT_SECURITY_POLICY;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
+use tokio_util::io::ReaderStream;
 
 use super::body::{Budget, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::live;
@@ -35,6 +37,7 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/schema", get(schema))
         .route("/v1/health", get(health))
         .route("/v1/status", get(status))
+        .route("/v1/backup", get(backup))
         .route("/v1/digest", get(digest))
         .route("/v1/verify", get(verify))
         .route("/v1/members", get(members))
@@ -111,6 +114,14 @@ async fn metrics(State(app): State<App>) -> Reply {
     let text = metrics::render(&app.node.status().await, app.node.lag_histogram().await);
     let text = text.map_err(|error| ApiError::new(Code::Internal, error))?;
     Ok(reply::with_type(prometheus::TEXT_FORMAT, text))
+}
+
+async fn backup(State(app): State<App>) -> Reply {
+    let file = tokio::fs::File::from_std(app.node.backup().await?);
+    let bytes = file.metadata().await.map_err(|error| ApiError::new(Code::Internal, error))?.len();
+    let body = Body::from_stream(ReaderStream::with_capacity(file, 1 << 20));
+    Ok(([(CONTENT_LENGTH, bytes)], reply::with_type("application/vnd.sqlite3", body))
+        .into_response())
 }
 
 async fn digest(State(app): State<App>) -> Reply {

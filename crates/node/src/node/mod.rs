@@ -1,5 +1,6 @@
 //! The handle through which every client interface uses a node.
 
+mod backup;
 mod decree;
 mod live;
 mod pace;
@@ -46,6 +47,7 @@ struct Shared {
     writes: write::Writes,
     /// This node proposes one decree at a time, so that its own do not race each other.
     proposing: tokio::sync::Mutex<()>,
+    backing_up: Arc<tokio::sync::Mutex<()>>,
     audits: verify::Audits,
 }
 
@@ -63,6 +65,7 @@ impl Node {
             reads: read::Reads::default(),
             writes: write::Writes::default(),
             proposing: tokio::sync::Mutex::default(),
+            backing_up: Arc::default(),
             audits: verify::Audits::default(),
         }))
     }

@@ -1,0 +1,145 @@
+//! Reads a SQLite file's own tables, leaving out the bookkeeping of Corrosion and Meshrow.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use meshrow_client::api::Value;
+use meshrow_schema::quote;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, OpenFlags};
+
+const BATCH_BYTES: usize = 1 << 20;
+/// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
+const BATCH_VALUES: usize = 30_000;
+
+const OWN_OBJECTS: &str = "
+    SELECT type, tbl_name, sql FROM sqlite_schema
+    WHERE sql IS NOT NULL AND NOT (name GLOB 'sqlite_*' OR name GLOB '*__crsql_*'
+        OR tbl_name GLOB 'crsql_*' OR tbl_name GLOB '__corro_*' OR tbl_name GLOB '_meshrow_*')
+    ORDER BY type != 'table', rowid";
+
+/// A file, with one read held open so that all tables are from the same moment.
+pub struct Source {
+    conn: Connection,
+    pub objects: Vec<Object>,
+    pub tables: Vec<Table>,
+}
+
+/// A table, index, view or trigger.
+pub struct Object {
+    /// The table that it belongs to, or a view's own name.
+    pub table: String,
+    pub sql: String,
+}
+
+pub struct Table {
+    pub name: String,
+    /// Without the generated ones.
+    pub columns: Vec<String>,
+    key: Vec<String>,
+    pub rows: u64,
+}
+
+/// Rows for one `INSERT`.
+#[derive(Default)]
+pub struct Batch {
+    /// What follows `VALUES`.
+    pub tuples: String,
+    pub params: Vec<Value>,
+    pub rows: u64,
+    bytes: usize,
+}
+
+impl Source {
+    /// With `only` empty it takes everything.
+    pub fn open(path: &Path, only: &[String]) -> Result<Self> {
+        let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        conn.execute_batch("BEGIN")?;
+        let found: Vec<(String, String, String)> = conn
+            .prepare(OWN_OBJECTS)?
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
+        let (mut objects, mut tables) = (Vec::new(), Vec::new());
+        for (kind, table, sql) in found {
+            if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
+                continue;
+            }
+            if kind == "table" {
+                tables.push(Table::describe(&conn, &table)?);
+            }
+            objects.push(Object { table, sql });
+        }
+        for name in only {
+            let found = tables.iter().any(|table| table.name.eq_ignore_ascii_case(name));
+            ensure!(found, "it has no table called {name}");
+        }
+        ensure!(!tables.is_empty(), "it has no tables");
+        Ok(Self { conn, objects, tables })
+    }
+
+    /// Goes through a table in key order, which is how a node takes rows fastest.
+    pub async fn for_each_batch(
+        &self,
+        table: &Table,
+        mut take: impl AsyncFnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let list =
+            |names: &[String]| names.iter().map(|it| quote(it)).collect::<Vec<_>>().join(", ");
+        let order = if table.key.is_empty() { "NULL".into() } else { list(&table.key) };
+        let sql =
+            format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), quote(&table.name));
+        let mut statement = self.conn.prepare(&sql)?;
+        let (mut rows, mut batch) = (statement.query([])?, Batch::default());
+        while let Some(row) = rows.next()? {
+            batch.push((0..table.columns.len()).map(|column| row.get_ref_unwrap(column)));
+            if batch.bytes >= BATCH_BYTES || batch.params.len() >= BATCH_VALUES {
+                take(std::mem::take(&mut batch)).await?;
+            }
+        }
+        if batch.rows > 0 { take(batch).await } else { Ok(()) }
+    }
+}
+
+impl Table {
+    fn describe(conn: &Connection, name: &str) -> Result<Self> {
+        let names = |filter: &str| -> rusqlite::Result<Vec<String>> {
+            let sql = format!("SELECT name FROM pragma_table_xinfo(?) WHERE {filter}");
+            conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
+        };
+        let count = format!("SELECT count(*) FROM {}", quote(name));
+        Ok(Self {
+            name: name.to_owned(),
+            columns: names("NOT hidden ORDER BY cid")?,
+            key: names("pk ORDER BY pk")?,
+            rows: conn.query_row(&count, [], |row| row.get::<_, i64>(0))?.cast_unsigned(),
+        })
+    }
+}
+
+impl Batch {
+    fn push<'a>(&mut self, cells: impl Iterator<Item = ValueRef<'a>>) {
+        let marks: Vec<_> = cells.map(|cell| self.bind(cell)).collect();
+        self.tuples += if self.rows == 0 { "(" } else { ",(" };
+        self.tuples += &marks.join(",");
+        self.tuples += ")";
+        self.rows += 1;
+    }
+
+    /// Adds a parameter, and gives the SQL that stands for it.
+    fn bind(&mut self, cell: ValueRef) -> &'static str {
+        self.bytes += cell.as_bytes().map_or(8, <[u8]>::len);
+        let (value, mark) = match cell {
+            ValueRef::Null => (Value::Null, "?"),
+            ValueRef::Integer(integer) => (integer.into(), "?"),
+            ValueRef::Real(real) => (real.into(), "?"),
+            ValueRef::Blob(blob) => (blob.into(), "?"),
+            // JSON cannot carry text that is not UTF-8.
+            ValueRef::Text(text) => match str::from_utf8(text) {
+                Ok(text) => (text.into(), "?"),
+                Err(_) => (text.into(), "CAST(? AS TEXT)"),
+            },
+        };
+        self.params.push(value);
+        mark
+    }
+}

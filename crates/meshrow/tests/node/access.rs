@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::harness::{BINARY, ITEMS, eventually};
+use crate::harness::{BINARY, ITEMS, TestFleet, eventually};
 use crate::process::Process;
 
 #[test]
@@ -66,4 +66,47 @@ fn a_page_from_another_site_cannot_use_a_loopback_node() {
     assert_eq!(post(&[("Origin", "http://site.example"), ("Host", "site.example")]), 403);
     assert_eq!(http.count(), 0);
     assert_eq!(post(&[("Origin", &http.url)]), 200);
+}
+
+#[test]
+fn the_secret_changes_in_two_rolling_restarts_while_writes_keep_spreading() {
+    let fleet = TestFleet::up(3, 1);
+    let path = fleet.node("n0").unwrap().dir.with_file_name("secret");
+    let (old, new) = (fs::read_to_string(&path).unwrap(), "0123456789abcdef".repeat(4));
+    let mut id = 0;
+    for secrets in [format!("{}\n{new}", old.trim()), new] {
+        fs::write(&path, secrets).unwrap();
+        for name in ["n0", "n1", "n2"] {
+            fleet.stop(name).unwrap();
+            fleet.start(name).unwrap();
+            for node in fleet.all() {
+                node.await_health();
+                id += 1;
+                node.write_with(
+                    "strict=true&timeout=60",
+                    &format!("INSERT INTO items VALUES ({id}, 0)"),
+                )
+                .ok();
+            }
+        }
+    }
+    fleet.converge();
+    assert_eq!(fleet.n(0).count(), 18);
+}
+
+#[test]
+fn the_sample_configuration_is_accepted() {
+    let dir = tempfile::tempdir().unwrap();
+    // With every optional line switched on, except those that name more files.
+    let sample = include_str!("../../../../deploy/meshrow.toml").lines().map(|line| {
+        let setting =
+            line.strip_prefix("# ").filter(|it| it.contains(" = ") && !it.starts_with('t'));
+        setting.unwrap_or(line)
+    });
+    fs::write(dir.path().join("meshrow.toml"), sample.collect::<Vec<_>>().join("\n")).unwrap();
+    fs::write(dir.path().join("secret"), "0123456789abcdef".repeat(4)).unwrap();
+    let mut init = Command::new(BINARY);
+    let init =
+        init.current_dir(&dir).args(["init", "--config=meshrow.toml", "--dir=data"]).output();
+    assert!(init.as_ref().unwrap().status.success(), "{init:?}");
 }

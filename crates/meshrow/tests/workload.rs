@@ -55,3 +55,16 @@ fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
         assert!(catch_up["away_secs"]["max"].as_f64().unwrap() > 0.0, "{catch_up:#}");
     }
 }
+
+#[test]
+fn a_bulk_edit_drawn_on_a_dead_node_is_made_on_a_live_one() {
+    let bulk_edits = "--bulk-at 2 ".repeat(8);
+    let figures = checked_run(&format!(
+        "--nodes 3 --seed 1 --rows 400 --rate 0 --read-rate 0 --no-strict --warmup 0 --duration 3 \
+         --settle 120 --fault 0:kill:n0,n1 {bulk_edits}"
+    ));
+    assert_eq!(
+        (&figures["writes"]["bulk_edits"], &figures["writes"]["skipped"]),
+        (&json!(8), &json!(0))
+    );
+}

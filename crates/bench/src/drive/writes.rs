@@ -67,6 +67,29 @@ struct Prepared {
     body: Bytes,
 }
 
+impl Prepared {
+    fn new(run: &Run, write: Write, marked: bool) -> Self {
+        let mut statements = write.statements(&run.data);
+        statements.extend(marked.then(|| mark(write.at_micros, write.node)));
+        Self { write, marked, body: json(&statements) }
+    }
+
+    /// Any node can make a bulk edit, and there are too few to skip one because its node is down.
+    fn placed(mut self, run: &Run) -> Self {
+        let (members, drawn) = (&run.fleet.members, self.write.node);
+        if self.write.kind() != WriteKind::Bulk {
+            return self;
+        }
+        match (drawn..members.len()).chain(0..drawn).find(|&n| members[n].uptime().is_some()) {
+            Some(node) if node != drawn => {
+                self.write.node = node;
+                Self::new(run, self.write, self.marked)
+            }
+            _ => self,
+        }
+    }
+}
+
 pub(super) async fn drive(run: Arc<Run>, announcer: Announcer) -> Result<Vec<Record>> {
     let generator = run.clone();
     let mut finished = pace::open_loop(
@@ -102,17 +125,14 @@ fn generate(run: &Run, schedule: &pace::Schedule<Prepared>) {
         write.strict &= allows_strict;
         let every = options.sample_every;
         let marked = every > 0 && (number % every == 0 || write.kind() == WriteKind::Bulk);
-        let mut statements = write.statements(&run.data);
-        statements.extend(marked.then(|| mark(write.at_micros, write.node)));
-        if schedule.send((write.due, Prepared { write, marked, body: json(&statements) })).is_err()
-        {
+        if schedule.send((write.due, Prepared::new(run, write, marked))).is_err() {
             return;
         }
     }
 }
 
 async fn send(run: Arc<Run>, announcer: Announcer, prepared: Prepared) -> Record {
-    let Prepared { write, marked, body } = prepared;
+    let Prepared { write, marked, body } = prepared.placed(&run);
     let member = &run.fleet.members[write.node];
     let (started, outcome) = (run.now(), Outcome::Skipped);
     let mut record = Record {

@@ -15,7 +15,9 @@ use crate::target::{Node, StandIn, Target};
 
 /// Requests in flight on one node, for each of plain writes, strict writes and reads. Each has its
 /// own allowance, so strict writes that wait out a partition hold up nothing else.
-const IN_FLIGHT: usize = 64;
+const IN_FLIGHT: usize = 512;
+/// Corrosion refuses requests past 128 on a route, and reads share theirs with the watch for lag.
+const IN_FLIGHT_ON_CORROSION: usize = 120;
 const SHORTEST_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -225,7 +227,8 @@ async fn connect((number, node): (usize, Node)) -> Result<(Member, System)> {
         name: node.name.or(name).unwrap_or_else(|| format!("n{number}")),
         region: node.region.or(region).unwrap_or_else(|| "local".to_owned()),
     };
-    let [plain_slots, strict_slots, read_slots] = [IN_FLIGHT; 3].map(Semaphore::new);
+    let in_flight = if system == System::Meshrow { IN_FLIGHT } else { IN_FLIGHT_ON_CORROSION };
+    let [plain_slots, strict_slots, read_slots] = [in_flight; 3].map(Semaphore::new);
     let outages = AtomicU32::new(0);
     Ok((
         Member { host, pid: node.pid, http, plain_slots, strict_slots, read_slots, outages },

@@ -78,9 +78,9 @@ once.
 Our schema changes are agreed by a majority and spread like any transaction. The price is that a minority cannot change
 the schema.
 
-**QUIC with certificates, and SWIM for routing.** We have one fleet secret and two ordered lanes to each peer, which TCP
+**QUIC with certificates.** We have one fleet secret and two ordered lanes to each peer, which TCP
 with Noise gives with nothing to issue or renew. We give up QUIC's independent streams: a lost packet stalls its lane.
-This is reasoning; we did not measure the two against each other.
+[transport.md](transport.md) has the measurements.
 
 ## Where they are ahead
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::{fs, io, mem};
 
 use meshrow_core::ids::TxnId;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::format::{self, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
@@ -15,9 +16,8 @@ use crate::{Error, Faults, Position, Reader, files};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
-/// The file is extended by this many zeros at a time. A sync that overwrites them changes no
-/// metadata, so it skips the file system's journal.
-const PADDING: usize = 256 << 10;
+/// The file is extended by this much at a time, so that most syncs need not record a new length.
+const PADDING: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -184,7 +184,7 @@ impl Log {
             return Ok(());
         }
         self.flush()?;
-        self.pad()?;
+        self.pad();
         self.sync_file()?;
         self.synced = self.written;
         if let Some(part) = self.reader.parts_mut().last_mut() {
@@ -194,13 +194,17 @@ impl Log {
         Ok(())
     }
 
-    fn pad(&mut self) -> io::Result<()> {
+    /// Writing zeros instead would fill the page cache with large folios, each of which the kernel
+    /// then dirties whole for every small batch. So would reading ahead into the padding.
+    fn pad(&mut self) {
         if self.written > self.padded && self.written < self.options.segment_bytes {
-            let len = (self.options.segment_bytes - self.written).min(PADDING as u64);
-            self.active.file.write_all_at(&vec![0; len as usize], self.written)?;
+            let len = PADDING.min(self.options.segment_bytes - self.written);
+            // Without these the log is only slower.
+            let _ = fallocate(&self.active.file, FallocateFlags::empty(), self.written, len);
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&self.active.file, 0, None, rustix::fs::Advice::Random);
             self.padded = self.written + len;
         }
-        Ok(())
     }
 
     fn sync_file(&self) -> io::Result<()> {

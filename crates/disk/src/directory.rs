@@ -11,7 +11,7 @@ const DB: &str = "data.db";
 pub(crate) const SCRATCH: &str = "tmp";
 const LOG: &str = "log";
 /// The SQLite file goes last, so that its WAL is never left beside another one.
-const STATE: [&str; 4] = [LOG, "data.db-shm", "data.db-wal", DB];
+const STATE: [&str; 5] = [LOG, "data.db-patches", "data.db-shm", "data.db-wal", DB];
 
 /// A data directory that only this process may use.
 #[derive(Debug)]

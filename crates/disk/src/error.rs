@@ -56,18 +56,10 @@ impl From<meshrow_log::Error> for Error {
 
 impl From<meshrow_store::Error> for Error {
     fn from(error: meshrow_store::Error) -> Self {
-        // The store keeps only SQLite's words for CORRUPT and NOTADB.
-        let text = error.to_string();
-        let corrupt =
-            ["disk image is malformed", "malformed database schema", "file is not a database"]
-                .iter()
-                .any(|words| text.contains(words));
         match error {
-            meshrow_store::Error::Storage(why) if corrupt => {
-                Self::Damaged(format!("data.db: {why}"))
-            }
+            meshrow_store::Error::Damaged(why) => Self::Damaged(format!("data.db: {why}")),
             meshrow_store::Error::Storage(why) => Self::Storage(format!("data.db: {why}")),
-            _ => Self::Storage(text),
+            _ => Self::Storage(error.to_string()),
         }
     }
 }

@@ -68,8 +68,7 @@ impl<'a> Writer<'a> {
             let task = self.shared.queue.lock().tasks.pop_front();
             task.map(|task| task(self)).transpose()?;
         }
-        Identity::save(self.dir, self.member, &mut self.replica)?;
-        Ok(self.replica.db.empty_wal()?)
+        Identity::save(self.dir, self.member, &mut self.replica)
     }
 
     /// Sleeps until there is something to do, and says whether jobs are waiting.

@@ -15,7 +15,8 @@ use crate::versions::Versions;
 use crate::{Error, Result};
 
 /// For a file that is thrown away after any failure.
-pub(crate) const UNSAFE_AND_FAST: &str = "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF;";
+pub(crate) const UNSAFE_AND_FAST: &str =
+    "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF; PRAGMA cache_size = -16384;";
 const PAGES_PER_STEP: i32 = 1024;
 
 /// Copies the pages that `from` sees into a new file. Hold a read open on `from`, or a writer
@@ -52,7 +53,7 @@ pub fn for_each_remembered(
     visit: impl FnMut(Stamp, &Effect) -> Result<()>,
 ) -> Result<()> {
     let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
-    let mut replica = Replica::new(Versions::open(conn, 0)?);
+    let mut replica = Replica::new(Versions::open(conn)?);
     replica.set_layouts(&Layout::all(&catalog)?);
     replica.for_each_remembered(conn, wanted, visit)
 }

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,7 +15,7 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 use crate::capture::Capture;
-use crate::checkpoint::{Checkpointer, wal_path};
+use crate::durable::Checkpointer;
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
@@ -24,8 +23,6 @@ use crate::replica::Replica;
 use crate::sandbox::Sandbox;
 use crate::versions::Versions;
 use crate::{Collected, Error, Limits, Result, copy, file};
-
-const MARKERS: &str = "markers";
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -69,7 +66,8 @@ pub struct Database {
     replica: Replica,
     sandbox: Sandbox,
     statements: HashMap<&'static str, Prepared>,
-    checkpointer: Checkpointer,
+    /// A scratch file has none.
+    checkpointer: Option<Checkpointer>,
     conn: Connection,
     capture: Capture,
     catalog: Arc<Catalog>,
@@ -77,35 +75,38 @@ pub struct Database {
     dir: Arc<Path>,
     batch: Vec<Step>,
     feed: Feed,
-    saved_markers: u64,
 }
 
 impl Database {
-    /// Opens the file at `path`, or creates it.
+    /// Opens the file at `path`, or creates it. After a power cut this also mends it.
     pub fn open(path: &Path) -> Result<Self> {
         let mut conn = file::open(path)?;
+        let checkpointer = Checkpointer::start(&mut conn, path)?;
+        Self::on(conn, Some(checkpointer), path)
+    }
+
+    /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.
+    pub fn open_scratch(path: &Path) -> Result<Self> {
+        let conn = file::open(path)?;
+        conn.execute_batch(copy::UNSAFE_AND_FAST)?;
+        Self::on(conn, None, path)
+    }
+
+    fn on(mut conn: Connection, checkpointer: Option<Checkpointer>, path: &Path) -> Result<Self> {
         let mut database = Self {
             sandbox: Sandbox::install(&mut conn, true)?,
             capture: Capture::install(&mut conn)?,
-            checkpointer: Checkpointer::start(&mut conn, path)?,
-            replica: Replica::new(Versions::open(&conn, 0)?),
+            replica: Replica::new(Versions::open(&conn)?),
             statements: HashMap::new(),
+            checkpointer,
             conn,
             catalog: Arc::default(),
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
             feed: Feed::default(),
-            saved_markers: 0,
         };
-        database.reload()?;
-        Ok(database)
-    }
-
-    /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.
-    pub fn open_scratch(path: &Path) -> Result<Self> {
-        let database = Self::open(path)?;
-        database.conn.execute_batch(copy::UNSAFE_AND_FAST)?;
+        database.reload_schema()?;
         Ok(database)
     }
 
@@ -116,23 +117,15 @@ impl Database {
         self.conn.execute_batch("PRAGMA synchronous = FULL")?;
         let copy = || copy::copy_pages(&other.conn, &mut self.conn, &AtomicBool::new(false));
         self.feed.around(copy, Commit::of_anything)?;
-        self.conn.execute_batch("PRAGMA synchronous = NORMAL")?;
-        self.reload()
+        file::set_stock(&self.conn, false)?;
+        self.replica.versions.reload(&self.conn)?;
+        self.reload_schema()
     }
 
-    /// Reads the schema and the counts again.
-    fn reload(&mut self) -> Result<()> {
-        self.reload_versions()?;
+    fn reload_schema(&mut self) -> Result<()> {
         let catalog = Catalog::load(&self.conn).map_err(|e| Error::from(e).blame_storage())?;
         self.capture.detach(&self.conn)?;
         self.adopt(catalog)
-    }
-
-    fn reload_versions(&mut self) -> Result<()> {
-        let saved = self.meta(MARKERS)?.and_then(|bytes| bytes.try_into().ok());
-        self.saved_markers = saved.map_or(0, u64::from_le_bytes);
-        self.replica.versions = Versions::open(&self.conn, self.saved_markers)?;
-        Ok(())
     }
 
     fn adopt(&mut self, catalog: Catalog) -> Result<()> {
@@ -151,19 +144,16 @@ impl Database {
     }
 
     pub fn begin(&mut self) -> Result<()> {
-        self.checkpointer.tend(&self.conn)?;
+        self.checkpointer.as_mut().map(Checkpointer::tend).transpose()?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
 
     /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
     pub fn commit(&mut self) -> Result<()> {
-        let markers = self.markers();
-        if markers != self.saved_markers {
-            self.put_meta(MARKERS, &markers.to_le_bytes())?;
-        }
+        self.replica.versions.flush().map_err(Error::blame_storage)?;
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
-        self.saved_markers = markers;
+        self.replica.versions.committed();
         Ok(())
     }
 
@@ -174,14 +164,7 @@ impl Database {
 
     /// Makes everything committed so far survive a power cut.
     pub fn make_durable(&mut self) -> Result<()> {
-        // What has left the WAL was synced by its checkpoint. SQLite keeps no lock on this file.
-        Ok(File::open(wal_path(&self.path))?.sync_data()?)
-    }
-
-    /// Moves the WAL into the file, unless a read is in the way, so that a stopped node's file can
-    /// be copied or replaced by itself.
-    pub fn empty_wal(&mut self) -> Result<()> {
-        Ok(self.conn.query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+        self.checkpointer.as_ref().map_or(Ok(()), Checkpointer::make_durable)
     }
 
     /// Runs a client's statements as one transaction. `stamp` must be later than all that the
@@ -321,9 +304,14 @@ impl Database {
         self.replica.merge(&self.conn, stamp, effect).map_err(Error::blame_storage)
     }
 
-    /// The delete markers kept.
+    /// Sets how many bytes of recent versions are kept in memory. Older ones cost more to keep.
+    pub fn set_recent_versions_limit(&mut self, bytes: usize) {
+        self.replica.versions.recent_limit = bytes;
+    }
+
+    /// The delete markers kept, as of the last commit.
     pub fn markers(&self) -> u64 {
-        self.replica.versions.markers
+        self.replica.versions.markers()
     }
 
     pub fn path(&self) -> &Path {
@@ -336,7 +324,7 @@ impl Database {
 
     /// How long a read that is held open on the file has made the write-ahead log grow.
     pub fn wal_held_for(&self) -> Option<Duration> {
-        self.checkpointer.held_for()
+        self.checkpointer.as_ref()?.held_for()
     }
 
     /// For reads, and for work between batches. Writes through it are neither captured nor redone.
@@ -357,17 +345,15 @@ impl Database {
         if !self.conn.is_autocommit() {
             self.own("ROLLBACK", &[])?;
         }
-        if Catalog::load(&self.conn).is_ok_and(|catalog| catalog.version == self.catalog.version) {
-            self.reload_versions()
-        } else {
-            self.reload()
-        }
+        self.replica.versions.rolled_back(&self.conn)?;
+        let same = Catalog::load(&self.conn).is_ok_and(|old| old.version == self.catalog.version);
+        if same { Ok(()) } else { self.reload_schema() }
     }
 
     /// Removes all trace of the work that failed with `error`, keeping the rest of the batch.
     fn undo(&mut self, error: Error) -> Error {
         match error {
-            Error::Storage(_) => error,
+            Error::Storage(_) | Error::Damaged(_) => error,
             _ => self.redo().map_or_else(Error::blame_storage, |()| error),
         }
     }
@@ -386,5 +372,14 @@ impl Database {
         }
         self.batch = batch;
         Ok(())
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        let Some(checkpointer) = self.checkpointer.take() else { return };
+        // If this fails the journals stay, and the next `open` reads them as after a crash.
+        let closed = checkpointer.close().and_then(|()| file::empty_wal(&self.conn));
+        closed.unwrap_or_else(|error| tracing::debug!("the file was not closed cleanly: {error}"));
     }
 }

@@ -21,6 +21,9 @@ pub enum Error {
     /// The disk or the file failed. The batch is lost, and the database must be opened again.
     #[error("storage failed: {0}")]
     Storage(String),
+    /// The file's contents cannot be believed.
+    #[error("the file is damaged: {0}")]
+    Damaged(String),
 }
 
 impl Error {
@@ -42,6 +45,7 @@ impl Error {
                 Code::TooLarge,
                 format!("a value or row is over the limit of {} MiB", MAX_ROW_BYTES >> 20),
             ),
+            ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB => Self::Damaged(message),
             _ => Self::Storage(message),
         }
     }
@@ -65,7 +69,7 @@ impl Error {
     /// For the store's own SQL, which fails only when the file does.
     pub(crate) fn blame_storage(self) -> Self {
         match self {
-            Self::Storage(_) => self,
+            Self::Storage(_) | Self::Damaged(_) => self,
             other => Self::Storage(other.to_string()),
         }
     }
@@ -73,8 +77,12 @@ impl Error {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Storage(error.to_string())
+        Self::sqlite(code_of(&error), error.to_string()).blame_storage()
     }
+}
+
+fn code_of(error: &rusqlite::Error) -> i32 {
+    error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.get())
 }
 
 impl From<std::io::Error> for Error {
@@ -87,9 +95,7 @@ impl From<meshrow_schema::Error> for Error {
     fn from(error: meshrow_schema::Error) -> Self {
         match &error {
             meshrow_schema::Error::Sqlite(cause) => {
-                let code =
-                    cause.sqlite_error().map_or(ffi::SQLITE_ERROR, |e| e.extended_code.get());
-                Self::sqlite(code, error.to_string()).blame_peer()
+                Self::sqlite(code_of(cause), error.to_string()).blame_peer()
             }
             _ => Self::Unappliable(error.to_string()),
         }
@@ -107,7 +113,7 @@ impl From<Error> for ApiError {
         match error {
             Error::Client(error) => error,
             Error::Unappliable(_) => Self::new(Code::Internal, error),
-            Error::Storage(_) => Self::new(Code::NotReady, error),
+            Error::Storage(_) | Error::Damaged(_) => Self::new(Code::NotReady, error),
         }
     }
 }

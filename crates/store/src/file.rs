@@ -1,22 +1,40 @@
 //! Opening and laying out the file. `docs/formats.md` describes it.
 
 use std::path::Path;
+use std::time::Duration;
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
-use crate::checkpoint::BUSY_WAIT;
-use crate::{Error, Result, versions};
+use crate::{Error, Result, durable, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// A `WITHOUT ROWID` row of over a quarter of a page takes a further whole page, and a changed page
+/// is copied several times. Both favour small pages, until ordinary rows no longer fit.
+const PAGE_BYTES: u32 = 2048;
+
+pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) const PUT_META: &str = "INSERT OR REPLACE INTO _meshrow_meta VALUES (?, ?)";
 
+/// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
+#[allow(unsafe_code)]
+pub fn configure() {
+    // SAFETY: both options take one `int`, and only change how SQLite goes about its work.
+    unsafe {
+        // Counting allocations takes a lock that all threads share.
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
+        // A client's savepoint stays in memory up to this size, and then makes a temporary file.
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_STMTJRNL_SPILL, 4 << 20);
+    }
+}
+
 /// Opens the writer's connection, and creates the file if there is none.
 pub(crate) fn open(path: &Path) -> Result<Connection> {
-    let conn = Connection::open(path)?;
-    conn.busy_timeout(BUSY_WAIT)?;
+    durable::repair(path)?;
+    let conn = connect_unsynced(path)?;
     let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
     let (id, format, file) = (number("application_id")?, number("user_version")?, path.display());
     let fresh = number("schema_version")? == 0;
@@ -27,26 +45,55 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
-    // A commit is not synced, because the node's log already holds all that is in it.
+    // The cache is small on purpose. A miss only copies from the kernel's, and SQLite scans all of
+    // its own at each commit that has split a page.
     conn.execute_batch(
-        "PRAGMA journal_mode = WAL;
-         PRAGMA synchronous = NORMAL;
-         PRAGMA journal_size_limit = 67108864;
-         PRAGMA cache_size = -65536;
+        "PRAGMA journal_size_limit = 67108864;
+         PRAGMA cache_size = -4096;
          PRAGMA foreign_keys = OFF;",
     )?;
     if fresh {
+        set_stock(&conn, true)?;
         conn.execute_batch(&format!(
-            "BEGIN;
+            "PRAGMA page_size = {PAGE_BYTES};
+             PRAGMA journal_mode = WAL;
+             BEGIN;
              PRAGMA application_id = {APPLICATION_ID};
              PRAGMA user_version = {FORMAT};
              CREATE TABLE _meshrow_meta (key TEXT NOT NULL PRIMARY KEY, value BLOB NOT NULL);
              {};
              COMMIT",
-            versions::SCHEMA
+            versions::SCHEMA.join(";")
         ))?;
+        set_stock(&conn, false)?;
     }
     Ok(conn)
+}
+
+/// A connection that neither syncs nor checkpoints by itself: [`durable`] does both.
+pub(crate) fn connect_unsynced(path: &Path) -> Result<Connection> {
+    let conn =
+        vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+    conn.busy_timeout(BUSY_WAIT)?;
+    set_stock(&conn, false)?;
+    Ok(conn)
+}
+
+/// Turns SQLite's own syncs on or off, and its checkpoint at the last close.
+pub(crate) fn set_stock(conn: &Connection, stock: bool) -> Result<()> {
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, !stock)?;
+    Ok(conn.pragma_update(None, "synchronous", if stock { "NORMAL" } else { "OFF" })?)
+}
+
+/// Moves the WAL into a file that has no journals, unless a read is in the way. A stopped node's
+/// file can then be copied or replaced by itself.
+pub(crate) fn empty_wal(conn: &Connection) -> Result<()> {
+    if !conn.is_autocommit() {
+        conn.execute_batch("ROLLBACK")?;
+    }
+    set_stock(conn, true)?;
+    conn.busy_timeout(Duration::from_millis(100))?;
+    Ok(conn.query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
 }
 
 /// What [`Database::put_meta`](crate::Database::put_meta) stored, through any connection.

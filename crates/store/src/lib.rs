@@ -8,16 +8,17 @@
 //! all of SQLite's locks on it.
 
 mod capture;
-mod checkpoint;
 mod copy;
 mod database;
 mod digest;
+mod durable;
 mod error;
 mod feed;
 mod file;
 mod key;
 mod layout;
 mod limits;
+mod mapped;
 mod policy;
 mod prepared;
 mod range;
@@ -28,13 +29,15 @@ mod sandbox;
 mod spool;
 mod table;
 mod versions;
+mod vfs;
 
 pub use copy::{copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use digest::digest;
+pub use durable::repair;
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
-pub use file::read_meta;
+pub use file::{configure, read_meta};
 pub use key::key_bytes;
 pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
 pub use range::{Bound, Ranges, hash_row};

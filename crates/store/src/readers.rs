@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::checkpoint::wal_path;
+use crate::durable::beside;
 use crate::sandbox::{Interrupt, Sandbox};
-use crate::{Result, RowSink, Spool, digest, policy};
+use crate::{Result, RowSink, Spool, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 16;
@@ -108,7 +108,7 @@ impl Readers {
                 return None;
             }
             last_look = None;
-            let len = std::fs::metadata(wal_path(&pool.path)).ok()?.len();
+            let len = std::fs::metadata(beside(&pool.path, "-wal")).ok()?.len();
             let message = "the query was stopped, because it held back 1 GiB of newer writes";
             (len > *first_len.get_or_insert(len) + MAX_WAL_GROWTH)
                 .then(|| ApiError::new(Code::Timeout, message))
@@ -117,8 +117,7 @@ impl Readers {
 }
 
 fn connect(path: &Path) -> Result<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    Ok(Connection::open_with_flags(path, flags)?)
+    vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
 }
 
 impl Reader {

@@ -1,8 +1,9 @@
 //! The merge rule, run against the user tables and their versions.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use meshrow_core::ids::Stamp;
 use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
 use rusqlite::Connection;
@@ -20,7 +21,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(versions: Versions) -> Self {
-        Self { tables: HashMap::new(), versions, key: Vec::new() }
+        Self { tables: HashMap::default(), versions, key: Vec::new() }
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {
@@ -45,8 +46,7 @@ impl Replica {
             return Err(Error::Unappliable(format!("a key does not fit {}", table.layout.name)));
         }
         table.layout.encode_key(&effect.key, &mut self.key);
-        let known = self.versions.get(&self.key)?;
-        let was_marker = known.as_ref().is_some_and(RowVersions::is_marker);
+        let known = self.versions.get(&self.key, stamp)?;
         // Only an update cares whether a forgotten key has a row, and it finds out by running.
         let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
         let read = |column| {
@@ -65,7 +65,7 @@ impl Replica {
             versions = RowVersions::forgotten(false);
             versions.merge(stamp, effect, |_| Ok::<_, Error>(None))?;
         }
-        self.versions.put(&self.key, &versions, was_marker)
+        self.versions.put(&self.key, versions)
     }
 
     /// Notes the versions of a local transaction that has already changed the tables. Gives the
@@ -75,19 +75,21 @@ impl Replica {
         while let Some(effect) = effects.read()? {
             let Some(table) = self.tables.get(&effect.table) else { continue };
             table.layout.encode_key(&effect.key, &mut self.key);
-            let mut versions =
-                self.versions.get(&self.key)?.unwrap_or(RowVersions::forgotten(true));
+            // An update needs the row's insert, however old.
+            let back_to = if effect.op == Op::Update { Stamp::default() } else { stamp };
+            let known = self.versions.get(&self.key, back_to)?;
+            let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
             if versions.newest() > stamp {
                 // Peers would let the write lose, so it must not stand here.
                 return Err(Error::Unappliable("its stamp is older than a row's".into()));
             }
-            let (inserted, was_marker) = (versions.life.since, versions.is_marker());
+            let inserted = versions.life.since;
             if effect.op == Op::Update && inserted != stamp && inserted != Stamp::default() {
                 let last = deps.entry(inserted.origin).or_insert(inserted);
                 *last = inserted.max(*last);
             }
             versions.merge(stamp, effect, |_| Ok::<_, Error>(None))?;
-            self.versions.put(&self.key, &versions, was_marker)?;
+            self.versions.put(&self.key, versions)?;
         }
         Ok(deps.into_values().collect())
     }
@@ -106,7 +108,7 @@ impl Replica {
         let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
         table.layout.encode_key(key, &mut encoded);
         let row = table.read(conn, key)?;
-        Ok((row, self.versions.get(&encoded)?.unwrap_or_default()))
+        Ok((row, self.versions.get(&encoded, Stamp::default())?.unwrap_or_default()))
     }
 
     pub fn mend(
@@ -133,32 +135,27 @@ impl Replica {
         mut wanted: impl FnMut(Stamp) -> bool,
         mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
     ) -> Result<()> {
-        let mut after = Vec::new();
-        loop {
-            let mut page = self.versions.page(&after, 1024)?;
-            for (key, versions) in &page {
-                let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
-                let since = versions.life.since;
-                if (since != Stamp::default() && wanted(since)) || stamps.any(&mut wanted) {
-                    let effects = self.effects(conn, key, versions)?;
-                    let mut effects = effects.iter().filter(|(stamp, _)| wanted(*stamp));
-                    effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))?;
-                }
+        self.versions.for_each(|key, versions| {
+            let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
+            let since = versions.life.since;
+            if !(since != Stamp::default() && wanted(since) || stamps.any(&mut wanted)) {
+                return Ok(());
             }
-            let Some((last, _)) = page.pop() else { return Ok(()) };
-            after = last;
-        }
+            let effects = Self::effects(&mut self.tables, conn, key, versions)?;
+            let mut effects = effects.iter().filter(|(stamp, _)| wanted(*stamp));
+            effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))
+        })
     }
 
     fn effects(
-        &mut self,
+        tables: &mut HashMap<TableId, Table>,
         conn: &Connection,
         key: &[u8],
         versions: &RowVersions,
     ) -> Result<Vec<(Stamp, Effect)>> {
-        let damaged = || Error::Storage("a row does not match its versions".into());
+        let damaged = || Error::Damaged("a row does not match its versions".into());
         let (id, key) = key::decode(key).ok_or_else(damaged)?;
-        let Some(table) = self.tables.get_mut(&id) else { return Ok(Vec::new()) };
+        let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
         if versions.is_marker() {
             return Ok(versions.effects(id, &key, Vec::new()));
         }

@@ -112,6 +112,20 @@ impl RowVersions {
         }
     }
 
+    /// Completes versions that were built without a look at `older`, from effects that were all
+    /// newer than it.
+    pub fn over(mut self, older: Self) -> Self {
+        self.life.since = self.life.since.max(older.life.since);
+        for (column, stamp) in older.assigned {
+            if stamp > self.life.since && !self.assigned.iter().any(|(own, _)| *own == column) {
+                self.assigned.push((column, stamp));
+                let hidden = older.hidden.iter().filter(|cell| cell.0 == column && !self.life.live);
+                self.hidden.extend(hidden.cloned());
+            }
+        }
+        self
+    }
+
     /// Effects that bring any replica of this key up to these versions. `row` has the live row's
     /// cells, and is empty for a dead one.
     pub fn effects(&self, table: TableId, key: &[Value], row: Vec<Cell>) -> Vec<(Stamp, Effect)> {
@@ -146,6 +160,11 @@ impl RowVersions {
             put_varint(out, u64::from(*column));
             put_value(out, value);
         }
+    }
+
+    /// Whether `encode` wrote these bytes for a dead row.
+    pub fn encodes_marker(bytes: &[u8]) -> bool {
+        bytes.first().is_some_and(|head| head & 1 == 0)
     }
 
     /// Reads all of `input`, or gives `None` if `encode` did not write it.

@@ -144,7 +144,8 @@ pub fn salvage(context: &Context) {
         let log = keep_from_log(context, &state.join("log"), &fleet);
         let db = state.join("data.db");
         let file = match db.exists() {
-            true => Connection::open(db)
+            true => meshrow_store::repair(&db)
+                .and_then(|()| Ok(Connection::open(db)?))
                 .map_err(Error::from)
                 .and_then(|conn| keep_from_file(dir, &conn, &fleet)),
             false => Ok(()),

@@ -48,7 +48,7 @@ pub fn crash_into(image: &Path, dir: &Path) {
     for segment in dir.join("log").read_dir().unwrap() {
         fs::remove_file(segment.unwrap().path()).unwrap();
     }
-    for name in ["log", "data.db", "data.db-wal"] {
+    for name in ["log", "data.db", "data.db-wal", "data.db-patches"] {
         copy(&image.join(name), &dir.join(name));
     }
 }

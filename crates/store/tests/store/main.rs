@@ -3,6 +3,7 @@
 mod capture;
 mod merge;
 mod node;
+mod power;
 mod property;
 mod readers;
 mod sandbox;

@@ -1,5 +1,6 @@
 //! A store in a temporary directory, with a transaction at a time.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -41,6 +42,15 @@ pub fn fleet<const N: usize>(ddl: &str) -> [Node; N] {
     })
 }
 
+/// `MESHROW_SEEDS=100..5000` runs other seeds than a test's own.
+pub fn seeds(own: Range<u64>) -> impl Iterator<Item = u64> {
+    let parse = |text: String| {
+        let (first, end) = text.split_once("..").expect("MESHROW_SEEDS is FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    };
+    std::env::var("MESHROW_SEEDS").map_or(own, parse).inspect(|seed| println!("seed {seed}"))
+}
+
 pub fn statements(sql: &[&str]) -> Vec<Statement> {
     sql.iter().map(|sql| (*sql).into()).collect()
 }
@@ -51,6 +61,8 @@ impl Node {
     }
 
     pub fn reopen(&mut self) {
+        // A file has one writer at a time, so another stands in while this one closes.
+        self.db = Database::open(&self.dir.path().join("stand-in.db")).unwrap();
         self.db = Database::open(&self.path()).unwrap();
     }
 

@@ -3,7 +3,6 @@
 //!
 //! After each step a store must equal plain SQLite replaying the effects that it holds in stamp
 //! order, and each local transaction must do just what plain SQLite does with the same SQL.
-//! `MESHROW_SEEDS=100..5000` runs other seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +14,7 @@ use meshrow_store::Limits;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
-use crate::node::{Node, Txn, fleet, rows, statements};
+use crate::node::{Node, Txn, fleet, rows, seeds, statements};
 
 const SCHEMA: &str = "
     CREATE TABLE loose (k PRIMARY KEY, a, b NOT NULL DEFAULT 5, c REAL);
@@ -259,6 +258,8 @@ impl World {
     }
 
     fn step(&mut self, at: usize) -> &'static str {
+        let recent_bytes = [0, 300, 1000, 1 << 20, 1 << 20][self.rng.usize(..5)];
+        self.nodes[at].db.set_recent_versions_limit(recent_bytes);
         match self.rng.u8(..40) {
             0..13 => self.write(at),
             13..34 => self.deliver(at),
@@ -274,11 +275,8 @@ impl World {
 
 #[test]
 fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
-    let seeds = std::env::var("MESHROW_SEEDS").unwrap_or("0..60".into());
-    let (first, end) = seeds.split_once("..").expect("MESHROW_SEEDS is FIRST..END");
     let mut reached = BTreeMap::new();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
+    for seed in seeds(0..60) {
         let mut world = World::new(seed);
         for _ in 0..250 {
             let at = world.rng.usize(..NODES);

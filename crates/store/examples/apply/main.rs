@@ -1,0 +1,144 @@
+//! Measures the store alone, without log or network, as it applies the Larkspan workload.
+//!
+//!     cargo run --release -p meshrow-store --example apply -- DIR/data.db --load
+//!
+//! A run changes the rows, so measure each on a fresh copy of a loaded file.
+
+mod meter;
+mod traffic;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Parser;
+use meshrow_core::ids::{OriginId, SECOND, Stamp};
+use meshrow_store::Database;
+use meshrow_workload::Dataset;
+
+use crate::meter::{Meter, percentiles};
+use crate::traffic::{START, Txn};
+
+#[derive(Parser)]
+struct Args {
+    file: PathBuf,
+    /// Create the file and stop.
+    #[arg(long)]
+    load: bool,
+    #[arg(long, default_value_t = 4_000_000)]
+    rows: u64,
+    #[arg(long, default_value_t = fastrand::u64(..))]
+    seed: u64,
+    /// Row changes a second.
+    #[arg(long, default_value_t = 6000.0)]
+    rate: f64,
+    /// Seconds of traffic to apply before measuring, as fast as they go.
+    #[arg(long, default_value_t = 30)]
+    warm_up: u64,
+    /// Seconds of traffic to measure.
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+    /// Milliseconds of traffic in one commit.
+    #[arg(long, default_value_t = 5)]
+    batch: u128,
+    /// Seconds by which the prune point trails.
+    #[arg(long, default_value_t = 60)]
+    prune_lag: u64,
+    /// Wait for each batch to be due.
+    #[arg(long)]
+    paced: bool,
+    /// First make this many markers, and never prune.
+    #[arg(long, default_value_t = 0)]
+    markers: u64,
+    /// End as a crash would, leaving the next run to recover.
+    #[arg(long)]
+    crash: bool,
+}
+
+fn main() -> Result<()> {
+    meshrow_store::configure();
+    let args = Args::parse();
+    let (data, started) = (traffic::dataset(args.rows), Instant::now());
+    let mut db = Database::open(&args.file)?;
+    println!("opened in {:.2?}", started.elapsed());
+    if args.load { load(&mut db, &data) } else { run(&mut db, &data, &args) }?;
+    let size = "SELECT page_count * page_size / 1e6, freelist_count * page_size / 1e6 \
+                FROM pragma_page_count, pragma_page_size, pragma_freelist_count";
+    let (file, free): (f64, f64) = db.connection().query_row(size, [], |row| row.try_into())?;
+    println!("file {file:.0} MB ({free:.0} free), {} markers", db.markers());
+    if args.crash {
+        std::process::exit(0);
+    }
+    Ok(())
+}
+
+fn load(db: &mut Database, data: &Dataset) -> Result<()> {
+    let schema = meshrow_schema::plan(db.catalog(), &[meshrow_workload::SCHEMA])?;
+    let meter = Meter::start();
+    db.begin()?;
+    db.apply_schema(&schema.encode())?;
+    for (rows, time) in traffic::load(data).zip(1..) {
+        db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
+        if time % 4 == 0 {
+            while time % 200 == 0 && db.prune_step(time, 1000)? {}
+            db.commit()?;
+            db.begin()?;
+        }
+    }
+    while db.prune_step(SECOND, 1000)? {}
+    db.commit()?;
+    println!("load: {}", meter.report(data.rows()));
+    Ok(())
+}
+
+fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {
+    for (rows, time) in traffic::deletes(args.markers).zip(2 * SECOND..) {
+        db.begin()?;
+        db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
+        db.commit()?;
+    }
+    let writes = traffic::writes(data, args.seed, args.rate);
+    let txns: Vec<_> =
+        writes.take_while(|t| t.due.as_secs() < args.warm_up + args.seconds).collect();
+    let (warm_up, measured) =
+        txns.split_at(txns.partition_point(|t| t.due.as_secs() < args.warm_up));
+    apply(db, warm_up, args, false)?;
+    let meter = Meter::start();
+    let (rows, times) = apply(db, measured, args, args.paced)?;
+    if rows > 0 {
+        println!("seed {}: {}; batches {}", args.seed, meter.report(rows), percentiles(times));
+    }
+    Ok(())
+}
+
+/// Gives the rows applied and the time of each batch.
+fn apply(
+    db: &mut Database,
+    txns: &[Txn],
+    args: &Args,
+    paced: bool,
+) -> Result<(u64, Vec<Duration>)> {
+    let (started, mut rows, mut times) = (Instant::now(), 0, Vec::new());
+    for batch in
+        txns.chunk_by(|a, b| a.due.as_millis() / args.batch == b.due.as_millis() / args.batch)
+    {
+        if paced {
+            std::thread::sleep((batch[0].due - txns[0].due).saturating_sub(started.elapsed()));
+        }
+        let began = Instant::now();
+        db.begin()?;
+        for txn in batch {
+            rows += db.apply_rows(txn.stamp, &txn.rows)?;
+        }
+        if args.markers == 0 {
+            // The point moves every ten seconds, as seals do.
+            db.prune_step(
+                START + batch[0].due.as_secs() / 10 * 10 * SECOND - args.prune_lag * SECOND,
+                1000,
+            )?;
+        }
+        db.commit()?;
+        times.push(began.elapsed());
+    }
+    Ok((rows, times))
+}

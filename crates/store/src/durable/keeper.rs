@@ -1,0 +1,261 @@
+//! Journals the write-ahead log's frames, and only then lets SQLite copy them into the file.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use rusqlite::Connection;
+
+use super::journal::{Folder, Journal, Mark};
+use super::repair::settle;
+use super::wal::{Wal, beside};
+use crate::mapped::Mapped;
+use crate::{Error, Result, file};
+
+/// The file is synced, and the journals go, when they reach half its size, within these bounds.
+/// More means fewer writes of each page, and a longer repair.
+const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
+
+const PAUSE: Duration = Duration::from_micros(50);
+
+pub(super) struct Keeper {
+    /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
+    /// read, not even another program's.
+    pins: [Connection; 2],
+    /// Runs checkpoints, which a connection cannot do while it reads.
+    conn: Connection,
+    main: Mapped,
+    wal: Mapped,
+    folder: Folder,
+    journal: Journal,
+    /// What earlier runs left in their journals.
+    inherited_bytes: u64,
+    mark: Mark,
+    /// The last journalled frame of each page in this generation of the log.
+    frames: HashMap<u32, u32>,
+    flush: Option<JoinHandle<io::Result<()>>>,
+    hurry: Arc<AtomicBool>,
+    /// After a failure the journal may end in a torn record, so nothing more is tried.
+    failure: Option<Error>,
+}
+
+impl Keeper {
+    pub fn start(path: &Path) -> Result<Self> {
+        let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
+        pin(&pins[0])?;
+        let page_size =
+            pins[0].pragma_query_value(None, "page_size", |row| row.get::<_, u32>(0))?;
+        let pages = pins[0].pragma_query_value(None, "page_count", |row| row.get(0))?;
+        let (main, wal) = (Mapped::open(path)?, Mapped::open(&beside(path, "-wal"))?);
+        let (folder, mut inherited_bytes) = (Folder::of(path), 0);
+        for number in folder.list()? {
+            inherited_bytes += folder.path(number).metadata()?.len().max(1 << 20);
+        }
+        if inherited_bytes == 0 {
+            // With no journal to rewrite pages from, a failed sync can only be tried again.
+            [&main, &wal].into_iter().for_each(Mapped::forget_sync_failure);
+            settle(&folder, &main, Some(&wal))?;
+        }
+        folder.create(&beside(path, "-wal"))?;
+        let mut keeper = Self {
+            journal: Journal::create(&folder)?,
+            mark: Mark { page_size: page_size as usize, pages, ..Mark::default() },
+            pins,
+            conn: file::connect_unsynced(path)?,
+            main,
+            wal,
+            folder,
+            inherited_bytes,
+            frames: HashMap::default(),
+            flush: None,
+            hurry: Arc::default(),
+            failure: None,
+        };
+        keeper.write_record(true)?;
+        // The journal now has whatever the log's last sync may have lost.
+        keeper.wal.forget_sync_failure();
+        Ok(keeper)
+    }
+
+    /// Copies what it can beside a running writer, and says how many frames are now in the file.
+    pub fn pass(&mut self) -> Result<u32> {
+        self.guarded(|keeper| {
+            pin(&keeper.pins[1])?;
+            keeper.write_record(false)?;
+            keeper.pins.swap(0, 1);
+            keeper.pins[1].execute_batch("COMMIT")?;
+            Ok(checkpoint(&keeper.conn, "PASSIVE")?.copied)
+        })
+    }
+
+    /// Copies the rest while the writer waits. Says whether the log will now start over, which a
+    /// reader can prevent.
+    pub fn finish(&mut self) -> Result<bool> {
+        self.guarded(|keeper| {
+            keeper.write_record(false)?;
+            keeper.pins[0].execute_batch("COMMIT")?;
+            keeper.conn.busy_handler(Some(wait_for_readers))?;
+            let outcome = checkpoint(&keeper.conn, "RESTART");
+            keeper.conn.busy_timeout(file::BUSY_WAIT)?;
+            // With all of the log copied, this read does not use it, so it can start over.
+            pin(&keeper.pins[0])?;
+            Ok(!outcome?.held)
+        })
+    }
+
+    /// Leaves the file as any SQLite would, with no journals.
+    pub fn close(&mut self) -> Result<()> {
+        self.hurry.store(true, Ordering::Relaxed);
+        // A failure of the flush or of the journal matters no more, once the files are synced.
+        let _ = self.end_flush();
+        settle(&self.folder, &self.main, Some(&self.wal))
+    }
+
+    fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        work(self).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    /// The first record of a run has whole pages, since it does not know what was journalled last.
+    fn write_record(&mut self, first: bool) -> Result<()> {
+        if self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.end_flush()?;
+        }
+        let (end, file) = (committed_frames(&self.conn)?, self.wal.clone());
+        let Some(wal) = Wal::open(&file)? else {
+            self.journal.start_record(self.mark);
+            return Ok(self.journal.finish_record()?);
+        };
+        // A new generation means that the file has all of the last, so it can be synced with that.
+        let fresh = wal.generation() != self.mark.generation;
+        let turn = fresh && !first && self.flush.is_none() && self.is_full();
+        if turn {
+            (self.journal, self.inherited_bytes) = (Journal::create(&self.folder)?, 0);
+        }
+        if fresh {
+            self.mark = Mark { generation: wal.generation(), frames: 0, ..self.mark };
+            self.frames.clear();
+        }
+        if fresh || end > self.mark.frames {
+            self.write_patches(&wal, end, first)?;
+        }
+        if turn { self.start_flush() } else { Ok(()) }
+    }
+
+    fn write_patches(&mut self, wal: &Wal<'_>, end: u32, whole: bool) -> Result<()> {
+        let missing = || Error::Storage("the write-ahead log changed under its journal".into());
+        let frame = |number| wal.frame(number)?.ok_or_else(missing);
+        let mut changed = Vec::new();
+        for number in self.mark.frames..end {
+            let frame = frame(number)?;
+            changed.push((frame.page, number, frame.bytes));
+            self.mark = Mark { frames: end, pages: frame.commits, ..self.mark };
+        }
+        changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
+        self.journal.start_record(self.mark);
+        let (page_size, mut older) = (self.mark.page_size, Vec::new());
+        for versions in changed.chunk_by(|a, b| a.0 == b.0) {
+            let Some((&(page, number, new), between)) = versions.split_last() else { continue };
+            let old = match self.frames.insert(page, number) {
+                _ if whole => None,
+                Some(earlier) => Some(frame(earlier)?.bytes),
+                None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
+            };
+            older.clear();
+            // A page that was never written reads as zeros, but the disk may hold anything there.
+            if let Some(old) = old.filter(|old| old.iter().any(|byte| *byte != 0)) {
+                // Another program may checkpoint any commit in between, if a power cut ends the log there.
+                older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
+            }
+            self.journal.add(page, &older, new)?;
+        }
+        Ok(self.journal.finish_record()?)
+    }
+
+    fn is_full(&self) -> bool {
+        let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
+        self.inherited_bytes + self.journal.bytes
+            >= half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end())
+    }
+
+    /// Syncs the file on a thread of its own, and then removes the journals before the current one.
+    fn start_flush(&mut self) -> Result<()> {
+        let (main, wal, folder) = (self.main.clone(), self.wal.clone(), self.folder.clone());
+        let (current, hurry) = (self.journal.number, self.hurry.clone());
+        self.flush = Some(std::thread::Builder::new().name("flush".into()).spawn(move || {
+            main.synced(trickle(&main, &hurry))?;
+            main.sync()?;
+            wal.sync()?;
+            folder.remove_before(current)
+        })?);
+        Ok(())
+    }
+
+    fn end_flush(&mut self) -> Result<()> {
+        let Some(flush) = self.flush.take() else { return Ok(()) };
+        Ok(flush.join().unwrap_or_else(|_| Err(io::Error::other("the flush panicked")))?)
+    }
+}
+
+/// Writes the file's dirty pages a few at a time, so that the node's log never syncs behind many.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn trickle(main: &Mapped, hurry: &AtomicBool) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    const STEP: i64 = 1 << 20;
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let steps = (0..main.file().metadata()?.len() as i64).step_by(STEP as usize);
+    for offset in steps.take_while(|_| !hurry.load(Ordering::Relaxed)) {
+        // SAFETY: the call takes no pointers, and the descriptor is open.
+        if unsafe { libc::sync_file_range(main.file().as_raw_fd(), offset, STEP, flags) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn trickle(_: &Mapped, _: &AtomicBool) -> io::Result<()> {
+    Ok(())
+}
+
+fn pin(conn: &Connection) -> Result<()> {
+    Ok(conn.execute_batch("BEGIN; PRAGMA schema_version")?)
+}
+
+/// Gives queries that still read from the log about 2 ms to end.
+fn wait_for_readers(tries: i32) -> bool {
+    std::thread::sleep(PAUSE);
+    tries < 20
+}
+
+struct Outcome {
+    /// A reader was in the way.
+    held: bool,
+    /// Unknown if the log's index was busy.
+    frames: Option<u32>,
+    copied: u32,
+}
+
+fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {
+    let mut pragma = conn.prepare_cached(&format!("PRAGMA main.wal_checkpoint({mode})"))?;
+    let (held, frames, copied): (bool, i64, i64) = pragma.query_row([], |row| row.try_into())?;
+    Ok(Outcome { held, frames: frames.try_into().ok(), copied: copied.max(0) as u32 })
+}
+
+/// SQLite does not try again when it catches the writer halfway through updating the log's index.
+fn committed_frames(conn: &Connection) -> Result<u32> {
+    let started = Instant::now();
+    loop {
+        match checkpoint(conn, "NOOP")?.frames {
+            Some(frames) => return Ok(frames),
+            None if started.elapsed() < file::BUSY_WAIT => std::thread::sleep(PAUSE),
+            None => return Err(Error::Storage("the write-ahead log's index is locked".into())),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Checkpoints, and how the file survives a power cut.
+//!
+//! SQLite syncs its write-ahead log before each checkpoint and the file after it, so a change of
+//! twenty bytes costs two whole pages of disk writes. Here SQLite syncs neither. Before pages are
+//! copied into the file, the bytes in which they differ go into a synced [`journal`]. After a power
+//! cut the file holds some mix of its pages' versions, and [`repair`] patches them to the last.
+//! Now and then the file is synced in the background, and the journal starts again.
+//!
+//! The log starts over only when a write begins with all of it copied, and a thread that runs
+//! beside a busy writer never gets that far. So the thread makes passes that each leave less, and
+//! the writer copies the last few pages itself.
+
+mod journal;
+mod keeper;
+mod patch;
+mod repair;
+mod wal;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use self::keeper::Keeper;
+pub use self::repair::repair;
+pub(crate) use self::wal::{FRAME_HEADER, beside};
+use crate::mapped::Mapped;
+use crate::{Error, Result};
+
+/// Frames in the log at which copying starts. Each lookup of a page searches one hash table for
+/// every 4,096 frames.
+const START_FRAMES: u32 = 6000;
+/// Frames that the writer is willing to copy.
+const TAIL_FRAMES: u32 = 200;
+/// After this many passes the thread is not gaining, so the writer takes what is left.
+const MAX_PASSES: u32 = 4;
+const REPORT_AFTER: Duration = Duration::from_secs(60);
+
+pub(crate) struct Checkpointer {
+    keeper: Arc<Mutex<Keeper>>,
+    wal: Mapped,
+    /// Frames in the log after the last commit.
+    frames: Arc<AtomicU32>,
+    start_at: u32,
+    passes: u32,
+    running: bool,
+    held_since: Option<Instant>,
+    reported: bool,
+    requests: Option<Sender<()>>,
+    copied: Receiver<Result<u32>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Checkpointer {
+    pub fn start(writer: &mut Connection, path: &Path) -> Result<Self> {
+        let frames = Arc::new(AtomicU32::new(0));
+        let shared = frames.clone();
+        // This takes the place of SQLite's own checkpoints.
+        writer.wal_hook(Some(move |_: &mut rusqlite::hooks::Wal, count: i32| {
+            shared.store(count.cast_unsigned(), Ordering::Relaxed);
+            Ok(())
+        }))?;
+        let keeper = Arc::new(Mutex::new(Keeper::start(path)?));
+        let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
+        let shared = keeper.clone();
+        let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
+            while asked.recv().is_ok() && answers.send(shared.lock().pass()).is_ok() {}
+        })?;
+        Ok(Self {
+            keeper,
+            wal: Mapped::open(&beside(path, "-wal"))?,
+            frames,
+            start_at: START_FRAMES,
+            passes: 0,
+            running: false,
+            held_since: None,
+            reported: false,
+            requests: Some(requests),
+            copied,
+            thread: Some(thread),
+        })
+    }
+
+    /// How long some reader has kept the log from starting over.
+    pub fn held_for(&self) -> Option<Duration> {
+        self.held_since.map(|since| since.elapsed())
+    }
+
+    /// What has left the log is in the journals.
+    pub fn make_durable(&self) -> Result<()> {
+        Ok(self.wal.sync()?)
+    }
+
+    /// Called by the writer between transactions.
+    pub fn tend(&mut self) -> Result<()> {
+        let frames = self.frames.load(Ordering::Relaxed);
+        if self.running {
+            let copied = match self.copied.try_recv() {
+                Err(TryRecvError::Empty) => return Ok(()),
+                Err(TryRecvError::Disconnected) => {
+                    Err(Error::Storage("checkpoints stopped".into()))
+                }
+                Ok(copied) => copied,
+            };
+            self.running = false;
+            if frames.saturating_sub(copied?) <= TAIL_FRAMES || self.passes >= MAX_PASSES {
+                return self.finish(frames);
+            }
+        } else if frames < self.start_at {
+            if frames < self.start_at - START_FRAMES {
+                // The reader let go, and the log started over unaided.
+                self.started_over();
+            }
+            return Ok(());
+        }
+        self.passes += 1;
+        self.running = self.requests.as_ref().is_some_and(|requests| requests.send(()).is_ok());
+        Ok(())
+    }
+
+    fn finish(&mut self, frames: u32) -> Result<()> {
+        self.passes = 0;
+        if self.keeper.lock().finish()? {
+            self.frames.store(0, Ordering::Relaxed);
+            self.started_over();
+            return Ok(());
+        }
+        self.start_at = frames + START_FRAMES;
+        let held_for = self.held_since.get_or_insert_with(Instant::now).elapsed();
+        if held_for > REPORT_AFTER && !std::mem::replace(&mut self.reported, true) {
+            tracing::warn!(?held_for, "a read is held open on the file, so its WAL is growing");
+        }
+        Ok(())
+    }
+
+    fn started_over(&mut self) {
+        (self.start_at, self.held_since, self.reported) = (START_FRAMES, None, false);
+    }
+
+    /// Stops, and syncs the file so that it needs no journal.
+    pub fn close(mut self) -> Result<()> {
+        self.requests = None;
+        self.thread.take().map(JoinHandle::join);
+        self.keeper.lock().close()
+    }
+}

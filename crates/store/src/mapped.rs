@@ -1,0 +1,129 @@
+//! One descriptor and one memory map of a file, shared by the whole process.
+//!
+//! Closing any descriptor of a file drops every lock that the process holds on it, SQLite's too.
+//! So each connection holds a [`Mapped`], and the descriptor is closed only with the last.
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::mem::ManuallyDrop;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
+
+use memmap2::{MmapOptions, MmapRaw};
+use parking_lot::Mutex;
+
+const SMALLEST_MAP: usize = 1 << 30;
+
+/// By device and inode.
+static OPEN: Mutex<BTreeMap<(u64, u64), Arc<Shared>>> = Mutex::new(BTreeMap::new());
+
+struct Shared {
+    id: (u64, u64),
+    file: File,
+    /// A file that outgrows its map gets a larger one. The old ones may still be in use.
+    maps: Mutex<Vec<MmapRaw>>,
+    start: AtomicPtr<u8>,
+    /// The file and the map at `start` are at least this long.
+    len: AtomicUsize,
+    sync_failed: AtomicBool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Mapped(ManuallyDrop<Arc<Shared>>);
+
+impl Mapped {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let (metadata, mut open) = (path.metadata()?, OPEN.lock());
+        let id = (metadata.dev(), metadata.ino());
+        let shared = match open.get(&id) {
+            Some(shared) => shared.clone(),
+            None => Arc::new(Shared {
+                id,
+                file: File::options().read(true).write(true).open(path)?,
+                maps: Mutex::default(),
+                start: AtomicPtr::default(),
+                len: AtomicUsize::new(0),
+                sync_failed: AtomicBool::new(false),
+            }),
+        };
+        open.insert(id, shared.clone());
+        Ok(Self(ManuallyDrop::new(shared)))
+    }
+
+    pub fn file(&self) -> &File {
+        &self.0.file
+    }
+
+    /// The file's bytes, unless it ends before they do. SQLite's locks must keep them from being
+    /// changed or cut off while they are in use.
+    pub fn bytes(&self, offset: usize, len: usize) -> io::Result<Option<&[u8]>> {
+        if offset + len > self.0.len.load(Ordering::Acquire) && offset + len > self.measure()? {
+            return Ok(None);
+        }
+        // SAFETY: the range is inside the file and the map, which lasts as long as `self`.
+        Ok(Some(unsafe {
+            std::slice::from_raw_parts(self.0.start.load(Ordering::Acquire).add(offset), len)
+        }))
+    }
+
+    fn measure(&self) -> io::Result<usize> {
+        let mut maps = self.0.maps.lock();
+        let len = self.0.file.metadata()?.len() as usize;
+        if maps.last().is_none_or(|map| map.len() < len) {
+            let map =
+                MmapOptions::new().len(SMALLEST_MAP.max(2 * len)).map_raw_read_only(self.file())?;
+            self.0.start.store(map.as_ptr().cast_mut(), Ordering::Release);
+            maps.push(map);
+        }
+        self.0.len.store(len, Ordering::Release);
+        Ok(len)
+    }
+
+    /// Wraps anything that may shorten the file, since touching a map past its end is fatal.
+    pub fn shrink<T>(&self, truncate: impl FnOnce() -> T) -> T {
+        let _measuring = self.0.maps.lock();
+        self.0.len.store(0, Ordering::Release);
+        truncate()
+    }
+
+    /// Fails for good once it has failed: the kernel then counts the pages that it could not write
+    /// as clean, and a later sync would succeed without them.
+    pub fn sync(&self) -> io::Result<()> {
+        if self.has_failed_to_sync() {
+            return Err(io::Error::other("an earlier sync of the file failed"));
+        }
+        self.synced(self.0.file.sync_data())
+    }
+
+    /// Notes how some other kind of sync went.
+    pub fn synced(&self, result: io::Result<()>) -> io::Result<()> {
+        self.0.sync_failed.fetch_or(result.is_err(), Ordering::Relaxed);
+        result
+    }
+
+    pub fn has_failed_to_sync(&self) -> bool {
+        self.0.sync_failed.load(Ordering::Relaxed)
+    }
+
+    /// Call it once the pages that may have been lost are written again.
+    pub fn forget_sync_failure(&self) {
+        self.0.sync_failed.store(false, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Mapped {
+    fn drop(&mut self) {
+        let mut open = OPEN.lock();
+        // SAFETY: the field is not used again.
+        let shared = unsafe { ManuallyDrop::take(&mut self.0) };
+        if Arc::strong_count(&shared) == 2 && !shared.sync_failed.load(Ordering::Relaxed) {
+            open.remove(&shared.id);
+        }
+        // Under the lock, so that no other thread has begun to rely on a lock that this drops.
+        drop(shared);
+    }
+}

@@ -1,0 +1,200 @@
+//! Power cuts, simulated by keeping a "disk" that gets the unsynced files' sectors at random.
+
+use std::fs;
+use std::path::Path;
+
+use fastrand::Rng;
+use meshrow_store::{Database, Error, digest};
+use rusqlite::{Connection, OpenFlags};
+use tempfile::TempDir;
+
+use crate::node::{Node, fleet, seeds};
+
+const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
+const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
+const PATCHES: &str = "data.db-patches";
+const SECTOR: usize = 512;
+
+type Image = [Vec<u8>; 2];
+
+fn image(dir: &Path) -> Image {
+    UNSYNCED.map(|name| fs::read(dir.join(name)).unwrap())
+}
+
+fn journals(dir: &Path) -> Vec<u64> {
+    let names = dir.join(PATCHES).read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    let mut numbers: Vec<u64> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
+    numbers.sort_unstable();
+    numbers
+}
+
+/// The kernel writes back none, some or all of each file, in no order.
+fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
+    for (disk, cache) in disk.iter_mut().zip(cache) {
+        let share = [0.0, 0.01, 0.5, 0.9995, 1.0][rng.usize(..5)];
+        if share > 0.0 {
+            disk.resize(cache.len().max(disk.len()), 0);
+        }
+        for (old, new) in disk.chunks_mut(SECTOR).zip(cache.chunks(SECTOR)) {
+            if rng.f64() < share {
+                old[..new.len()].copy_from_slice(new);
+            }
+        }
+    }
+}
+
+/// A directory with these files and `from`'s journals, unless one of those has just been removed.
+fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
+    let dir = tempfile::tempdir().unwrap();
+    let patches = dir.path().join(PATCHES);
+    fs::create_dir(&patches).unwrap();
+    for name in numbers.iter().map(u64::to_string) {
+        fs::copy(from.join(PATCHES).join(&name), patches.join(&name)).ok()?;
+    }
+    for (name, bytes) in UNSYNCED.iter().zip(disk) {
+        fs::write(dir.path().join(name), bytes).unwrap();
+    }
+    fs::hard_link(dir.path().join(UNSYNCED[1]), patches.join("wal")).unwrap();
+    Some(dir)
+}
+
+fn contents(conn: &Connection) -> String {
+    digest(conn).unwrap().tables.remove("t").map(|table| table.hash).unwrap_or_default()
+}
+
+/// Changes about a hundred pages, some in a few bytes and some wholly.
+fn churn(node: &mut Node, rng: &mut Rng, time: u64) {
+    let [a, b, c] = [(); 3].map(|()| rng.u32(..3000));
+    let keys: Vec<_> = (0..40).map(|_| format!("({})", rng.u32(..3000))).collect();
+    let insert = format!(
+        "REPLACE INTO t SELECT column1, random(), randomblob(abs(random() % 3000)) FROM (VALUES {})",
+        keys.join(",")
+    );
+    let update = format!("UPDATE t SET a = a + 1 WHERE k IN ({a}, {b})");
+    node.write(
+        time,
+        &[&insert, &update, &format!("DELETE FROM t WHERE k BETWEEN {c} AND {c} + 9")],
+    );
+    node.batch(|db| db.prune_step(time.saturating_sub(20), 1000)).unwrap();
+}
+
+/// Opens what a cut left, perhaps after another program, and gives the commit that it shows.
+fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
+    let path = dir.join(UNSYNCED[0]);
+    let peek = |flags| {
+        let conn = Connection::open_with_flags(&path, flags).unwrap();
+        let _ = conn.execute_batch("PRAGMA schema_version");
+        conn
+    };
+    let still_open = match rng.u8(..3) {
+        0 => Some(peek(OpenFlags::SQLITE_OPEN_READ_ONLY)),
+        // Closing it checkpoints whatever log it found, and deletes that.
+        1 => peek(OpenFlags::SQLITE_OPEN_READ_WRITE).close().map(|()| None).unwrap(),
+        _ => None,
+    };
+    let mut db = Database::open(&path).unwrap();
+    db.begin().and_then(|()| db.put_meta("next", &[])).and_then(|()| db.commit()).unwrap();
+    let conn = still_open.as_ref().unwrap_or(db.connection());
+    let check: String = conn.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
+    assert_eq!(check, "ok");
+    let shown = contents(conn);
+    history.iter().rposition(|contents| *contents == shown).expect("the file is at some commit")
+}
+
+#[test]
+fn after_a_power_cut_the_file_is_whole_and_has_all_that_was_made_durable() {
+    seeds(0..3).for_each(cut_the_power_again_and_again);
+}
+
+fn cut_the_power_again_and_again(seed: u64) {
+    let (rng, [mut node]) = (&mut Rng::with_seed(seed), fleet(T));
+    let dir = &node.path().with_file_name("");
+    node.db.make_durable().unwrap();
+    let (mut history, mut durable) = (vec![contents(node.db.connection())], 0);
+    // The file and its log are synced after a journal starts and before the older ones go.
+    let (mut oldest, mut disk, mut synced_next) = (journals(dir)[0], image(dir), None);
+    let (mut turns, mut cuts, mut wal_synced_since) = (0, 0, false);
+    while turns < 2 || cuts < 40 {
+        for _ in 0..rng.usize(1..25) {
+            churn(&mut node, rng, history.len() as u64);
+            history.push(contents(node.db.connection()));
+        }
+        if rng.u8(..4) == 0 {
+            node.db.make_durable().unwrap();
+            durable = history.len() - 1;
+            [_, disk[1]] = image(dir);
+            wal_synced_since = synced_next.is_some();
+        }
+        let (numbers, cache) = (journals(dir), image(dir));
+        if numbers[0] > oldest {
+            let seen = synced_next.take().filter(|(number, _)| *number == numbers[0]);
+            let (_, [file, wal]) = seen.unwrap_or_else(|| (numbers[0], cache.clone()));
+            (oldest, disk[0]) = (numbers[0], file);
+            if !wal_synced_since {
+                disk[1] = wal;
+            }
+            (turns, wal_synced_since) = (turns + 1, false);
+        } else if let Some(number) = numbers.get(1) {
+            synced_next.get_or_insert_with(|| (*number, cache.clone()));
+        }
+        write_back(rng, &mut disk, &cache);
+        let Some(cut) = after_cut(dir, &numbers, &disk).filter(|_| journals(dir) == numbers) else {
+            continue;
+        };
+        let shown = reopen(cut.path(), rng, &history);
+        assert!(shown >= durable, "commit {durable} was durable, and the file is at {shown}");
+        cuts += 1;
+    }
+}
+
+/// A node's files as a crash of the process leaves them, well into a later pass through its log.
+fn crashed(rng: &mut Rng) -> (TempDir, String) {
+    let [mut node] = fleet(T);
+    let dir = &node.path().with_file_name("");
+    let mut time = 0;
+    while time < 100 || dir.join(UNSYNCED[0]).metadata().unwrap().len() < 1 << 20 {
+        time += 1;
+        churn(&mut node, rng, time);
+    }
+    loop {
+        let (numbers, cache) = (journals(dir), image(dir));
+        let copy = after_cut(dir, &numbers, &cache).filter(|_| journals(dir) == numbers);
+        if let Some(copy) = copy {
+            return (copy, contents(node.db.connection()));
+        }
+    }
+}
+
+#[test]
+fn a_crash_loses_no_commit_even_if_another_program_opens_the_file_first() {
+    for seed in 0..6 {
+        let rng = &mut Rng::with_seed(seed);
+        let (dir, last) = crashed(rng);
+        assert_eq!(reopen(dir.path(), rng, &[last]), 0);
+    }
+}
+
+#[test]
+fn a_file_that_does_not_belong_to_its_journal_is_called_damaged() {
+    let rng = &mut Rng::with_seed(0);
+    let (dir, _) = crashed(rng);
+    let path = dir.path().join(UNSYNCED[0]);
+    Connection::open(&path)
+        .unwrap()
+        .execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
+        .unwrap();
+    let before = fs::read(&path).unwrap();
+    assert!(matches!(Database::open(&path), Err(Error::Damaged(_))));
+    assert!(fs::read(&path).unwrap() == before, "it is left as it was found");
+}
+
+#[test]
+fn a_clean_stop_leaves_one_ordinary_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut db = Database::open(&dir.path().join("data.db")).unwrap();
+    db.begin().and_then(|()| db.put_meta("kept", b"1")).and_then(|()| db.commit()).unwrap();
+    drop(db);
+    assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+    let conn = Connection::open(dir.path().join("data.db")).unwrap();
+    assert_eq!(meshrow_store::read_meta(&conn, "kept").unwrap(), Some(b"1".into()));
+}

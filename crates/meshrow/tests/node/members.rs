@@ -51,9 +51,10 @@ fn concurrent_migrations_all_apply_unless_they_contradict() {
 
 #[test]
 fn verify_names_a_node_that_differs_and_one_that_is_silent() {
-    let fleet = TestFleet::up(4, 1);
+    // Two nodes cannot tell which of them is right, so neither mends the row meanwhile.
+    let fleet = TestFleet::up(3, 1);
     fleet.converge();
-    fleet.kill("n3").unwrap();
+    fleet.kill("n2").unwrap();
     let file = fleet.n(1).status()["db_path"].as_str().unwrap().to_owned();
     let tampering = rusqlite::Connection::open(file).unwrap();
     tampering.execute("INSERT INTO items VALUES (1, 'behind its back')", []).unwrap();
@@ -62,8 +63,8 @@ fn verify_names_a_node_that_differs_and_one_that_is_silent() {
     assert_eq!(verify["identical"], false);
     let nodes = verify["nodes"].as_array().unwrap();
     let differs: Vec<_> = nodes.iter().map(|node| node["differs"].clone()).collect();
-    assert_eq!(json!(differs), json!([[], ["items"], [], []]));
-    assert!(nodes[3]["error"].as_str().unwrap().contains("does not answer"));
+    assert_eq!(json!(differs), json!([[], ["items"], []]));
+    assert!(nodes[2]["error"].as_str().unwrap().contains("does not answer"));
 }
 
 #[test]
@@ -98,4 +99,18 @@ fn force_is_the_way_out_when_most_voters_are_gone() {
     node.post("/v1/members/n0/retire?force=true", "").ok();
     node.post("/v1/members/n1/retire", "").ok();
     node.migrate("DROP TABLE items").ok();
+}
+
+#[test]
+fn force_used_while_the_majority_was_only_cut_off_is_reported_as_a_fork() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    fleet.n(0).migrate("ALTER TABLE items ADD COLUMN note").ok();
+    fleet.n(2).post("/v1/members/n1/retire?force=true", "").ok();
+    fleet.heal().unwrap();
+    for node in [fleet.n(0), fleet.n(2)] {
+        eventually("health tells of it", || node.get("/v1/health").body.contains("other decrees"));
+        assert!(node.status()["warnings"].to_string().contains("other decrees"));
+    }
 }

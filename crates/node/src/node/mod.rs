@@ -10,10 +10,12 @@ mod stranded;
 mod verify;
 mod write;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Health};
+use meshrow_core::engine::FORKED;
 use meshrow_disk::Disk;
 use meshrow_live::Live;
 use meshrow_net::Transport;
@@ -29,6 +31,9 @@ use crate::host::Link;
 
 /// The longest that any request may ask to run or wait.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// How long a fork is reported after its other side was last heard.
+const FORK_MEMORY: Duration = Duration::from_secs(30);
 
 /// A running node. Cloning is cheap, and any thread may call it.
 #[derive(Clone)]
@@ -49,6 +54,8 @@ struct Shared {
     proposing: tokio::sync::Mutex<()>,
     backing_up: Arc<tokio::sync::Mutex<()>>,
     audits: verify::Audits,
+    /// The last peer heard from the other side of a fork, and when.
+    fork: parking_lot::Mutex<Option<(SocketAddr, Instant)>>,
 }
 
 impl Node {
@@ -67,6 +74,7 @@ impl Node {
             proposing: tokio::sync::Mutex::default(),
             backing_up: Arc::default(),
             audits: verify::Audits::default(),
+            fork: Default::default(),
         }))
     }
 
@@ -79,7 +87,11 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         match self.0.disk.stats().stuck {
             Some(cause) => Err(ApiError::new(Code::NotReady, cause)),
-            None => Ok(self.0.gate.borrow().health()),
+            None => {
+                // Both sides of a fork go on serving, so it is a reason and not a failure.
+                let health = self.0.gate.borrow().health();
+                Ok(Health { reason: self.fork_warning().or(health.reason), ..health })
+            }
         }
     }
 
@@ -115,6 +127,15 @@ impl Node {
         if self.0.gate.borrow().is_alone() != alone {
             self.change_gate(|gate| gate.set_alone(alone));
         }
+    }
+
+    pub(crate) fn note_fork(&self, peer: SocketAddr) {
+        *self.0.fork.lock() = Some((peer, Instant::now()));
+    }
+
+    fn fork_warning(&self) -> Option<String> {
+        let (peer, _) = self.0.fork.lock().filter(|(_, heard)| heard.elapsed() < FORK_MEMORY)?;
+        Some(format!("this node ignores the peer {peer}: {FORKED}"))
     }
 
     /// Drops the pooled connections, in case recovery put a new file in the old one's place.

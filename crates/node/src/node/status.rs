@@ -31,7 +31,10 @@ impl Node {
             markers: disk.markers,
             stranded: disk.stranded,
             snapshot: disk.catch_up.map(Into::into),
-            warnings: disk.divergence.into_iter().chain(disk.snapshot_error).collect(),
+            warnings: (self.fork_warning().into_iter())
+                .chain(disk.divergence)
+                .chain(disk.snapshot_error)
+                .collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {
                 peer_bytes_in: links.bytes_in,

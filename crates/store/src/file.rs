@@ -22,13 +22,9 @@ pub(crate) const PUT_META: &str = "INSERT OR REPLACE INTO _meshrow_meta VALUES (
 /// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
 #[allow(unsafe_code)]
 pub fn configure() {
-    // SAFETY: both options take one `int`, and only change how SQLite goes about its work.
-    unsafe {
-        // Counting allocations takes a lock that all threads share.
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
-        // A client's savepoint stays in memory up to this size, and then makes a temporary file.
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_STMTJRNL_SPILL, 4 << 20);
-    }
+    // Counting allocations takes a lock that all threads share.
+    // SAFETY: the option takes one `int`, and changes nothing but that count.
+    unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
 }
 
 /// Opens the writer's connection, and creates the file if there is none.
@@ -52,12 +48,13 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
          PRAGMA cache_size = -4096;
          PRAGMA foreign_keys = OFF;",
     )?;
+    // A restored backup may be in another mode. The page size counts only for a new file.
+    conn.execute_batch(&format!(
+        "PRAGMA synchronous = FULL; PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL"
+    ))?;
     if fresh {
-        set_stock(&conn, true)?;
         conn.execute_batch(&format!(
-            "PRAGMA page_size = {PAGE_BYTES};
-             PRAGMA journal_mode = WAL;
-             BEGIN;
+            "BEGIN;
              PRAGMA application_id = {APPLICATION_ID};
              PRAGMA user_version = {FORMAT};
              CREATE TABLE _meshrow_meta (key TEXT NOT NULL PRIMARY KEY, value BLOB NOT NULL);
@@ -65,8 +62,8 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
              COMMIT",
             versions::SCHEMA.join(";")
         ))?;
-        set_stock(&conn, false)?;
     }
+    set_stock(&conn, false)?;
     Ok(conn)
 }
 

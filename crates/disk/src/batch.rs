@@ -126,12 +126,13 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Err(ApiError::new(Code::NotReady, error))),
         };
+        let limits = self.shared.options.limits;
+        let within = |run_time| Limits { run_time: limits.run_time.min(run_time), ..limits };
         let local = match work {
             Work::Statements(statements, run_time) => {
-                let limits = self.shared.options.limits;
-                let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
-                db.run_local(&statements, stamp, &limits)
+                db.run_local(&statements, stamp, &within(run_time))
             }
+            Work::Script(script, run_time) => db.run_script(&script, stamp, &within(run_time)),
             Work::Rows(rows) => {
                 let row_count = db.apply_rows(stamp, &rows);
                 row_count.map(|row_count| Local { rows, row_count, ..Local::default() })
@@ -142,8 +143,13 @@ impl<'a> Batch<'a> {
             Err(meshrow_store::Error::Client(error)) => return Ok(Err(error)),
             other => other?,
         };
-        let mut written =
-            Written { results: local.results, txn: None, token: stamp, repeated: false };
+        let mut written = Written {
+            results: local.results,
+            txn: None,
+            token: stamp,
+            repeated: false,
+            touched: local.touched,
+        };
         if local.rows.is_empty() && key.is_none() {
             let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
             return Ok(Ok(Written { token: Stamp { time, origin: self.origin }, ..written }));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::Ledger;
+use meshrow_store::Script;
 use parking_lot::Mutex;
 
 use crate::queue::{Status, Work};
@@ -71,8 +72,24 @@ impl Disk {
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        let queued =
-            key.and_then(|key| self.shared.submit(Work::Statements(statements, run_time), key));
+        self.submit(Work::Statements(statements, run_time), key)
+    }
+
+    /// Like [`Disk::write_within`], for a transaction that a client sends a statement at a time.
+    pub fn run_script(
+        &self,
+        script: Script,
+        run_time: Duration,
+    ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
+        self.submit(Work::Script(script, run_time), Ok(None))
+    }
+
+    fn submit(
+        &self,
+        work: Work,
+        key: Result<Option<Key>, ApiError>,
+    ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
+        let queued = key.and_then(|key| self.shared.submit(work, key));
         async move {
             let answer = queued?;
             let lost = "the writer failed during this write, which may or may not take effect";

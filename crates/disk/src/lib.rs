@@ -42,6 +42,7 @@ use meshrow_store::Limits;
 pub use directory::Directory;
 pub use error::Error;
 pub use handle::Disk;
+pub use queue::size as statement_size;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT};
 pub use run::Run;
 pub use snapshot::CatchUp;
@@ -112,6 +113,8 @@ pub struct Written {
     pub token: Stamp,
     /// Whether this is the saved reply to an earlier request with the same key.
     pub repeated: bool,
+    /// See [`meshrow_store::Local::touched`].
+    pub touched: Option<Vec<u64>>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -8,6 +8,7 @@ use meshrow_api::{ApiError, Code, Params, Statement, Value};
 use meshrow_core::author::Draft;
 use meshrow_core::ids::OriginId;
 use meshrow_core::txn::Txn;
+use meshrow_store::Script;
 use tokio::sync::oneshot;
 
 use crate::replies::Key;
@@ -27,6 +28,7 @@ pub type Task = Box<dyn FnOnce(&mut Writer) -> Result<(), Error> + Send>;
 pub enum Work {
     /// With the longest that they may run.
     Statements(Vec<Statement>, Duration),
+    Script(Script, Duration),
     /// Encoded effects, to be written again under a new stamp.
     Rows(Bytes),
 }
@@ -90,6 +92,7 @@ impl Queue {
         let now = Instant::now();
         let bytes = match &write.work {
             Work::Statements(statements, _) => statements.iter().map(size).sum(),
+            Work::Script(script, _) => script.new.iter().map(|it| size(&it.statement)).sum(),
             Work::Rows(_) => 0,
         };
         let full = self.writes.front().is_some_and(|(_, since, _)| {
@@ -152,7 +155,7 @@ impl Queue {
 }
 
 /// About how much memory a statement takes.
-fn size(statement: &Statement) -> usize {
+pub fn size(statement: &Statement) -> usize {
     let value = |value: &Value| match value {
         Value::Text(text) => size_of::<Value>() + text.len(),
         Value::Blob(blob) => size_of::<Value>() + blob.len(),

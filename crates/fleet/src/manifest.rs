@@ -21,6 +21,8 @@ pub struct Node {
     pub region: String,
     /// A URL such as `http://127.0.0.1:7480`.
     pub http: String,
+    /// A URL that `psql` takes, such as `postgresql://meshrow@127.0.0.1:7482/meshrow`.
+    pub pg: String,
     pub dir: PathBuf,
     /// `None` while the node is stopped.
     pub pid: Option<u32>,

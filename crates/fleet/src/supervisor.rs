@@ -26,14 +26,8 @@ const REAP_EVERY: Duration = Duration::from_millis(100);
 const NEAR_SEEDS: usize = 2;
 const FAR_SEEDS: usize = 3;
 /// Settings that would make all nodes one node, or join them to some other fleet.
-const WITHHELD_ENV: [&str; 6] = [
-    "MESHROW_CONFIG",
-    "MESHROW_SECRET",
-    "MESHROW_SEEDS",
-    "MESHROW_ADVERTISE",
-    "MESHROW_REGION",
-    "MESHROW_PG",
-];
+const WITHHELD_ENV: [&str; 5] =
+    ["MESHROW_CONFIG", "MESHROW_SECRET", "MESHROW_SEEDS", "MESHROW_ADVERTISE", "MESHROW_REGION"];
 
 pub(crate) struct Supervisor {
     pub files: Files,
@@ -172,6 +166,7 @@ impl Roster<'_> {
             name: seat.name.clone(),
             region: seat.region.clone(),
             http: format!("http://{}", loopback(seat.port)),
+            pg: format!("postgresql://meshrow@{}/meshrow", loopback(seat.port + 2)),
             dir: files.data(&seat.name),
             pid: slot.process.as_ref().map(Process::pid),
             state: slot.state(),
@@ -284,6 +279,7 @@ impl Roster<'_> {
             command.args(["--region", &node.region]);
         }
         WITHHELD_ENV.iter().for_each(|name| _ = command.env_remove(name));
+        command.env("MESHROW_PG", loopback(node.peer.port() + 1).to_string());
         // Each node would otherwise size its thread pool as if it had the machine to itself.
         let share = thread::available_parallelism().map_or(1, usize::from) / self.state.slots.len();
         if share < 8 && std::env::var_os("MESHROW_CLIENT_THREADS").is_none() {

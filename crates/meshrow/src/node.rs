@@ -41,7 +41,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.resolve()?;
     start_logs(config.log_format)?;
-    meshrow_node::run(config)
+    meshrow_node::run(config, meshrow_pg::serve)
 }
 
 pub fn init(args: InitArgs) -> anyhow::Result<()> {

@@ -74,6 +74,8 @@ pub struct User {
 pub struct Access {
     users: Vec<User>,
     tls: Option<Arc<ServerConfig>>,
+    /// The certificate chain in PEM, or nothing.
+    chain: String,
     insecure: bool,
 }
 
@@ -88,13 +90,22 @@ impl AccessOptions {
             parse_users(&read_text(&path)?)
                 .with_context(|| format!("cannot use {}", path.display()))
         });
+        let mut chain_text = String::new();
         let tls = match (self.tls_cert.or(file.tls_cert), self.tls_key.or(file.tls_key)) {
-            (Some(chain), Some(key)) => Some(Arc::new(load_tls(&chain, &key)?)),
+            (Some(chain), Some(key)) => {
+                chain_text = read_text(&chain)?;
+                Some(Arc::new(load_tls(&chain, &key)?))
+            }
             (None, None) => None,
             _ => bail!("give both `tls-cert` and `tls-key`, or neither"),
         };
         let insecure = self.insecure.or(file.insecure).unwrap_or(false);
-        Ok(Access { users: users.transpose()?.unwrap_or_default(), tls, insecure })
+        Ok(Access {
+            users: users.transpose()?.unwrap_or_default(),
+            tls,
+            chain: chain_text,
+            insecure,
+        })
     }
 }
 
@@ -110,6 +121,11 @@ impl Access {
 
     pub fn tls(&self) -> Option<Arc<ServerConfig>> {
         self.tls.clone()
+    }
+
+    /// The certificate chain in PEM, to which SCRAM binds a password.
+    pub fn chain(&self) -> &str {
+        &self.chain
     }
 
     pub fn user(&self, name: &str) -> Option<&User> {

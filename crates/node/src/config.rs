@@ -48,6 +48,10 @@ pub struct Options {
     #[arg(long, env = "MESHROW_HTTP", value_name = "ADDR")]
     pub http: Option<SocketAddr>,
 
+    /// Where to listen for PostgreSQL clients [default: nowhere]
+    #[arg(long, env = "MESHROW_PG", value_name = "ADDR")]
+    pub pg: Option<SocketAddr>,
+
     /// Where to listen for peers [default: 127.0.0.1:7481]
     #[arg(long, env = "MESHROW_PEER", value_name = "ADDR")]
     pub peer: Option<SocketAddr>,
@@ -119,6 +123,7 @@ pub struct Config {
     /// Empty if none was given.
     pub region: String,
     pub http: SocketAddr,
+    pub pg: Option<SocketAddr>,
     pub peer: SocketAddr,
     pub advertise: Option<SocketAddr>,
     pub seeds: Vec<Seed>,
@@ -149,6 +154,7 @@ impl Options {
             name: self.name.or(file.name).unwrap_or_else(host_name),
             region: self.region.or(file.region).unwrap_or_default(),
             http: self.http.or(file.http).unwrap_or(DEFAULT_HTTP),
+            pg: self.pg.or(file.pg),
             peer: self.peer.or(file.peer).unwrap_or(DEFAULT_PEER),
             advertise: self.advertise.or(file.advertise),
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
@@ -206,6 +212,7 @@ impl Config {
             self.http
         );
         self.access.check_listener("http", self.http)?;
+        self.pg.map(|address| self.access.check_listener("pg", address)).transpose()?;
         let reachable = self.advertise.unwrap_or(self.peer);
         ensure!(
             !reachable.ip().is_unspecified(),
@@ -264,6 +271,7 @@ mod tests {
             ("secret = 'a'\nsecret_file = 'b'", "not both"),
             ("secret_file = 'missing'", "cannot read"),
             ("http = '0.0.0.0:7480'", "other machines can reach"),
+            ("pg = '0.0.0.0:7482'", "other machines can reach"),
             ("clients.tls_cert = 'chain.pem'", "give both"),
         ] {
             let error = format!("{:#}", with_file(text, Options::default()).1.err().unwrap());

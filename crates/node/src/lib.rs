@@ -20,6 +20,7 @@ mod usage;
 
 pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
+pub use meshrow_disk::statement_size;
 pub use node::{Node, ReadOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;

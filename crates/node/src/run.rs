@@ -10,6 +10,7 @@ use meshrow_core::control::Card;
 use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
 use rustix::process::Signal;
+use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -50,22 +51,29 @@ pub fn restore(config: &Config, backup: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Runs a node until SIGTERM or SIGINT.
-pub fn run(config: Config) -> Result<()> {
+/// Runs a node until SIGTERM or SIGINT. `postgres` gives the task that serves that port, if it is open.
+pub fn run<F: Future<Output = ()> + Send + 'static>(
+    config: Config,
+    postgres: fn(Node, TcpListener) -> Result<F>,
+) -> Result<()> {
     let clients = runtime::Builder::new_multi_thread()
         .worker_threads(config.client_threads)
         .thread_name("clients")
         .enable_all()
         .build()?;
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = engine.block_on(live(config, &clients));
+    let outcome = engine.block_on(live(config, &clients, postgres));
     // Neither a slow query nor a DNS lookup is worth waiting for.
     clients.shutdown_background();
     engine.shutdown_background();
     outcome
 }
 
-async fn live(config: Config, clients: &Runtime) -> Result<()> {
+async fn live<F: Future<Output = ()> + Send + 'static>(
+    config: Config,
+    clients: &Runtime,
+    postgres: fn(Node, TcpListener) -> Result<F>,
+) -> Result<()> {
     let interrupted = interruption()?;
     let directory = Directory::lock(&config.dir)?;
     let founds = directory.is_empty()? && config.secret.is_none() && config.seeds.is_empty();
@@ -86,21 +94,33 @@ async fn live(config: Config, clients: &Runtime) -> Result<()> {
     .await?;
     let listener = listen::for_clients(config.http, clients.handle())
         .with_context(|| format!("cannot listen for HTTP on {}", config.http))?;
+    let pg_listener = config.pg.map(|address| {
+        listen::for_clients(address, clients.handle())
+            .with_context(|| format!("cannot listen for PostgreSQL clients on {address}"))
+    });
+    let pg_listener = pg_listener.transpose()?;
     let card = card(&config, transport.advertised(), listener.local_addr()?);
     if founds {
         found(&config, &directory, card.clone(), &clock)?;
     }
-    tracing::info!(name = card.name, http = card.http, peer = %card.address, "listening");
+    let pg =
+        pg_listener.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.to_string());
+    tracing::info!(name = card.name, http = card.http, pg, peer = %card.address, "listening");
 
     let (link, inputs) = Link::channel();
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
     let node = Node::new(config.clone(), disk.clone(), link.clone(), transport.clone());
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     let serving = clients.spawn(http::serve(listener, node.clone()));
+    let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
+    let pg = pg.inspect_err(|_| disk.stop())?.map(|task| clients.spawn(task));
     let shutdown = async {
         interrupted.await;
         node.change_gate(Gate::stop);
         serving.await?;
+        if let Some(pg) = pg {
+            pg.await?;
+        }
         tokio::time::sleep(FAREWELL_TIME).await;
         Ok(())
     };

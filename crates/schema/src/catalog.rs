@@ -5,6 +5,8 @@ use std::fmt;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use crate::lexer::{render, tokenize};
+use crate::syntax::{TableSyntax, clauses};
 use crate::{Error, plan, syntax};
 
 const FORMAT: u32 = 1;
@@ -177,6 +179,20 @@ impl Table {
     /// The key's columns, in key order.
     pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
         self.key.iter().filter_map(|part| self.column_by_id(part.column))
+    }
+
+    /// The expressions of its `CHECK` constraints.
+    pub fn checks(&self) -> Vec<String> {
+        let tokens = tokenize(&self.sql);
+        let definitions =
+            TableSyntax::parse(&tokens).map(|it| it.definitions().collect::<Vec<_>>());
+        definitions.into_iter().flatten().flat_map(|it| clauses(it, "CHECK")).map(render).collect()
+    }
+
+    /// The expression of the column called `name`, if it is generated.
+    pub fn generation(&self, name: &str) -> Option<String> {
+        self.column(name)?.generated?;
+        clauses(TableSyntax::parse(&tokenize(&self.sql))?.column(name)?, "AS").pop().map(render)
     }
 
     /// The columns that writes can assign, besides the key's.

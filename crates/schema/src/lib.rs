@@ -21,7 +21,7 @@ pub use change::{Change, apply};
 pub use diff::{Diff, DiffStep, diff};
 pub use error::Error;
 pub use lexer::quote;
-pub use plan::plan;
+pub use plan::{Draft, plan};
 
 /// Names that start with this belong to Meshrow.
 pub const RESERVED_PREFIX: &str = "_meshrow_";

@@ -36,15 +36,15 @@ pub(crate) fn rehearse<S: AsRef<str>>(
             "a schema change is limited to {MAX_STATEMENTS} statements"
         )));
     }
-    let mut planner = Planner::new(catalog)?;
+    let mut draft = Draft::new(catalog)?;
     for (number, tokens) in texts.iter().enumerate() {
         for statement in lexer::statements(tokens) {
-            planner.statement(statement).map_err(|error| {
+            draft.statement(statement).map_err(|error| {
                 error.blame(Some(number), &describe(ddl[number].as_ref(), statement))
             })?;
         }
     }
-    planner.finish()
+    draft.finish()
 }
 
 /// Enough of a statement for its author to find it.
@@ -57,7 +57,8 @@ fn describe(text: &str, statement: Tokens) -> String {
     }
 }
 
-struct Planner {
+/// A change in the making, for a client that sends DDL a statement at a time.
+pub struct Draft {
     conn: Scratch,
     catalog: Catalog,
     change: Change,
@@ -65,11 +66,35 @@ struct Planner {
     last_old_table: u32,
 }
 
-impl Planner {
-    fn new(catalog: &Catalog) -> Result<Self, Error> {
+impl Draft {
+    pub fn new(catalog: &Catalog) -> Result<Self, Error> {
         let conn = Scratch::new(catalog)?;
         let change = Change { base: catalog.version, steps: Vec::new(), notes: Vec::new() };
         Ok(Self { conn, catalog: catalog.clone(), change, last_old_table: catalog.last_table_id })
+    }
+
+    /// Checks more DDL. After an error the draft must be dropped.
+    pub fn add(&mut self, ddl: &str) -> Result<(), Error> {
+        if ddl.len() > MAX_DDL_BYTES || self.change.steps.len() >= MAX_STATEMENTS {
+            let limits = format!("{MAX_DDL_BYTES} bytes and {MAX_STATEMENTS} statements");
+            return Err(Error::TooLarge(format!("a schema change is limited to {limits}")));
+        }
+        for statement in lexer::statements(&tokenize(ddl)) {
+            self.statement(statement).map_err(|it| it.blame(None, &describe(ddl, statement)))?;
+        }
+        Ok(())
+    }
+
+    /// The catalog so far, and a change to try statements under. That change builds no index where
+    /// it need not, so it must not be agreed on: [`plan`] gives that one, and checks the views.
+    pub fn preview(&mut self) -> Result<(Change, Catalog), Error> {
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+        let is = |step: &Step, verb| lexer::starts_with(&tokenize(&step.sql), &[verb, "INDEX"]);
+        let mut change = self.change.clone();
+        if !change.steps.iter().any(|step| is(step, "DROP")) {
+            change.steps.retain(|step| !is(step, "CREATE"));
+        }
+        Ok((change, self.catalog.clone()))
     }
 
     fn statement(&mut self, tokens: Tokens) -> Result<(), Error> {

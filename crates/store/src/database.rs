@@ -1,5 +1,7 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod script;
+
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
@@ -20,7 +22,7 @@ use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
 use crate::replica::Replica;
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, Visit};
 use crate::versions::Versions;
 use crate::{Collected, Error, Limits, Result, copy, file};
 
@@ -33,6 +35,8 @@ pub struct Local {
     pub row_count: u64,
     /// The inserts of the rows that it updated: of each origin's, only the last.
     pub deps: Vec<Stamp>,
+    /// After a rehearsal of no great size, a hash of the key of each row that it changed.
+    pub touched: Option<Vec<u64>>,
 }
 
 /// Work that the open batch has done.
@@ -175,14 +179,22 @@ impl Database {
         stamp: Stamp,
         limits: &Limits,
     ) -> Result<Local> {
+        self.run_client(stamp, limits, |db| db.run_statements(statements, limits))
+    }
+
+    fn run_client(
+        &mut self,
+        stamp: Stamp,
+        limits: &Limits,
+        run: impl FnOnce(&mut Self) -> Result<Vec<StatementResult>>,
+    ) -> Result<Local> {
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone());
-        let results = self.run_statements(statements, limits);
+        let results = run(self);
         let captured = self.capture.finish();
         let results = match results {
             Err(Error::Client(error)) if !self.conn.is_autocommit() => {
-                self.own("ROLLBACK TO client", &[])?;
-                self.own("RELEASE client", &[])?;
+                self.take_back()?;
                 return Err(Error::Client(error));
             }
             Err(error) => return Err(self.undo(error)),
@@ -195,7 +207,12 @@ impl Database {
             error => self.undo(error),
         })?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(Local { results, rows, row_count, deps })
+        Ok(Local { results, rows, row_count, deps, touched: None })
+    }
+
+    fn take_back(&mut self) -> Result<()> {
+        self.own("ROLLBACK TO client", &[])?;
+        self.own("RELEASE client", &[]).map(drop)
     }
 
     fn run_statements(
@@ -206,14 +223,8 @@ impl Database {
         let mut visit = self.sandbox.enter(&self.conn, Instant::now() + limits.run_time, None)?;
         let mut sink = Collected::with_limit(limits.result_bytes);
         let run = |(index, statement)| {
-            let started = Instant::now();
-            let rows_affected = visit
-                .run(statement, |facts| self.capture.start_statement(facts), &mut sink)
-                .map_err(|error| self.capture.failure().unwrap_or(error).in_statement(index))?;
-            let columns = std::mem::take(&mut sink.columns);
-            let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
-            let time = started.elapsed().as_secs_f64();
-            Ok(StatementResult { rows_affected, time, columns, rows })
+            run_statement(&mut visit, &self.capture, statement, &mut sink)
+                .map_err(|error| error.in_statement(index))
         };
         statements.iter().enumerate().map(run).collect()
     }
@@ -382,4 +393,19 @@ impl Drop for Database {
         let closed = checkpointer.close().and_then(|()| file::empty_wal(&self.conn));
         closed.unwrap_or_else(|error| tracing::debug!("the file was not closed cleanly: {error}"));
     }
+}
+
+fn run_statement(
+    visit: &mut Visit,
+    capture: &Capture,
+    statement: &Statement,
+    sink: &mut Collected,
+) -> Result<StatementResult> {
+    let started = Instant::now();
+    let rows_affected = visit
+        .run(statement, |facts| capture.start_statement(facts), sink)
+        .map_err(|error| capture.failure().unwrap_or(error))?;
+    let columns = std::mem::take(&mut sink.columns);
+    let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
+    Ok(StatementResult { rows_affected, time: started.elapsed().as_secs_f64(), columns, rows })
 }

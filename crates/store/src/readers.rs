@@ -12,7 +12,8 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::durable::beside;
 use crate::sandbox::{Interrupt, Sandbox};
-use crate::{Result, RowSink, Spool, digest, policy, vfs};
+use crate::script::{Witness, conflict};
+use crate::{Line, Result, RowSink, Seen, Spool, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 16;
@@ -62,6 +63,15 @@ impl Readers {
         self.borrow(|reader| read(&*reader.conn.transaction()?))
     }
 
+    /// Opens a read that goes on seeing this moment. It keeps the write-ahead log from starting
+    /// over, so drop it soon.
+    pub fn moment(&self) -> Result<Moment> {
+        let idle = self.0.idle.lock().pop();
+        let reader = idle.map_or_else(|| Reader::open(&self.0.path), Ok)?;
+        reader.conn.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0")?;
+        Ok(Moment { reader: Some(reader), readers: self.clone() })
+    }
+
     pub fn digest(&self) -> Result<Digest> {
         self.with(digest)
     }
@@ -91,11 +101,15 @@ impl Readers {
         let idle = self.0.idle.lock().pop();
         let mut reader = idle.map_or_else(|| Reader::open(&self.0.path), Ok)?;
         let result = read(&mut reader);
+        self.give_back(reader);
+        result
+    }
+
+    fn give_back(&self, reader: Reader) {
         let mut idle = self.0.idle.lock();
         if idle.len() < IDLE_READERS && reader.conn.is_autocommit() {
             idle.push(reader);
         }
-        result
     }
 
     fn interrupt(&self, cancel: Option<Arc<AtomicBool>>) -> Interrupt {
@@ -113,6 +127,56 @@ impl Readers {
             (len > *first_len.get_or_insert(len) + MAX_WAL_GROWTH)
                 .then(|| ApiError::new(Code::Timeout, message))
         })
+    }
+}
+
+/// The database as it was at one moment.
+pub struct Moment {
+    /// Present until the drop.
+    reader: Option<Reader>,
+    readers: Readers,
+}
+
+impl Moment {
+    /// Like [`Readers::query`], and gives a hash of the result.
+    pub fn query(
+        &mut self,
+        line: &Line,
+        deadline: Instant,
+        cancel: &Arc<AtomicBool>,
+        sink: Option<&mut dyn RowSink>,
+    ) -> Result<Seen, ApiError> {
+        let Reader { sandbox, conn } = self.reader.as_mut().expect("a moment has its reader");
+        let mut visit =
+            sandbox.enter(conn, deadline, Some(self.readers.interrupt(Some(cancel.clone()))))?;
+        let mut witness = Witness::new(sink);
+        line.pin.during(|| visit.run(&line.statement, |_| {}, &mut witness))?;
+        Ok(witness.finish(0))
+    }
+
+    /// Fails with [`Code::Conflict`] unless these reads give at this moment what they gave before.
+    pub fn confirm(
+        &mut self,
+        reads: &[(Arc<Line>, Seen)],
+        deadline: Instant,
+        cancel: &Arc<AtomicBool>,
+    ) -> Result<(), ApiError> {
+        for (index, (line, seen)) in reads.iter().enumerate() {
+            if self.query(line, deadline, cancel, None)? != *seen {
+                return Err(ApiError { statement: Some(index), ..conflict() });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Moment {
+    fn drop(&mut self) {
+        if let Some(reader) = self.reader.take() {
+            // The pool takes it only if this worked.
+            let _ = reader.conn.execute_batch("ROLLBACK");
+            self.readers.give_back(reader);
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use rusqlite::limits::Limit;
 
 use crate::policy;
 use crate::prepared::{Prepared, Run};
-use crate::{Column, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink};
+use crate::{Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink};
 
 /// Statements in each of the cache's two generations.
 const CACHED_STATEMENTS: usize = 64;
@@ -51,6 +51,8 @@ struct Watch {
     facts: Facts,
     /// Says more than the error that SQLite makes of it.
     failure: Option<ApiError>,
+    /// Set while a statement is being described.
+    description: Option<Description>,
 }
 
 struct Compiled {
@@ -80,6 +82,7 @@ impl Sandbox {
         let watch = Arc::new(Mutex::new(Watch::default()));
         let trigger_prefix = format!("{RESERVED_PREFIX}{:016x}", fastrand::u64(..));
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        crate::pin::install_random(conn)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)
@@ -149,10 +152,29 @@ impl Visit<'_> {
                 result
             }),
         };
-        result.map_err(|error| match (error, self.sandbox.watch.lock().failure.take()) {
+        result.map_err(|error| self.explain(error))
+    }
+
+    /// Compiles a statement, and does not run it.
+    pub fn describe(&mut self, sql: &str) -> Result<Description> {
+        self.sandbox.watch.lock().description = Some(Description::default());
+        let mut prepared = self.compile(sql).map_err(|error| self.explain(error))?.prepared;
+        let mut description = self.sandbox.watch.lock().description.take().unwrap_or_default();
+        description.columns_used.sort();
+        description.columns_used.dedup();
+        description.parameters = prepared.parameter_count();
+        let run = prepared.run([])?;
+        for (name, declared) in (0..run.column_count()).map(|index| run.column(index)) {
+            description.columns.push((name.unwrap_or_default().into(), declared.map(Into::into)));
+        }
+        Ok(description)
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        match (error, self.sandbox.watch.lock().failure.take()) {
             (Error::Client(_), Some(failure)) => Error::Client(failure),
             (error, _) => error,
-        })
+        }
     }
 
     fn compile(&mut self, sql: &str) -> Result<Compiled> {
@@ -203,6 +225,9 @@ impl Watch {
         if let Some(reason) = policy::refusal(context) {
             self.failure.get_or_insert(ApiError::new(Code::Forbidden, reason));
             return Authorization::Deny;
+        }
+        if let Some(description) = &mut self.description {
+            description.note(context.action);
         }
         match context.action {
             // SQLite claims to write its catalog when a table-valued function is first used.

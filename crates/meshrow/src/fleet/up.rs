@@ -95,12 +95,13 @@ fn commands_to_try(nodes: &[Node], dir: &Path) -> String {
     } else {
         format!(" --dir {}", shell_word(&dir.to_string_lossy()))
     };
-    let (write, read, name) = (&first.http, &last.http, &last.name);
+    let (write, read, pg, name) = (&first.http, &last.http, &last.pg, &last.name);
     let mut text = format!(
         "In another terminal, write on one node and read on another:\n\n  \
          {program} exec --url {write} \"CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT)\"\n  \
          {program} exec --url {write} \"INSERT INTO notes VALUES ('a', 'hello')\"\n  \
-         {program} query --url {read} \"SELECT * FROM notes\"\n\n\
+         {program} query --url {read} \"SELECT * FROM notes\"\n  \
+         psql {pg} -c \"SELECT * FROM notes\"\n\n\
          Then break things:\n\n"
     );
     let mut verbs = vec![format!("kill {name}"), format!("start {name}"), "list".into()];

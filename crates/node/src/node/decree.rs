@@ -22,6 +22,11 @@ impl Node {
         unblock(move || readers.with(|conn| Ok(Catalog::load(conn)))?.map_err(internal)).await
     }
 
+    /// A number that changes whenever the schema has.
+    pub fn schema_number(&self) -> u64 {
+        self.0.disk.with_ledger(Ledger::schema_number)
+    }
+
     /// Applies DDL statements as one change, on this node before it returns.
     pub async fn migrate(
         &self,

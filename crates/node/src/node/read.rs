@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::ids::Stamp;
-use meshrow_store::{RowSink, Spool};
+use meshrow_store::{Readers, RowSink, Spool};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -94,18 +94,40 @@ impl Node {
             }
         }
 
-        let thread = reads.thread().await?;
-        let (node, mut sink, guard) =
-            (self.clone(), new_sink(readers.spool()), CancelOnDrop::default());
-        let (cancel, run_time) = (guard.0.clone(), allowed(options.timeout, RUN_TIME));
-        unblock(move || {
-            let (_thread, started) = (thread, Instant::now());
-            let outcome =
-                node.readers()?.query(&statement, started + run_time, Some(cancel), &mut sink);
+        let (node, mut sink) = (self.clone(), new_sink(readers.spool()));
+        self.read_aside(options.timeout, move |readers, deadline, cancel| {
+            let started = Instant::now();
+            let outcome = readers.query(&statement, deadline, Some(cancel), &mut sink);
             node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
             outcome.map(|()| sink)
         })
         .await
+    }
+
+    /// Runs `read` on a thread of its own, with its deadline and a flag that dropping the future sets.
+    pub async fn read_aside<T: Send + 'static>(
+        &self,
+        timeout: Option<Duration>,
+        read: impl FnOnce(&Readers, Instant, Arc<AtomicBool>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let thread = self.0.reads.thread().await?;
+        let (node, guard) = (self.clone(), CancelOnDrop::default());
+        let (cancel, run_time) = (guard.0.clone(), allowed(timeout, RUN_TIME));
+        unblock(move || {
+            let _thread = thread;
+            read(&node.readers()?, Instant::now() + run_time, cancel)
+        })
+        .await
+    }
+
+    /// Fails unless the node may answer reads.
+    pub fn admit_reader(&self) -> Result<(), ApiError> {
+        self.readers().map(drop)
+    }
+
+    /// An empty spool that overflows into the data directory.
+    pub fn spool(&self) -> Spool {
+        self.0.readers.read().spool()
     }
 
     /// Waits until this node holds the writes with these tokens.

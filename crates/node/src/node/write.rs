@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_disk::Written;
+use meshrow_store::Script;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Node, allowed};
@@ -55,24 +57,55 @@ impl Node {
         statements: Vec<Statement>,
         options: WriteOptions,
     ) -> Result<WriteReply, ApiError> {
-        let started = Instant::now();
         check(&statements, &options)?;
-        self.wait_for(&options.after, options.timeout).await?;
+        let key = options.idempotency_key.clone();
+        self.save(&options, |run_time| self.0.disk.write_within(statements, key, run_time)).await
+    }
+
+    /// Like [`write`](Self::write), for a script that ends in a commit. It takes no idempotency key.
+    pub async fn commit(
+        &self,
+        script: Script,
+        options: &WriteOptions,
+    ) -> Result<WriteReply, ApiError> {
+        self.save(options, |run_time| self.0.disk.run_script(script, run_time)).await
+    }
+
+    /// Runs a script that is a rehearsal. Nothing is written.
+    pub async fn rehearse(
+        &self,
+        script: Script,
+        timeout: Option<Duration>,
+    ) -> Result<Written, ApiError> {
+        self.admit_writer()?;
+        self.0.disk.run_script(script, timeout.unwrap_or(Duration::MAX)).await
+    }
+
+    fn admit_writer(&self) -> Result<(), ApiError> {
         self.admit(Gate::admits_writes)?;
         if self.0.writes.overloaded.load(Relaxed) {
             let message = "this node is falling behind its peers' writes";
             return Err(ApiError::new(Code::Overloaded, message));
         }
+        Ok(())
+    }
+
+    async fn save<F: Future<Output = Result<Written, ApiError>>>(
+        &self,
+        options: &WriteOptions,
+        submit: impl FnOnce(Duration) -> F,
+    ) -> Result<WriteReply, ApiError> {
+        let started = Instant::now();
+        self.wait_for(&options.after, options.timeout).await?;
+        self.admit_writer()?;
         let strict = options.other_region || options.strict.unwrap_or(self.0.config.strict);
         let _slot = strict.then(|| self.strict_slot(options.other_region)).transpose()?;
 
-        let (key, run_time) = (options.idempotency_key.clone(), options.timeout);
-        let run_time = run_time.unwrap_or(Duration::MAX);
-        let written = self.0.disk.write_within(statements, key, run_time).await?;
+        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await?;
         if strict {
             // A write that changed nothing may be the retry of one that is still unconfirmed.
             let txn = written.txn.unwrap_or_else(|| self.latest_of(written.token));
-            self.confirm(txn, written.token, &options).await?;
+            self.confirm(txn, written.token, options).await?;
         }
         Ok(WriteReply {
             results: written.results,

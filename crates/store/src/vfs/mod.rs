@@ -29,7 +29,12 @@ pub(crate) fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     static REGISTER: Once = Once::new();
     // SAFETY: the default layer lasts for ever, and so does the copy.
     REGISTER.call_once(|| unsafe {
-        let vfs = sqlite3_vfs { zName: NAME.as_ptr(), xOpen: Some(open), ..*default_vfs() };
+        let vfs = sqlite3_vfs {
+            zName: NAME.as_ptr(),
+            xOpen: Some(open),
+            xCurrentTimeInt64: Some(crate::pin::current_time),
+            ..*default_vfs()
+        };
         ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
     });
     let conn =

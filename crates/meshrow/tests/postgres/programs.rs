@@ -1,0 +1,139 @@
+//! Clients that are programs of their own.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use crate::{Cluster, catch_up, text};
+
+const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/clients");
+
+/// What a program printed, or its complaint.
+fn run(program: &str, args: &[&str]) -> Result<String, String> {
+    let mut command = Command::new(program);
+    command.args(args).current_dir(CLIENTS).env("LC_ALL", "C.UTF-8");
+    let output = command.output().map_err(|error| format!("{program}: {error}"))?;
+    let [out, err] =
+        [output.stdout, output.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
+    if output.status.success() { Ok(out) } else { Err(out + &err) }
+}
+
+#[track_caller]
+fn succeed(program: &str, args: &[&str]) -> String {
+    run(program, args).unwrap_or_else(|complaint| panic!("{program} {args:?}:\n{complaint}"))
+}
+
+#[tokio::test]
+#[ignore = "needs psql"]
+async fn psql_runs_statements_and_describes_the_schema() {
+    let (cluster, _client) = Cluster::start(1).await;
+    let url = cluster.url("n0");
+    let psql = |command| succeed("psql", &[&url, "-XA", "-v", "ON_ERROR_STOP=1", "-c", command]);
+    for (command, expected) in [
+        ("INSERT INTO accounts VALUES (3, 1), (4, 1)", "INSERT 0 2\n"),
+        ("SELECT * FROM total", "total\n202\n(1 row)\n"),
+        (r"\dt", "public|accounts|table|meshrow\npublic|things|table|meshrow\n(2 rows)"),
+        (r"\dt th*", "public|things|table|meshrow\n(1 row)"),
+        (r"\dt+ public.acc*", "public|accounts|table"),
+        (r"\d", "public|total|view"),
+        (r"\d accounts", "id|bigint||not null|\nbalance|bigint||not null|\n"),
+        (r"\d accounts", "\"accounts_pkey\" PRIMARY KEY, btree (id)"),
+        (r"\d accounts", "CHECK (balance >= 0)"),
+        (r"\d+ things", "\"things_by_n\" btree (n)"),
+        (
+            r"\d things",
+            "id|text||not null|lower(hex(randomblob(16)))\nn|bigint|||\nr|double precision",
+        ),
+        (r"\d+ total", "SELECT sum(balance) AS total FROM accounts;"),
+        (r"\d things_by_n", "btree, for table \"public.things\""),
+        (r"\di", "public|things_by_n|index|meshrow|things"),
+        (r"\dv", "public|total|view"),
+        (r"\dn", "public|meshrow"),
+        (r"\l", "meshrow|meshrow|UTF8"),
+        (r"\df", "(0 rows)"),
+    ] {
+        let output = psql(command);
+        assert!(output.contains(expected), "{command}:\n{output}");
+    }
+}
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A node that answers, and its PostgreSQL address. A stand-in fleet cannot watch a node with TLS.
+fn lone_node(dir: &Path, flags: &[&str]) -> (KilledOnDrop, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    command.args(["node", "--log-format", "json", "--dir"]).arg(dir).args(flags);
+    command.args(["--http", "--peer", "--pg"].map(|flag| format!("{flag}=127.0.0.1:0")));
+    let mut node = KilledOnDrop(command.stderr(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(node.0.stderr.as_mut().unwrap()).lines();
+    let mut log = lines.map(|line| line.unwrap().parse::<serde_json::Value>().unwrap());
+    let address = log.find_map(|entry| Some(entry["pg"].as_str()?.to_owned())).unwrap();
+    assert!(log.any(|entry| entry["state"] == "ready" || entry["state"] == "alone"));
+    (node, address)
+}
+
+#[test]
+#[ignore = "needs psql"]
+fn psql_connects_with_tls_and_a_password_bound_to_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let file = |name: &str, contents: &str| {
+        std::fs::write(dir.path().join(name), contents).unwrap();
+        dir.path().join(name).to_str().unwrap().to_owned()
+    };
+    let cert = file("cert.pem", &identity.cert.pem());
+    let (key, tokens) = (
+        file("key.pem", &identity.signing_key.serialize_pem()),
+        file("tokens", "meshrow read 0123456789abcdef"),
+    );
+    let flags = ["--tls-cert", &cert, "--tls-key", &key, "--tokens-file", &tokens];
+    let (_node, address) = lone_node(&dir.path().join("node"), &flags);
+    let psql = |options: &str| {
+        run(
+            "psql",
+            &[&format!("postgresql://meshrow@{address}/db?{options}"), "-XAtwc", "SELECT 1"],
+        )
+    };
+    let verified = format!("sslmode=verify-full&sslrootcert={cert}&channel_binding=require");
+    assert_eq!(psql(&format!("{verified}&password=0123456789abcdef")), Ok("1\n".into()));
+    assert!(
+        psql(&format!("{verified}&password=no")).unwrap_err().contains("authentication failed")
+    );
+    assert!(psql("sslmode=disable").unwrap_err().contains("only TLS"));
+}
+
+#[tokio::test]
+#[ignore = "needs pgbench"]
+async fn pgbench_loses_no_update_in_any_query_mode() {
+    let (cluster, client) = Cluster::start(2).await;
+    let far = cluster.connect("n1").await;
+    for (round, mode) in (1..).zip(["simple", "extended", "prepared"]) {
+        let flags =
+            ["-n", "-c", "4", "-t", "50", "-M", mode, "-f", "deposit.sql", &cluster.url("n0")];
+        assert!(succeed("pgbench", &flags).contains("processed: 200/200"));
+        client.batch_execute("INSERT INTO things (n) VALUES (0)").await.unwrap();
+        catch_up(&far, &client).await;
+        let books = text(&far, "SELECT total - sum(n), count(*) FROM total, things").await;
+        assert_eq!(books, format!("200|{}", 201 * round));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs psycopg"]
+async fn psycopg_works() {
+    let (cluster, _client) = Cluster::start(3).await;
+    succeed("python3", &["with_psycopg.py", &cluster.url("n0"), &cluster.url("n2")]);
+}
+
+#[tokio::test]
+#[ignore = "needs node-postgres"]
+async fn node_postgres_works() {
+    let (cluster, _client) = Cluster::start(3).await;
+    succeed("node", &["with-node-postgres.js", &cluster.url("n0"), &cluster.url("n2")]);
+}

@@ -1,0 +1,261 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio_postgres::Client;
+
+use crate::{Cluster, catch_up, connect, state, text};
+
+/// Sends each statement by itself.
+async fn send(client: &Client, statements: &str) {
+    for sql in statements.split(';') {
+        client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_sees_its_own_writes_and_others_see_them_only_after_the_commit() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    for (ending, total) in [("ROLLBACK", "200"), ("COMMIT", "105")] {
+        send(
+            &client,
+            "BEGIN; INSERT INTO accounts VALUES (3, 5); DELETE FROM accounts WHERE id = 1",
+        )
+        .await;
+        assert_eq!(text(&client, "SELECT * FROM total").await, "105");
+        assert_eq!(text(&other, "SELECT * FROM total").await, "200");
+        send(&client, ending).await;
+        assert_eq!(text(&other, "SELECT * FROM total").await, total);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_transaction_stalls_neither_writers_nor_replication() {
+    let (cluster, idle) = Cluster::start(2).await;
+    send(&idle, "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1").await;
+    let abandoned = cluster.connect("n0").await;
+    send(&abandoned, "BEGIN; DELETE FROM accounts").await;
+    drop(abandoned);
+
+    let (near, far) = (cluster.connect("n0").await, cluster.connect("n1").await);
+    send(&near, "UPDATE accounts SET balance = balance + 10 WHERE id = 1").await;
+    send(&far, "UPDATE accounts SET balance = 7 WHERE id = 2").await;
+    catch_up(&near, &far).await;
+    send(&idle, "COMMIT").await;
+    catch_up(&far, &idle).await;
+    assert_eq!(text(&far, "SELECT balance FROM accounts").await, "111,7");
+}
+
+#[tokio::test]
+async fn a_commit_fails_if_what_the_client_relied_on_has_changed() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+    let mark = "INSERT INTO things (id) VALUES ('lost')";
+    for statements in [
+        format!("BEGIN; {mark}; {bump} RETURNING balance"),
+        format!("BEGIN; {mark}; {bump}; SELECT * FROM total"),
+        format!("BEGIN; SELECT * FROM accounts WHERE id = 1 FOR UPDATE; {mark}"),
+        format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM total; {mark}"),
+        format!("BEGIN IMMEDIATE; {mark}; SELECT * FROM total"),
+    ] {
+        send(&client, &statements).await;
+        send(&other, bump).await;
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{statements}");
+    }
+    send(&client, &format!("BEGIN; {mark}; {bump}")).await;
+    send(&other, "DELETE FROM accounts WHERE id = 1").await;
+    assert_eq!(state(client.batch_execute("COMMIT").await), "40001");
+    assert_eq!(text(&client, "SELECT count(*) FROM things").await, "0");
+}
+
+#[tokio::test]
+async fn a_serializable_transaction_never_mixes_two_moments() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE").await;
+    assert_eq!(text(&client, "SELECT balance FROM accounts WHERE id = 1").await, "100");
+    send(&other, "UPDATE accounts SET balance = 0").await;
+    // It gives the old value while it keeps its snapshot, and fails once it has let that go.
+    let error = loop {
+        match client.query_one("SELECT balance FROM accounts WHERE id = 2", &[]).await {
+            Ok(row) => assert_eq!(row.get::<_, i64>(0), 100),
+            failed => break state(failed),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    assert_eq!(error, "40001");
+}
+
+#[tokio::test]
+async fn random_keys_and_times_are_committed_as_the_client_saw_them() {
+    let (cluster, client) = Cluster::start(2).await;
+    send(&client, "BEGIN").await;
+    let mut returned = Vec::new();
+    for _ in 0..3 {
+        returned.push(
+            text(&client, "INSERT INTO things (n) VALUES (random()) RETURNING id, n, at").await,
+        );
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    send(&client, "COMMIT").await;
+    returned.sort();
+    let far = cluster.connect("n1").await;
+    catch_up(&far, &client).await;
+    assert_eq!(text(&far, "SELECT id, n, at FROM things").await, returned.join(","));
+}
+
+#[tokio::test]
+async fn an_error_fails_the_block_until_a_rollback() {
+    let (_cluster, client) = Cluster::start(1).await;
+    send(&client, "BEGIN; DELETE FROM accounts WHERE id = 1; SAVEPOINT a; SET meshrow.strict = on")
+        .await;
+    send(&client, "INSERT INTO accounts VALUES (3, 3)").await;
+    assert_eq!(state(client.batch_execute("INSERT INTO accounts VALUES (3, 3)").await), "23505");
+    assert_eq!(state(client.batch_execute("SELECT 1").await), "25P02");
+    send(&client, "ROLLBACK TO SAVEPOINT a; INSERT INTO accounts VALUES (3, 4); RELEASE a; COMMIT")
+        .await;
+    assert_eq!(text(&client, "SELECT * FROM accounts").await, "2|100,3|4");
+
+    let clash = "DELETE FROM accounts WHERE id = 2; INSERT INTO accounts VALUES (3, 0)";
+    for script in
+        [clash.to_owned(), format!("{clash}; SELECT 1"), format!("BEGIN; {clash}; COMMIT")]
+    {
+        assert_eq!(state(client.batch_execute(&script).await), "23505");
+    }
+    assert_eq!(state(client.batch_execute("SELECT 1").await), "25P02");
+    send(&client, "COMMIT; BEGIN READ ONLY").await;
+    assert_eq!(state(client.batch_execute("DELETE FROM accounts").await), "25006");
+    assert_eq!(text(&client, "ROLLBACK; SELECT * FROM accounts").await, "2|100,3|4");
+}
+
+#[tokio::test]
+async fn ddl_in_a_transaction_takes_effect_only_at_the_commit() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    for ending in ["ROLLBACK", "COMMIT"] {
+        send(&client, "BEGIN; DROP TABLE things; CREATE TABLE notes (id PRIMARY KEY, n INT)").await;
+        client.execute("INSERT INTO notes VALUES ('a', $1)", &[&1i64]).await.unwrap();
+        send(&client, "CREATE INDEX by_n ON notes (n); SAVEPOINT a").await;
+        assert_eq!(state(client.batch_execute("ALTER TABLE notes ADD x").await), "0A000");
+        assert_eq!(text(&client, "ROLLBACK TO a; SELECT * FROM notes").await, "a|1");
+        assert_eq!(state(other.batch_execute("SELECT * FROM notes").await), "42P01");
+        send(&other, "INSERT INTO things (n) VALUES (1)").await;
+        send(&client, ending).await;
+    }
+    assert_eq!(text(&other, "SELECT * FROM notes INDEXED BY by_n").await, "a|1");
+    assert_eq!(state(other.batch_execute("SELECT * FROM things").await), "42P01");
+}
+
+/// Long enough that most writes are rehearsed by themselves.
+#[tokio::test]
+async fn long_random_transactions_give_what_plain_sqlite_gives() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let ddl = "CREATE TABLE t (k TEXT COLLATE NOCASE PRIMARY KEY, v INTEGER CHECK (v < 12))";
+    let oracle = rusqlite::Connection::open_in_memory().unwrap();
+    let mut rng = fastrand::Rng::with_seed(7);
+    let mut statements = vec![format!("{ddl} WITHOUT ROWID")];
+    for _ in 0..40 {
+        statements.push("BEGIN".into());
+        for _ in 0..50 {
+            let mut key = || format!("'{}{}'", ["k", "K"][rng.usize(..2)], rng.u8(..40));
+            let (k, other, v) = (key(), key(), rng.u8(..10));
+            statements.push(match rng.u8(..40) {
+                0..8 => format!("INSERT INTO t VALUES ({k}, {v})"),
+                8..12 => format!("INSERT INTO t VALUES ({k}, {v}), ({other}, 0) ON CONFLICT DO NOTHING"),
+                12..16 => format!("INSERT INTO t VALUES ({k}, 1) ON CONFLICT DO UPDATE SET v = v + 1 WHERE v < {v}"),
+                16..18 => format!("REPLACE INTO t VALUES ({k}, {v})"),
+                18..24 => format!("UPDATE t SET v = v + 3 WHERE k = {k}"),
+                24..28 => format!("UPDATE t SET v = 0 WHERE k = {k} AND v > {v}"),
+                28..38 => format!("DELETE FROM t WHERE k = {k}"),
+                38 => format!("UPDATE t SET k = {other} WHERE k = {k}"),
+                _ => format!("DELETE FROM t WHERE v = {v}"),
+            } + " RETURNING k || v");
+        }
+        statements.push(["COMMIT", "COMMIT", "ROLLBACK"][rng.usize(..3)].into());
+    }
+    statements.push("SELECT k || v FROM t".into());
+    for sql in &statements {
+        let mut statement = oracle.prepare(sql).unwrap();
+        let expected: Result<Vec<String>, _> =
+            statement.query_map([], |row| row.get(0)).unwrap().collect();
+        match expected {
+            Ok(rows) => assert_eq!(text(&client, sql).await, rows.join(","), "{sql}"),
+            Err(_) => {
+                send(&client, "SAVEPOINT s").await;
+                assert!(state(client.batch_execute(sql).await).starts_with("23"), "{sql}");
+                send(&client, "ROLLBACK TO s").await;
+            }
+        }
+    }
+}
+
+/// Moves 1 between the accounts, by reading and then writing what it read, and records the move.
+async fn transfer(client: &Client, id: &str, from: i64) -> Result<(), tokio_postgres::Error> {
+    client.batch_execute("ROLLBACK; BEGIN").await?;
+    for (account, change) in [(from, -1), (3 - from, 1)] {
+        let read = "SELECT balance FROM accounts WHERE id = $1 FOR UPDATE";
+        let balance: i64 = client.query_one(read, &[&account]).await?.get(0);
+        let write = "UPDATE accounts SET balance = $1 WHERE id = $2";
+        client.execute(write, &[&(balance + change), &account]).await?;
+    }
+    client.execute("INSERT INTO things (id, n) VALUES ($1, $2)", &[&id, &(2 * from - 3)]).await?;
+    client.batch_execute("COMMIT").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_transactions_stay_whole_and_saved_while_nodes_are_killed() {
+    let (cluster, _) = Cluster::start(3).await;
+    let (stop, (saved, mut acknowledged)) =
+        (Arc::new(AtomicBool::new(false)), tokio::sync::mpsc::unbounded_channel());
+    let mut tasks = tokio::task::JoinSet::new();
+    for worker in 0..6 {
+        let (stop, saved) = (stop.clone(), saved.clone());
+        let url = cluster.url(if worker < 4 { "n0" } else { ["n1", "n2"][worker - 4] });
+        tasks.spawn(async move {
+            let mut attempt = 0;
+            while !stop.load(SeqCst) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                let Ok(client) = connect(&url).await else { continue };
+                while !stop.load(SeqCst) && !client.is_closed() {
+                    attempt += 1;
+                    let id = format!("{worker}-{attempt}");
+                    let check = "SELECT total, balance - (SELECT coalesce(sum(n), 0) FROM things)
+                        FROM total, accounts WHERE id = 1";
+                    if worker >= 4 {
+                        let Ok(row) = client.query_one(check, &[]).await else { break };
+                        assert_eq!((row.get(0), row.get(1)), (200i64, 100i64));
+                    } else if transfer(&client, &id, 1 + attempt % 2).await.is_ok() {
+                        saved.send(id).unwrap();
+                    }
+                }
+            }
+        });
+    }
+    let mut ids = Vec::new();
+    for victim in ["n0", "n1", "n0", ""] {
+        for _ in 0..40 {
+            let next = tokio::time::timeout(Duration::from_secs(120), acknowledged.recv());
+            ids.push(next.await.expect("no transfer went through").unwrap());
+        }
+        if !victim.is_empty() {
+            tokio::task::block_in_place(|| {
+                cluster.fleet.kill(victim).and(cluster.fleet.start(victim))
+            })
+            .unwrap();
+        }
+    }
+    stop.store(true, SeqCst);
+    tasks.join_all().await;
+    ids.extend(std::iter::from_fn(|| acknowledged.try_recv().ok()));
+
+    let writer = cluster.connect("n0").await;
+    send(&writer, "INSERT INTO things (id, n) VALUES ('last', 0)").await;
+    for node in ["n0", "n1", "n2"] {
+        let reader = cluster.connect(node).await;
+        catch_up(&reader, &writer).await;
+        let present = text(&reader, "SELECT id FROM things").await;
+        assert!(ids.iter().all(|id| present.split(',').any(|it| it == id)), "{node}");
+    }
+}

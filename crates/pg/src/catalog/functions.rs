@@ -1,0 +1,152 @@
+//! PostgreSQL's functions that catalog queries call.
+
+use std::sync::Arc;
+
+use meshrow_schema::lexer::tokenize;
+use meshrow_schema::quote;
+use regex_lite::Regex;
+use rusqlite::functions::{Context as Call, FunctionFlags};
+use rusqlite::types::{Value, ValueRef};
+use rusqlite::{Connection, Result};
+
+use super::Context;
+use super::fill::{self, Object};
+use crate::settings::SERVER_VERSION;
+use crate::types::Type;
+
+/// Those whose names do not start with `pg_`, and that by themselves mark a catalog query.
+pub(super) const UNPREFIXED: &[&str] =
+    &["version", "current_database", "current_schema", "current_setting", "to_regclass"];
+
+const ALWAYS_TRUE: &[&str] = &[
+    "pg_table_is_visible",
+    "pg_type_is_visible",
+    "has_table_privilege",
+    "has_column_privilege",
+    "has_schema_privilege",
+    "has_database_privilege",
+];
+const ALWAYS_NULL: &[&str] = &[
+    "obj_description",
+    "col_description",
+    "shobj_description",
+    "array_to_string",
+    "pg_table_size",
+    "pg_relation_size",
+    "pg_total_relation_size",
+    "pg_size_pretty",
+    "pg_get_serial_sequence",
+    "to_regtype",
+];
+
+pub(super) fn install(
+    conn: &mut Connection,
+    context: Context,
+    objects: &Arc<Vec<Object>>,
+) -> Result<()> {
+    let Context { settings, pid } = context;
+    let version = format!("PostgreSQL {SERVER_VERSION} (Meshrow {})", env!("CARGO_PKG_VERSION"));
+    let texts = [
+        ("version", version),
+        ("current_database", settings.database.clone()),
+        ("current_catalog", settings.database.clone()),
+        ("current_schema", "public".to_owned()),
+        ("current_schemas", "{pg_catalog,public}".to_owned()),
+        ("current_user", settings.user.clone()),
+        ("session_user", settings.user.clone()),
+        ("pg_get_userbyid", settings.user.clone()),
+        ("pg_encoding_to_char", "UTF8".to_owned()),
+    ];
+    let constants = (texts.into_iter().map(|(name, text)| (name, Value::Text(text))))
+        .chain([("pg_backend_pid", pid.into()), ("pg_is_in_recovery", false.into())])
+        .chain(ALWAYS_TRUE.iter().map(|&name| (name, true.into())))
+        .chain(ALWAYS_NULL.iter().map(|&name| (name, Value::Null)));
+    for (name, value) in constants {
+        conn.create_scalar_function(name, -1, FunctionFlags::SQLITE_UTF8, move |_| {
+            Ok(value.clone())
+        })?;
+    }
+    define(conn, "current_setting", move |call| Some(settings.get(text(call)?).ok()?.into()))?;
+    define(conn, "quote_ident", |call| Some(quote_if_needed(text(call)?).into()))?;
+    define(conn, "pg_get_expr", |call| Some(text(call)?.to_owned().into()))?;
+    define(conn, "format_type", |call| {
+        Some(Type::of_oid(call.get(0).ok()?)?.name().to_owned().into())
+    })?;
+    define(conn, "pg_elements", |call| Some(elements(text(call)?).into()))?;
+    conn.create_scalar_function("regexp", 2, FunctionFlags::SQLITE_UTF8, |call| {
+        let compile = |pattern: ValueRef| -> Result<_, Box<dyn std::error::Error + Send + Sync>> {
+            Ok(Regex::new(pattern.as_str()?)?)
+        };
+        let pattern = call.get_or_create_aux(0, compile)?;
+        Ok(call.get_raw(1).as_str().ok().map(|text| pattern.is_match(text)))
+    })?;
+    install_lookups(conn, objects)
+}
+
+fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<()> {
+    type Lookup = fn(&[Object], &Call) -> Option<Value>;
+    fn object<'a>(objects: &'a [Object], call: &Call) -> Option<&'a Object> {
+        fill::find(objects, call.get(0).ok().or_else(|| text(call)?.parse().ok())?)
+    }
+    let definition: Lookup = |objects, call| {
+        let object = object(objects, call)?;
+        Some(match call.len() > 2 && call.get(1).is_ok_and(|column: i64| column > 0) {
+            true => object.column_name(call.get::<u16>(1).ok()?.into())?.to_owned().into(),
+            false => object.definition.clone().into(),
+        })
+    };
+    let oid: Lookup = |objects, call| {
+        Some(fill::oid_of(objects, &tokenize(text(call)?).last()?.unquoted())?.into())
+    };
+    let lookups: [(_, Lookup); 5] = [
+        ("pg_get_indexdef", definition),
+        ("pg_get_viewdef", definition),
+        ("pg_get_constraintdef", |objects, call| {
+            Some(object(objects, call)?.constraint.clone()?.into())
+        }),
+        ("to_regclass", oid),
+        // A cast to regclass, which turns a name into an OID and an OID into a name.
+        ("pg_regclass", |objects, call| match object(objects, call) {
+            Some(object) => Some(quote_if_needed(&object.name).into()),
+            None => Some(fill::oid_of(objects, &tokenize(text(call)?).last()?.unquoted())?.into()),
+        }),
+    ];
+    for (name, lookup) in lookups {
+        let objects = objects.clone();
+        define(conn, name, move |call| lookup(&objects, call))?;
+    }
+    Ok(())
+}
+
+/// Defines a function of at least one argument that gives NULL where it has no answer.
+fn define(
+    conn: &mut Connection,
+    name: &str,
+    function: impl Fn(&Call) -> Option<Value> + Send + 'static,
+) -> Result<()> {
+    conn.create_scalar_function(name, -1, FunctionFlags::SQLITE_UTF8, move |call| {
+        Ok((!call.is_empty()).then(|| function(call)).flatten())
+    })
+}
+
+fn text<'a>(call: &'a Call) -> Option<&'a str> {
+    call.get_raw(0).as_str().ok()
+}
+
+/// An array such as `{1,2}`, or a vector such as `1 2`, in JSON.
+fn elements(array: &str) -> String {
+    let element = |it: &str| match it.parse::<i64>() {
+        Ok(number) => number.to_string(),
+        Err(_) => format!("{:?}", it.trim_matches('"')),
+    };
+    let parts = array.split(['{', '}', ',', ' ']).filter(|it| !it.is_empty());
+    format!("[{}]", parts.map(element).collect::<Vec<_>>().join(","))
+}
+
+pub(super) fn quote_if_needed(name: &str) -> String {
+    let plain = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_';
+    match name.chars().all(plain) && name.starts_with(|it: char| !it.is_ascii_digit()) {
+        true => name.to_owned(),
+        false => quote(name),
+    }
+}

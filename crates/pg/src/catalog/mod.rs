@@ -1,0 +1,153 @@
+//! Enough of `pg_catalog` and `information_schema` for tools to list tables and columns.
+//!
+//! Each query gets a small SQLite database in memory, filled from the schema.
+
+mod fill;
+mod functions;
+mod rewrite;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_schema::Catalog;
+use meshrow_schema::lexer::Token;
+use meshrow_store::{Column, Description, MAX_ROW_BYTES, RowSink};
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, types};
+
+pub(crate) use self::rewrite::translate;
+use crate::settings::Settings;
+
+/// Who asks.
+#[derive(Default)]
+pub(crate) struct Context {
+    pub settings: Settings,
+    pub pid: i32,
+}
+
+/// Whether a query names something of PostgreSQL's, and not one of the user's own tables.
+pub(crate) fn is_used_by(tokens: &[Token], schema: &Catalog) -> bool {
+    let is_own = |name: &str| {
+        let is_view = schema.views.iter().any(|view| view.name.eq_ignore_ascii_case(name));
+        is_view
+            || schema
+                .tables
+                .iter()
+                .any(|table| table.name.eq_ignore_ascii_case(name) || table.column(name).is_some())
+    };
+    let is_postgres = |(at, token): (usize, &Token)| {
+        let next_is = |text| tokens.get(at + 1).is_some_and(|next| next.is(text));
+        let is_table = || tokens[..at].last().is_some_and(|it| it.is_any(&["FROM", "JOIN"]));
+        let name = token.text.trim_matches('"');
+        match name.as_bytes() {
+            _ if !token.is_name() => false,
+            [b'p' | b'P', b'g' | b'G', b'_', ..] => {
+                (next_is(".") && name.eq_ignore_ascii_case("pg_catalog")
+                    || next_is("(")
+                    || is_table())
+                    && !is_own(name)
+            }
+            _ if next_is("(") => token.is_any(functions::UNPREFIXED),
+            _ if next_is(".") => name.eq_ignore_ascii_case("information_schema"),
+            _ => token.is_any(rewrite::NILADIC) && !is_own(name),
+        }
+    };
+    tokens.iter().enumerate().any(is_postgres)
+}
+
+/// The columns and parameters of a query that [`translate`] gave.
+pub(crate) fn describe(sql: &str) -> Result<Description, ApiError> {
+    let describe = || {
+        let conn = open(&Catalog::default(), Context::default())?;
+        let statement = conn.prepare(sql)?;
+        let column = |it: rusqlite::Column| (it.name().into(), it.decl_type().map(Into::into));
+        let columns = statement.columns().map(column).collect();
+        Ok(Description { parameters: statement.parameter_count(), columns, ..Default::default() })
+    };
+    tokio::task::block_in_place(describe).map_err(refusal)
+}
+
+/// Runs a query that [`translate`] gave.
+pub(crate) fn query(
+    schema: &Catalog,
+    context: Context,
+    sql: &str,
+    values: &[Value],
+    deadline: Instant,
+    cancel: Arc<AtomicBool>,
+    sink: &mut dyn RowSink,
+) -> Result<(), ApiError> {
+    let mut conn = open(schema, context).map_err(refusal)?;
+    let should_stop = move || cancel.load(Relaxed) || Instant::now() > deadline;
+    conn.progress_handler(1000, Some(should_stop)).map_err(refusal)?;
+    let mut statement = conn.prepare(sql).map_err(refusal)?;
+    let columns: Vec<_> = statement.columns().collect();
+    let width = columns.len();
+    let columns: Vec<_> = columns
+        .iter()
+        .map(|it| Column { name: it.name(), declared_type: it.decl_type() })
+        .collect();
+    sink.columns(&columns)?;
+    let mut rows =
+        statement.query(rusqlite::params_from_iter(values.iter().map(bound))).map_err(refusal)?;
+    while let Some(row) = rows.next().map_err(refusal)? {
+        sink.row(&(0..width).map(|at| cell(row.get_ref_unwrap(at))).collect::<Vec<_>>())?;
+    }
+    Ok(())
+}
+
+fn open(schema: &Catalog, context: Context) -> rusqlite::Result<Connection> {
+    let mut conn = Connection::open_in_memory()?;
+    let objects = Arc::new(fill::objects(schema));
+    functions::install(&mut conn, context, &objects)?;
+    conn.execute_batch(include_str!("tables.sql"))?;
+    fill::fill(&conn, &objects)?;
+    conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES as i32)?;
+    conn.pragma_update(None, "query_only", true)?;
+    conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
+        AuthAction::Function { function_name: "load_extension" | "fts3_tokenizer" }
+        | AuthAction::Pragma { .. }
+        | AuthAction::Attach { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    }))?;
+    Ok(conn)
+}
+
+fn refusal(error: rusqlite::Error) -> ApiError {
+    match error {
+        _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) => {
+            ApiError::new(Code::Timeout, "the statement ran past its time limit")
+        }
+        rusqlite::Error::SqlInputError { msg, .. } => {
+            ApiError::new(Code::BadSql, format!("{msg} (in a query of PostgreSQL's catalog)"))
+        }
+        other => {
+            ApiError::new(Code::BadSql, format!("{other} (in a query of PostgreSQL's catalog)"))
+        }
+    }
+}
+
+fn bound(value: &Value) -> types::Value {
+    match value.clone() {
+        Value::Null => types::Value::Null,
+        Value::Integer(number) => number.into(),
+        Value::Real(number) => number.into(),
+        Value::Text(text) => text.into(),
+        Value::Blob(bytes) => bytes.into(),
+    }
+}
+
+fn cell(value: types::ValueRef) -> ValueRef {
+    match value {
+        types::ValueRef::Null => ValueRef::Null,
+        types::ValueRef::Integer(number) => ValueRef::Integer(number),
+        types::ValueRef::Real(number) => ValueRef::Real(number),
+        types::ValueRef::Text(bytes) => {
+            str::from_utf8(bytes).map_or(ValueRef::Blob(bytes), ValueRef::Text)
+        }
+        types::ValueRef::Blob(bytes) => ValueRef::Blob(bytes),
+    }
+}

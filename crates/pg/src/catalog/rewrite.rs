@@ -1,0 +1,107 @@
+//! Puts the PostgreSQL syntax of catalog queries in SQLite's words.
+
+use meshrow_schema::lexer::{Token, closing, outermost, starts_with};
+
+use crate::sql::{Rewrite, result_list};
+use crate::types::Type;
+
+/// Functions that PostgreSQL calls without parentheses.
+pub(super) const NILADIC: &[&str] =
+    &["current_user", "session_user", "current_schema", "current_catalog"];
+
+/// Catalogs of what Meshrow never has. Queries on them use syntax that SQLite lacks, and find nothing.
+const NEVER_ANY: &[&str] = &[
+    "pg_event_trigger",
+    "pg_extension",
+    "pg_foreign_table",
+    "pg_inherits",
+    "pg_matviews",
+    "pg_policy",
+    "pg_proc",
+    "pg_publication",
+    "pg_rewrite",
+    "pg_sequence",
+    "pg_statistic_ext",
+    "pg_trigger",
+];
+
+pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
+    if finds_nothing(tokens) {
+        return format!(
+            "SELECT {} WHERE 0",
+            vec!["NULL"; result_list(tokens).len().max(1)].join(", ")
+        );
+    }
+    let mut rewrite = Rewrite::new(source, tokens);
+    rewrite.common(cast);
+    let mut at = 0;
+    while at < tokens.len() {
+        at += edit(&mut rewrite, at).unwrap_or(1);
+    }
+    rewrite.render()
+}
+
+/// Whether the query's rows all come from a catalog that is always empty.
+fn finds_nothing(tokens: &[Token]) -> bool {
+    let Some((from, _)) = outermost(tokens).find(|(_, token)| token.is("FROM")) else {
+        return false;
+    };
+    let is_source = |(at, token): (usize, &Token)| {
+        let before = tokens[..from + at].iter().rfind(|it| !it.is_any(&[".", "pg_catalog"]));
+        token.is_any(NEVER_ANY) && before.is_some_and(|it| it.is_any(&["FROM", ","]))
+    };
+    !tokens[..from].iter().any(|token| token.is("count"))
+        && outermost(&tokens[from..]).any(is_source)
+}
+
+fn cast(name: &str) -> (String, String) {
+    let (before, after) = match (name, Type::named(name)) {
+        ("regclass", _) => ("pg_regclass(", ")"),
+        ("oid", _) | (_, Some(Type::Int)) => ("CAST(", " AS INTEGER)"),
+        (_, Some(Type::Text)) => ("CAST(", " AS TEXT)"),
+        _ => ("(", ")"),
+    };
+    (before.to_owned(), after.to_owned())
+}
+
+/// Rewrites what starts at `at`, and gives the number of tokens dealt with.
+fn edit(rewrite: &mut Rewrite, at: usize) -> Option<usize> {
+    let (tokens, rest) = (rewrite.tokens, &rewrite.tokens[at..]);
+    let is = |words: &[&str]| starts_with(rest, words);
+    let group = |open: usize| Some(closing(rest, open)? + 1);
+    let is_schema =
+        ["pg_catalog", "information_schema"].contains(&&*rest[0].unquoted().to_lowercase());
+    let (length, text) = match rest {
+        // The cast has been dealt with, type name and all.
+        _ if is(&["::", "pg_catalog", "."]) => return Some(3),
+        [name, dot, ..] if is_schema && name.is_name() && dot.is(".") => (2, String::new()),
+        _ if is(&["COLLATE", "pg_catalog", "."]) => (4, String::new()),
+        [collate, name, ..] if collate.is("COLLATE") && name.is_any(&["\"default\"", "\"C\""]) => {
+            (2, String::new())
+        }
+        _ if is(&["OPERATOR", "(", "pg_catalog", "."]) => {
+            let operator: String = rest[4..group(1)? - 1].iter().map(|it| it.text).collect();
+            (group(1)?, operator.replace("!~", " NOT ~").replace('~', " REGEXP "))
+        }
+        _ if is(&["!", "~"]) => (2, " NOT REGEXP ".to_owned()),
+        _ if is(&["~"]) => (1, " REGEXP ".to_owned()),
+        _ if is(&["ILIKE"]) => (1, "LIKE".to_owned()),
+        _ if is(&["ARRAY", "("]) => (group(1)?, "NULL".to_owned()),
+        [_, _, _, _, list, ..] if is(&["=", "ANY", "(", "ARRAY"]) && list.text.starts_with('[') => {
+            (group(2)?, format!(" IN ({})", list.unquoted()))
+        }
+        _ if is(&["=", "ANY", "("]) => {
+            let close = at + group(2)? - 1;
+            rewrite.replace(close..close + 1, ")))");
+            (3, " IN (SELECT value FROM json_each(pg_elements(".to_owned())
+        }
+        [name, ..] if name.is_any(NILADIC) && !starts_with(&rest[1..], &["("]) => {
+            let is_alias = tokens[..at].last().is_some_and(|it| it.is("AS"));
+            (1, format!("{}{}", name.text, if is_alias { "" } else { "()" }))
+        }
+        _ => return None,
+    };
+    let length = length.min(rest.len());
+    rewrite.replace(at..at + length, text);
+    Some(length)
+}

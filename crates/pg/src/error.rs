@@ -1,0 +1,170 @@
+//! Failures as PostgreSQL reports them.
+
+use meshrow_api::{ApiError, Code};
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The SQLSTATE codes that are raised outside this file.
+pub(crate) mod state {
+    pub const CONNECTION_FAILURE: &str = "08006";
+    pub const PROTOCOL_VIOLATION: &str = "08P01";
+    pub const NOT_SUPPORTED: &str = "0A000";
+    pub const BAD_ENCODING: &str = "22021";
+    pub const BAD_SETTING: &str = "22023";
+    pub const BAD_TEXT: &str = "22P02";
+    pub const BAD_BINARY: &str = "22P03";
+    pub const ACTIVE_TRANSACTION: &str = "25001";
+    pub const READ_ONLY: &str = "25006";
+    pub const NO_TRANSACTION: &str = "25P01";
+    pub const FAILED_TRANSACTION: &str = "25P02";
+    pub const NO_STATEMENT: &str = "26000";
+    pub const NOT_AUTHORIZED: &str = "28000";
+    pub const NO_PORTAL: &str = "34000";
+    pub const NO_SAVEPOINT: &str = "3B001";
+    pub const SERIALIZATION: &str = "40001";
+    pub const OUTCOME_UNKNOWN: &str = "40003";
+    pub const NOT_ALLOWED: &str = "42501";
+    pub const SYNTAX: &str = "42601";
+    pub const UNDEFINED_OBJECT: &str = "42704";
+    pub const TYPE_MISMATCH: &str = "42804";
+    pub const DUPLICATE_STATEMENT: &str = "42P05";
+    pub const TOO_MANY_CONNECTIONS: &str = "53300";
+    pub const TOO_LARGE: &str = "54000";
+    pub const CANCELLED: &str = "57014";
+    pub const SHUTDOWN: &str = "57P01";
+}
+
+/// SQLite has one code for most mistakes, so its words tell them apart.
+const BY_WORDS: &[(&str, &str)] = &[
+    ("UNIQUE constraint failed", "23505"),
+    ("NOT NULL constraint failed", "23502"),
+    ("CHECK constraint failed", "23514"),
+    ("cannot store", state::TYPE_MISMATCH),
+    ("datatype mismatch", state::TYPE_MISMATCH),
+    ("no such table", "42P01"),
+    ("no such view", "42P01"),
+    ("no such column", "42703"),
+    ("has no column named", "42703"),
+    ("no such index", state::UNDEFINED_OBJECT),
+    ("no such collation", state::UNDEFINED_OBJECT),
+    ("no such function", "42883"),
+    ("wrong number of arguments", "42883"),
+    ("ambiguous column name", "42702"),
+    ("duplicate column name", "42701"),
+    ("already exists", "42P07"),
+    ("misuse of aggregate", "42803"),
+    ("integer overflow", "22003"),
+    ("malformed JSON", state::BAD_TEXT),
+    ("syntax error", state::SYNTAX),
+    ("incomplete input", state::SYNTAX),
+    ("unrecognized token", state::SYNTAX),
+];
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Error {
+    pub state: &'static str,
+    pub message: String,
+    /// The token of a write that is committed here, though not confirmed.
+    pub token: Option<String>,
+    /// The connection ends after it.
+    pub fatal: bool,
+}
+
+impl Error {
+    pub fn new(state: &'static str, message: impl ToString) -> Self {
+        Self { state, message: message.to_string(), token: None, fatal: false }
+    }
+
+    pub fn fatal(state: &'static str, message: impl ToString) -> Self {
+        Self { fatal: true, ..Self::new(state, message) }
+    }
+
+    pub fn cancelled() -> Self {
+        Self::new(state::CANCELLED, "canceling statement due to user request")
+    }
+
+    /// DDL that is refused for no mistake of SQL is DDL that cannot replicate.
+    pub fn of_ddl(error: ApiError) -> Self {
+        match error.code {
+            Code::BadSql => Self::new(by_words(&error.error, state::NOT_SUPPORTED), error.error),
+            _ => error.into(),
+        }
+    }
+
+    /// The fields of an `ErrorResponse` or a `NoticeResponse`.
+    pub fn fields(&self, severity: &str) -> Vec<(u8, String)> {
+        // A NUL would end the field early, and the client would read the rest as protocol.
+        let message: String = self.message.chars().filter(|&it| it != '\0').take(4000).collect();
+        let mut fields = vec![
+            (b'S', severity.to_owned()),
+            (b'V', severity.to_owned()),
+            (b'C', self.state.to_owned()),
+            (b'M', message),
+        ];
+        fields.extend(self.token.as_ref().map(|token| (b'D', format!("token {token}"))));
+        fields
+    }
+}
+
+fn by_words(message: &str, otherwise: &'static str) -> &'static str {
+    let found = BY_WORDS.iter().filter_map(|(words, state)| Some((message.find(words)?, *state)));
+    // Later words may be the user's own, in a name or a constraint's text.
+    found.min().map_or(otherwise, |(_, state)| state)
+}
+
+impl From<ApiError> for Error {
+    fn from(error: ApiError) -> Self {
+        let state = match error.code {
+            Code::BadRequest => "42P02",
+            Code::BadSql => by_words(&error.error, "42000"),
+            Code::Constraint => by_words(&error.error, "23000"),
+            Code::Forbidden => state::NOT_ALLOWED,
+            Code::Unauthorized => state::NOT_AUTHORIZED,
+            Code::NotFound => state::UNDEFINED_OBJECT,
+            Code::Conflict if error.statement.is_some() => state::SERIALIZATION,
+            Code::Conflict | Code::StartOver => "55000",
+            Code::TooLarge => state::TOO_LARGE,
+            Code::Timeout => state::CANCELLED,
+            Code::TokenTimeout => "55P03",
+            Code::Overloaded => "53000",
+            Code::NotReady => "57P03",
+            Code::NoMajority => "57000",
+            Code::Unconfirmed => "08007",
+            Code::UnknownOutcome => state::OUTCOME_UNKNOWN,
+            Code::Internal => "XX000",
+        };
+        Self { token: error.token, ..Self::new(state, error.error) }
+    }
+}
+
+impl From<meshrow_schema::Error> for Error {
+    fn from(error: meshrow_schema::Error) -> Self {
+        let message = error.to_string();
+        let state = match error {
+            meshrow_schema::Error::Refused { .. } => by_words(&message, state::NOT_SUPPORTED),
+            meshrow_schema::Error::TooLarge(_) => state::TOO_LARGE,
+            _ => "XX000",
+        };
+        Self::new(state, message)
+    }
+}
+
+impl From<meshrow_store::Error> for Error {
+    fn from(error: meshrow_store::Error) -> Self {
+        ApiError::from(error).into()
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::fatal(state::CONNECTION_FAILURE, error)
+    }
+}
+
+/// Returns early with an [`Error`].
+macro_rules! fail {
+    ($state:ident, $($message:tt)*) => {
+        return Err($crate::error::Error::new($crate::error::state::$state, format!($($message)*)))
+    };
+}
+pub(crate) use fail;

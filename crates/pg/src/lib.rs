@@ -1,0 +1,73 @@
+//! The PostgreSQL wire protocol, over a node's SQLite dialect.
+//!
+//! `pgwire` does TLS, SCRAM and the messages' encoding. The session loop is ours, so that it can
+//! look one message ahead and answer a whole exchange with one write. No client ever holds the
+//! node's writer: `session::transaction` says how `BEGIN … COMMIT` works without it.
+
+mod catalog;
+mod error;
+mod parameter;
+mod prepared;
+mod rows;
+mod schema;
+mod session;
+mod settings;
+mod sql;
+mod startup;
+mod types;
+mod wire;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshrow_node::Node;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::schema::Schemas;
+use crate::session::Session;
+use crate::startup::Door;
+
+/// How long a stopping node waits for statements that are running.
+const DRAIN_TIME: Duration = Duration::from_secs(5);
+/// The pause after a failed accept, which usually means that descriptors have run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// What all sessions share.
+struct Server {
+    node: Node,
+    door: Door,
+    schemas: Schemas,
+}
+
+/// Gives the task that serves PostgreSQL clients until the node stops.
+pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Output = ()>> {
+    let door = Door::new(&node.config().access)?;
+    let server = Arc::new(Server { node, door, schemas: Schemas::default() });
+    Ok(async move {
+        let mut sessions = JoinSet::new();
+        loop {
+            tokio::select! {
+                () = server.node.stopping() => break,
+                Some(_) = sessions.join_next() => {}
+                accepted = listener.accept() => match accepted {
+                    Ok((socket, _)) => drop(sessions.spawn(attend(server.clone(), socket))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a PostgreSQL client");
+                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                    }
+                },
+            }
+        }
+        drop(listener);
+        server.door.close();
+        let drained = async { while sessions.join_next().await.is_some() {} };
+        let _ = tokio::time::timeout(DRAIN_TIME, drained).await;
+    })
+}
+
+async fn attend(server: Arc<Server>, socket: TcpStream) {
+    if let Some(client) = server.door.admit(&server.node, socket).await {
+        Session::new(server, client).run().await;
+    }
+}

@@ -1,0 +1,98 @@
+//! A statement that is parsed, translated and perhaps described, ready to run many times.
+
+use std::sync::Arc;
+
+use meshrow_schema::lexer::Token;
+
+use crate::catalog;
+use crate::error::{Result, fail};
+use crate::parameter::Parameter;
+use crate::schema::Schema;
+use crate::sql::{self, Command, Footprint, Typer};
+use crate::types::{Field, Type};
+
+pub(crate) struct Prepared {
+    pub command: Command,
+    /// In SQLite's words.
+    pub sql: String,
+    pub parameters: Vec<Parameter>,
+    /// How many of them the statement uses. A client may declare more.
+    pub bound: usize,
+    /// Absent unless the statement has been described.
+    pub fields: Option<Arc<[Field]>>,
+    /// The tables that it reads.
+    pub reads: Vec<String>,
+    /// The table that it writes.
+    pub writes: Option<String>,
+    pub footprint: Footprint,
+    /// The [`Schema::id`] that all this holds for.
+    pub schema: u64,
+}
+
+impl Prepared {
+    /// `tokens` are one statement of `source`.
+    pub fn parse(source: &str, tokens: &[Token], schema: &Schema) -> Result<Self> {
+        let command = Command::parse(tokens, &schema.catalog)?;
+        let sql = match &command {
+            Command::Read { .. } | Command::Write(_) | Command::Ddl(_) => {
+                sql::translate(source, sql::without_locking(tokens))
+            }
+            Command::Catalog => catalog::translate(source, tokens),
+            _ => String::new(),
+        };
+        Ok(Self {
+            command,
+            sql,
+            parameters: Vec::new(),
+            bound: 0,
+            fields: None,
+            reads: Vec::new(),
+            writes: None,
+            footprint: Footprint::default(),
+            schema: schema.id,
+        })
+    }
+
+    /// Finds the types of its parameters and columns. `declared` are the types that the client gave.
+    pub fn describe(mut self, tokens: &[Token], declared: &[u32], schema: &Schema) -> Result<Self> {
+        let description = match &self.command {
+            Command::Read { .. } | Command::Write(_) => schema.describe(&self.sql)?,
+            Command::Catalog => catalog::describe(&self.sql)?,
+            Command::Ddl(_) if !declared.is_empty() => {
+                fail!(NOT_SUPPORTED, "a schema change takes no parameters")
+            }
+            other => {
+                let field = |name: &str| Field { name: name.to_owned(), kind: Some(Type::Text) };
+                self.fields = Some(other.column().map(field).into_iter().collect());
+                self.set_parameters(declared, &vec![Some(Type::Text); other.parameter_count()]);
+                return Ok(self);
+            }
+        };
+        let tokens = sql::without_locking(tokens);
+        let mut typer = Typer::new(tokens, &description, &schema.catalog, declared);
+        self.set_parameters(declared, typer.parameters());
+        self.fields = Some(typer.fields().into());
+        self.reads = description.columns_used.iter().map(|(table, _)| table.clone()).collect();
+        self.reads.dedup();
+        if let Some(table) = description.written.as_deref().and_then(|it| schema.catalog.table(it))
+        {
+            self.footprint = Footprint::of(tokens, table);
+        }
+        self.writes = description.written;
+        Ok(self)
+    }
+
+    pub fn is_delete(&self) -> bool {
+        self.command == Command::Write("DELETE")
+    }
+
+    fn set_parameters(&mut self, declared: &[u32], inferred: &[Option<Type>]) {
+        let parameter = |at: usize| match (declared.get(at), inferred.get(at)) {
+            (Some(&oid), _) if Type::of_oid(oid).is_some() => Parameter::Declared(oid),
+            (_, Some(Some(kind))) => Parameter::Inferred(*kind),
+            _ => Parameter::Unknown,
+        };
+        self.parameters = (0..declared.len().max(inferred.len())).map(parameter).collect();
+        self.bound = inferred.len();
+    }
+}

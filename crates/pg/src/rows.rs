@@ -1,0 +1,241 @@
+//! Turns a statement's rows into `DataRow` messages, and settles its columns' types.
+//!
+//! A SQLite column can hold any kind of value. The whole result is encoded before it is described,
+//! so in text format a column's type widens to fit what it holds. Once a type is promised, by a
+//! description or by binary format, a value that does not fit is an error.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_store::{Column, RowSink, Spool};
+
+use crate::error::{Error, Result, state};
+use crate::types::{Field, Type};
+
+/// The largest integer up to which a real holds every one.
+const EXACT_IN_REAL: u64 = 1 << 53;
+
+/// How a client wants a result.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Layout {
+    /// The columns that preparing the statement found, if it was prepared.
+    pub expected: Option<Arc<[Field]>>,
+    /// The client has been told those columns.
+    pub announced: bool,
+    /// Format codes: none for all text, one for all columns, or one for each.
+    pub formats: Vec<i16>,
+}
+
+/// Whether format codes say that the value at `index` is binary.
+pub(crate) fn is_binary(formats: &[i16], index: usize) -> bool {
+    formats.get(if formats.len() == 1 { 0 } else { index }) == Some(&1)
+}
+
+/// A statement's result, ready to send.
+#[derive(Debug, Default)]
+pub(crate) struct Rows {
+    /// Empty if the statement returns no rows.
+    pub fields: Vec<Field>,
+    pub messages: Bytes,
+    pub count: u64,
+}
+
+impl Rows {
+    /// Removes up to `limit` rows from the front.
+    pub fn take(&mut self, limit: u64) -> (Bytes, u64) {
+        if limit >= self.count {
+            return (std::mem::take(&mut self.messages), std::mem::take(&mut self.count));
+        }
+        let next = |at: usize, _| {
+            let length = [1, 2, 3, 4].map(|offset| self.messages[at + offset]);
+            at + 1 + u32::from_be_bytes(length) as usize
+        };
+        let end = (0..limit).fold(0, next);
+        self.count -= limit;
+        (self.messages.split_to(end), limit)
+    }
+}
+
+struct Slot {
+    field: Field,
+    binary: bool,
+    /// The type may still widen.
+    open: bool,
+    /// The type if no value shows one.
+    fallback: Option<Type>,
+    /// It has held an integer that a real cannot.
+    large: bool,
+}
+
+pub(crate) struct RowWriter {
+    layout: Layout,
+    spool: Spool,
+    slots: Vec<Slot>,
+    count: u64,
+    /// The client's failure. It waits for [`finish`](Self::finish), which can give its SQLSTATE.
+    failure: Option<Error>,
+}
+
+impl RowWriter {
+    pub fn new(layout: Layout, spool: Spool) -> Self {
+        Self { layout, spool, slots: Vec::new(), count: 0, failure: None }
+    }
+
+    /// Encodes rows that are already in memory.
+    pub fn write_all(mut self, columns: &[impl AsRef<str>], rows: &[Vec<Value>]) -> Result<Rows> {
+        let column = |name| Column { name, declared_type: None };
+        self.columns(&columns.iter().map(AsRef::as_ref).map(column).collect::<Vec<_>>())?;
+        for row in rows {
+            self.row(&row.iter().map(Value::as_ref).collect::<Vec<_>>())?;
+        }
+        self.finish()
+    }
+
+    pub fn finish(self) -> Result<Rows> {
+        if let Some(failure) = self.failure {
+            return Err(failure);
+        }
+        let field = |it: Slot| Field { kind: it.field.kind.or(it.fallback), ..it.field };
+        let fields = self.slots.into_iter().map(field).collect();
+        Ok(Rows { fields, messages: self.spool.finish().map_err(spool_failed)?, count: self.count })
+    }
+}
+
+pub(crate) fn result_changed() -> Error {
+    Error::new(state::NOT_SUPPORTED, "cached plan must not change result type")
+}
+
+fn spool_failed(error: std::io::Error) -> ApiError {
+    ApiError::new(Code::Overloaded, format!("cannot keep a large result on disk: {error}"))
+}
+
+impl RowSink for RowWriter {
+    fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
+        let Layout { expected, announced, formats } = &self.layout;
+        let expected = expected.as_deref().filter(|fields| {
+            fields.iter().map(|it| it.name.as_str()).eq(columns.iter().map(|it| it.name))
+        });
+        if *announced && expected.is_none() {
+            self.failure = Some(result_changed());
+        }
+        let slot = |(at, column): (usize, &Column)| {
+            let known = match expected {
+                Some(fields) => fields[at].kind,
+                None => column.declared_type.and_then(Type::named),
+            };
+            let binary = is_binary(formats, at);
+            let kind = match known {
+                _ if *announced => known.or(Some(Type::Text)),
+                Some(Type::Bool | Type::Bytes | Type::Json) => known,
+                _ if binary => known,
+                // The values know best: a NUMERIC column may hold only integers.
+                _ => None,
+            };
+            let field = Field { name: column.name.to_owned(), kind };
+            Slot { field, binary, open: !announced && !binary, fallback: known, large: false }
+        };
+        self.slots = columns.iter().enumerate().map(slot).collect();
+        Ok(())
+    }
+
+    fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        if self.failure.is_some() {
+            return Ok(());
+        }
+        self.count += 1;
+        let encode = |out: &mut Vec<u8>| {
+            out.push(b'D');
+            sized(out, 4, |out| {
+                out.extend((cells.len() as u16).to_be_bytes());
+                for (slot, &cell) in self.slots.iter_mut().zip(cells) {
+                    if let Err(failure) = slot.write(cell, out) {
+                        self.failure = Some(failure);
+                    }
+                }
+            });
+        };
+        self.spool.append(encode).map_err(spool_failed)
+    }
+}
+
+/// Writes what `body` writes, after its length plus `extra`.
+fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
+    out.extend([0; 4]);
+    let start = out.len();
+    body(out);
+    let length = (out.len() - start + extra) as u32;
+    out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+}
+
+impl Slot {
+    fn write(&mut self, value: ValueRef, out: &mut Vec<u8>) -> Result<()> {
+        let Some(own) = Type::of_value(value) else {
+            out.extend((-1i32).to_be_bytes());
+            return Ok(());
+        };
+        let mut kind = *self.field.kind.get_or_insert(own);
+        self.large |= matches!(value, ValueRef::Integer(it) if it.unsigned_abs() > EXACT_IN_REAL);
+        let value = match fit(value, kind) {
+            Some(value) => value,
+            None if self.open => {
+                let reals = (kind, own, self.large) == (Type::Int, Type::Float, false);
+                kind = if reals { Type::Float } else { Type::Text };
+                self.field.kind = Some(kind);
+                value
+            }
+            None => return Err(self.mismatch(kind, own)),
+        };
+        sized(out, 0, |out| encode(value, kind, self.binary, out));
+        Ok(())
+    }
+
+    fn mismatch(&self, kind: Type, own: Type) -> Error {
+        let (name, kind, own) = (&self.field.name, kind.name(), own.name());
+        let message = format!(
+            "column \"{name}\" is sent as {kind}, but holds a {own} value that does not fit: \
+             CAST it to the type that you want"
+        );
+        Error::new(state::TYPE_MISMATCH, message)
+    }
+}
+
+/// `value` in the form that `kind` encodes, if nothing is lost that way.
+fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
+    match (kind, value) {
+        (Type::Bool, ValueRef::Integer(0 | 1))
+        | (Type::Int, ValueRef::Integer(_))
+        | (Type::Float, ValueRef::Real(_))
+        | (Type::Bytes, ValueRef::Blob(_))
+        | (Type::Json, ValueRef::Text(_) | ValueRef::Integer(_) | ValueRef::Real(_))
+        | (Type::Text, _) => Some(value),
+        (Type::Float, ValueRef::Integer(it)) if it.unsigned_abs() <= EXACT_IN_REAL => {
+            Some(ValueRef::Real(it as f64))
+        }
+        (Type::Bytes, ValueRef::Text(text)) => Some(ValueRef::Blob(text.as_bytes())),
+        _ => None,
+    }
+}
+
+fn encode(value: ValueRef, kind: Type, binary: bool, out: &mut Vec<u8>) {
+    const HEX: &[u8; 16] = b"0123456789abcdef";
+    match (value, kind, binary) {
+        (ValueRef::Null, ..) => {}
+        (ValueRef::Text(text), ..) => out.extend(text.as_bytes()),
+        (ValueRef::Integer(it), Type::Bool, true) => out.push(it as u8),
+        (ValueRef::Integer(it), Type::Bool, false) => out.push(if it == 0 { b'f' } else { b't' }),
+        (ValueRef::Integer(it), Type::Int, true) => out.extend(it.to_be_bytes()),
+        (ValueRef::Integer(it), ..) => drop(write!(out, "{it}")),
+        (ValueRef::Real(it), Type::Float, true) => out.extend(it.to_be_bytes()),
+        (ValueRef::Real(f64::INFINITY), ..) => out.extend(b"Infinity"),
+        (ValueRef::Real(f64::NEG_INFINITY), ..) => out.extend(b"-Infinity"),
+        (ValueRef::Real(it), ..) => drop(write!(out, "{it:?}")),
+        (ValueRef::Blob(bytes), Type::Bytes, true) => out.extend(bytes),
+        (ValueRef::Blob(bytes), ..) => {
+            out.extend(b"\\x");
+            let digits = |&it: &u8| [HEX[usize::from(it >> 4)], HEX[usize::from(it & 15)]];
+            out.extend(bytes.iter().flat_map(digits));
+        }
+    }
+}

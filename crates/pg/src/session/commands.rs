@@ -1,0 +1,189 @@
+//! Carries out a statement of any kind, and those that concern only the session in full.
+
+use meshrow_api::Value;
+use meshrow_node::Role;
+
+use super::{Outcome, Session, Tag};
+use crate::catalog::{self, Context};
+use crate::error::{Error, Result, fail, state};
+use crate::prepared::Prepared;
+use crate::rows::{Layout, RowWriter};
+use crate::settings::TOKEN;
+use crate::sql::{Argument, Command};
+
+impl Session {
+    /// `last` says that no other statement follows before the client waits.
+    pub(super) async fn execute(
+        &mut self,
+        prepared: &Prepared,
+        values: Vec<Value>,
+        layout: Layout,
+        last: bool,
+    ) -> Result<Outcome> {
+        match &prepared.command {
+            Command::Read { locking } => self.read(prepared, values, layout, *locking).await,
+            // The rarer paths are boxed, so that every session need not have room for them.
+            Command::Write(_) => Box::pin(self.write(prepared, values, layout, last)).await,
+            _ => Box::pin(self.command(prepared, values, layout, last)).await,
+        }
+    }
+
+    async fn command(
+        &mut self,
+        prepared: &Prepared,
+        values: Vec<Value>,
+        layout: Layout,
+        last: bool,
+    ) -> Result<Outcome> {
+        let text = |argument: &Argument| match argument {
+            Argument::Text(text) => Ok(text.clone()),
+            Argument::Parameter(at) => match values.get(*at) {
+                None | Some(Value::Null) => fail!(BAD_SETTING, "${} has no value", at + 1),
+                Some(value) => Ok(value.to_string()),
+            },
+        };
+        let tag = match &prepared.command {
+            Command::Empty | Command::Read { .. } | Command::Write(_) => {
+                return Ok(Outcome::default());
+            }
+            Command::Ddl(tag) => self.change_schema(&prepared.sql, last).await.map(|()| &**tag)?,
+            Command::Catalog => return self.read_catalog(prepared, values, layout).await,
+            Command::Show { name, column } => {
+                return self.one_value(column, self.show(&text(name)?)?, layout);
+            }
+            Command::SetConfig { name, value, local } => {
+                self.set(&text(name)?, Some(&text(value)?), *local, last).await?;
+                return self.one_value("set_config", text(value)?, layout);
+            }
+            Command::Set { name, value, local } => {
+                self.set(name, value.as_deref(), *local, last).await?;
+                if value.is_some() { "SET" } else { "RESET" }
+            }
+            Command::Commit => self.commit_or_roll_back().await?,
+            other => self.control(other)?,
+        };
+        Ok(Outcome::done(tag))
+    }
+
+    /// Runs a command that waits for nothing, and gives its tag.
+    fn control(&mut self, command: &Command) -> Result<&'static str> {
+        Ok(match command {
+            Command::Begin(modes) => {
+                if std::mem::replace(&mut self.begin().explicit, true) {
+                    self.warn(
+                        state::ACTIVE_TRANSACTION,
+                        "there is already a transaction in progress",
+                    )?;
+                }
+                self.begin().set_modes(*modes).map(|()| "BEGIN")?
+            }
+            Command::SetTransaction(modes) => self.begin().set_modes(*modes).map(|()| "SET")?,
+            Command::SetDefaultTransaction(modes) => {
+                self.change_settings(false, |settings| {
+                    settings.isolation = modes.isolation.unwrap_or(settings.isolation);
+                    settings.read_only = modes.read_only.unwrap_or(settings.read_only);
+                    Ok(())
+                })?;
+                "SET"
+            }
+            Command::Rollback => {
+                self.warn_unless_in_block()?;
+                self.roll_back();
+                "ROLLBACK"
+            }
+            Command::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
+            Command::Release(name) => self.block()?.release(name).map(|()| "RELEASE")?,
+            Command::RollbackTo(name) => {
+                self.settings = self.block()?.roll_back_to(name)?;
+                "ROLLBACK"
+            }
+            Command::Deallocate(name) => {
+                self.extended.deallocate(name.as_deref())?;
+                if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
+            }
+            Command::ResetAll => self.reset_settings().map(|()| "RESET")?,
+            Command::DiscardAll => {
+                self.extended.deallocate(None)?;
+                self.token.clear();
+                self.reset_settings().map(|()| "DISCARD ALL")?
+            }
+            Command::Nothing(tag) => tag,
+            other => return Err(Error::new("XX000", format!("{other:?} was not carried out"))),
+        })
+    }
+
+    pub(super) fn warn(&mut self, state: &'static str, message: &str) -> Result<()> {
+        self.link.wire.send_notice("WARNING", &Error::new(state, message))
+    }
+
+    fn show(&self, name: &str) -> Result<String> {
+        if name.eq_ignore_ascii_case(TOKEN) {
+            Ok(self.token.clone())
+        } else if name.eq_ignore_ascii_case("transaction_isolation") {
+            Ok(self.isolation().name().to_owned())
+        } else if name.eq_ignore_ascii_case("transaction_read_only") {
+            Ok(if self.check_may(Role::Write).is_ok() { "off" } else { "on" }.to_owned())
+        } else {
+            self.settings.get(name)
+        }
+    }
+
+    async fn set(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+        last: bool,
+    ) -> Result<()> {
+        let value = value.map_or_else(|| self.initial.get(name), |value| Ok(value.to_owned()))?;
+        let mut changed = self.settings.clone();
+        changed.set(name, &value)?;
+        if changed.after != self.settings.after {
+            // Reads never go backwards, so waiting once is enough.
+            self.link.attend(self.server.node.wait_for(&changed.after, changed.timeout)).await?;
+        }
+        if local && last && self.transaction.is_none() {
+            return self
+                .warn(state::NO_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
+        }
+        self.change_settings(local, |settings| settings.set(name, &value))
+    }
+
+    fn reset_settings(&mut self) -> Result<()> {
+        let initial = self.initial.clone();
+        self.change_settings(false, |settings| {
+            settings.clone_from(&initial);
+            Ok(())
+        })
+    }
+
+    fn one_value(&self, column: &str, value: String, layout: Layout) -> Result<Outcome> {
+        let writer = RowWriter::new(layout, self.server.node.spool());
+        Ok(Outcome { rows: writer.write_all(&[column], &[vec![value.into()]])?, tag: Tag::Select })
+    }
+
+    async fn read_catalog(
+        &mut self,
+        prepared: &Prepared,
+        values: Vec<Value>,
+        layout: Layout,
+    ) -> Result<Outcome> {
+        let (schema, sql) = (self.schema().await?, prepared.sql.clone());
+        let context = Context { settings: self.settings.clone(), pid: self.link.seat.pid };
+        let read =
+            self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {
+                let mut writer = RowWriter::new(layout, readers.spool());
+                catalog::query(
+                    &schema.catalog,
+                    context,
+                    &sql,
+                    &values,
+                    deadline,
+                    cancel,
+                    &mut writer,
+                )?;
+                Ok(writer)
+            });
+        Ok(Outcome { rows: self.link.attend(read).await?.finish()?, tag: Tag::Select })
+    }
+}

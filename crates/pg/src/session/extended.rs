@@ -1,0 +1,272 @@
+//! The extended query protocol: `Parse`, `Bind`, `Describe`, `Execute` and `Close`.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use meshrow_api::Value;
+use meshrow_schema::lexer::{self, tokenize};
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, PortalSuspended,
+};
+
+use super::{Outcome, Session, unhurried};
+use crate::error::{Error, Result, fail, state};
+use crate::prepared::Prepared;
+use crate::rows::{Layout, is_binary, result_changed};
+use crate::schema::QUICK_SQL_BYTES;
+use crate::types::Field;
+
+const MAX_STATEMENTS: usize = 10_000;
+const MAX_PORTALS: usize = 100;
+/// Drivers that use no named statements parse the same texts again and again.
+const RECENT_TEXTS: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Extended {
+    /// The unnamed statement and portal are called "".
+    statements: HashMap<String, Statement>,
+    portals: HashMap<String, Portal>,
+    recent: HashMap<Arc<Source>, Arc<Prepared>>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct Source {
+    text: String,
+    types: Vec<u32>,
+}
+
+struct Statement {
+    source: Arc<Source>,
+    prepared: Arc<Prepared>,
+    /// The client has asked for its types, and relies on them.
+    announced: bool,
+}
+
+struct Portal {
+    prepared: Arc<Prepared>,
+    values: Vec<Value>,
+    layout: Layout,
+    /// Its description goes out with its rows.
+    owes_description: bool,
+    /// What is left to send, once it has run.
+    outcome: Option<Outcome>,
+}
+
+impl Extended {
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+
+    /// Forgets one statement, or all.
+    pub fn deallocate(&mut self, name: Option<&str>) -> Result<()> {
+        match name {
+            None => self.statements.clear(),
+            Some(name) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
+        }
+        Ok(())
+    }
+
+    fn statement(&mut self, name: &str) -> Result<&mut Statement> {
+        self.statements.get_mut(name).ok_or_else(|| no_statement(name))
+    }
+}
+
+fn no_statement(name: &str) -> Error {
+    Error::new(state::NO_STATEMENT, format!("prepared statement \"{name}\" does not exist"))
+}
+
+fn no_portal(name: &str) -> Error {
+    Error::new(state::NO_PORTAL, format!("portal \"{name}\" does not exist"))
+}
+
+fn check_formats(formats: &[i16], count: usize, what: &str) -> Result<()> {
+    if formats.len() > 1 && formats.len() != count || formats.iter().any(|&it| it != 0 && it != 1) {
+        fail!(PROTOCOL_VIOLATION, "the format codes {formats:?} do not fit {count} {what}");
+    }
+    Ok(())
+}
+
+impl Session {
+    pub(super) async fn extended_request(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Parse(parse) => self.parse(parse).await,
+            Request::Bind(bind) => self.bind(bind).await,
+            Request::Describe(it) if it.target_type == b'S' => {
+                self.describe_statement(&it.name.unwrap_or_default()).await
+            }
+            Request::Describe(it) => self.describe_portal(&it.name.unwrap_or_default()).await,
+            Request::Execute(execute) => self.execute_portal(execute).await,
+            Request::Close(close) => {
+                let name = close.name.unwrap_or_default();
+                match close.target_type {
+                    b'S' => drop(self.extended.statements.remove(&name)),
+                    _ => drop(self.extended.portals.remove(&name)),
+                }
+                self.link.wire.send(CloseComplete::new())
+            }
+            // A client may send these behind a COPY before it hears the refusal.
+            Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
+            _ => Err(Error::fatal(state::PROTOCOL_VIOLATION, "unexpected message")),
+        }
+    }
+
+    async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if self.extended.statements.contains_key(&name) && !name.is_empty() {
+            fail!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists");
+        }
+        self.extended.statements.remove(&name);
+        if self.extended.statements.len() >= MAX_STATEMENTS {
+            fail!(TOO_LARGE, "a session is limited to {MAX_STATEMENTS} prepared statements");
+        }
+        let source = Arc::new(Source { text: parse.query, types: parse.type_oids });
+        let prepared = self.prepare(&source).await?;
+        self.extended.statements.insert(name, Statement { source, prepared, announced: false });
+        self.link.wire.send(ParseComplete::new())
+    }
+
+    async fn prepare(&mut self, source: &Arc<Source>) -> Result<Arc<Prepared>> {
+        let id = self.schema_id().await?;
+        if let Some(known) = self.extended.recent.get(source).filter(|it| it.schema == id) {
+            return Ok(known.clone());
+        }
+        let (schema, Source { text, types }) = (self.schema().await?, &**source);
+        let prepared = Arc::new(unhurried(text, || {
+            let tokens = tokenize(text);
+            let mut statements = lexer::statements(&tokens);
+            let statement = statements.next().unwrap_or_default();
+            if statements.next().is_some() {
+                fail!(SYNTAX, "cannot insert multiple commands into a prepared statement");
+            }
+            let prepared = Prepared::parse(text, statement, &schema)?;
+            self.check_not_failed(&prepared.command)?;
+            prepared.describe(statement, types, &schema)
+        })?);
+        if self.extended.recent.len() >= RECENT_TEXTS {
+            self.extended.recent.clear();
+        }
+        if text.len() <= QUICK_SQL_BYTES {
+            self.extended.recent.insert(source.clone(), prepared.clone());
+        }
+        Ok(prepared)
+    }
+
+    async fn schema_id(&mut self) -> Result<u64> {
+        match self.transaction.as_ref().and_then(|transaction| transaction.schema()) {
+            Some(own) => Ok(own.id),
+            None => Ok(self.live_schema().await?.id),
+        }
+    }
+
+    /// A named statement, prepared again if the schema has changed under it.
+    async fn current_statement(&mut self, name: &str) -> Result<&mut Statement> {
+        let id = self.schema_id().await?;
+        let statement = self.extended.statement(name)?;
+        if statement.prepared.schema != id {
+            let source = statement.source.clone();
+            let new = self.prepare(&source).await?;
+            let statement = self.extended.statement(name)?;
+            let old = &statement.prepared;
+            if statement.announced && (old.fields != new.fields || old.parameters != new.parameters)
+            {
+                return Err(result_changed());
+            }
+            statement.prepared = new;
+        }
+        self.extended.statement(name)
+    }
+
+    async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let statement = self.current_statement(&bind.statement_name.unwrap_or_default()).await?;
+        let (prepared, announced) = (statement.prepared.clone(), statement.announced);
+        let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
+        if given != wanted {
+            fail!(PROTOCOL_VIOLATION, "the statement takes {wanted} parameters, and got {given}");
+        }
+        let (formats, results) = (bind.parameter_format_codes, bind.result_column_format_codes);
+        check_formats(&formats, given, "parameters")?;
+        check_formats(&results, prepared.fields.as_deref().map_or(0, <[_]>::len), "columns")?;
+        let decode = |at: usize| match &bind.parameters[at] {
+            None => Ok(Value::Null),
+            Some(bytes) => prepared.parameters[at]
+                .decode(bytes, is_binary(&formats, at), announced)
+                .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
+        };
+        let values = (0..prepared.bound).map(decode).collect::<Result<_>>()?;
+        let name = bind.portal_name.unwrap_or_default();
+        if self.extended.portals.len() >= MAX_PORTALS && !name.is_empty() {
+            fail!(TOO_LARGE, "a session is limited to {MAX_PORTALS} open portals");
+        }
+        let layout = Layout { expected: prepared.fields.clone(), announced, formats: results };
+        let portal = Portal { prepared, values, layout, owes_description: false, outcome: None };
+        self.extended.portals.insert(name, portal);
+        self.link.wire.send(BindComplete::new())
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let statement = self.current_statement(name).await?;
+        statement.announced = true;
+        let prepared = statement.prepared.clone();
+        let types = prepared.parameters.iter().map(|parameter| parameter.oid()).collect();
+        self.link.wire.send(ParameterDescription::new(types))?;
+        self.send_description(prepared.fields.as_deref().unwrap_or_default(), &[])
+    }
+
+    /// If the portal runs next, its values can decide its types.
+    async fn describe_portal(&mut self, name: &str) -> Result<()> {
+        let portal = self.extended.portals.get_mut(name).ok_or_else(|| no_portal(name))?;
+        portal.owes_description = matches!(
+            self.link.wire.peek().await?,
+            Request::Execute(next) if next.name.as_deref().unwrap_or_default() == name
+        );
+        if portal.owes_description {
+            return Ok(());
+        }
+        portal.layout.announced = true;
+        let fields = match &portal.outcome {
+            Some(outcome) => outcome.rows.fields.clone(),
+            None => portal.layout.expected.as_deref().unwrap_or_default().to_vec(),
+        };
+        let formats = portal.layout.formats.clone();
+        self.send_description(&fields, &formats)
+    }
+
+    fn send_description(&mut self, fields: &[Field], formats: &[i16]) -> Result<()> {
+        match fields {
+            [] => self.link.wire.send(NoData::new()),
+            _ => self.link.wire.send_fields(fields, formats),
+        }
+    }
+
+    async fn execute_portal(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.extended.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        self.check_not_failed(&portal.prepared.command)?;
+        let outcome = match &mut portal.outcome {
+            Some(outcome) => outcome,
+            None => {
+                let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
+                // A client that did not ask this time has the types from an earlier time.
+                let announced = portal.layout.announced || !portal.owes_description;
+                let layout = Layout { announced, ..portal.layout.clone() };
+                let values = std::mem::take(&mut portal.values);
+                let outcome = self.execute(&portal.prepared, values, layout, last).await?;
+                if last {
+                    self.end_implicit_transaction().await?;
+                }
+                portal.outcome.insert(outcome)
+            }
+        };
+        if std::mem::take(&mut portal.owes_description) {
+            self.send_description(&outcome.rows.fields, &portal.layout.formats)?;
+        }
+        let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
+        if !self.link.deliver(outcome, limit.unwrap_or(u64::MAX)).await? {
+            self.link.wire.send(PortalSuspended::new())?;
+        }
+        self.extended.portals.insert(name, portal);
+        Ok(())
+    }
+}

@@ -1,0 +1,331 @@
+//! One client's connection: the message loop, and the simple query protocol.
+
+mod blocks;
+mod commands;
+mod extended;
+mod statements;
+mod transaction;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use meshrow_node::Role;
+use meshrow_schema::lexer::{self, Token, tokenize};
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use tokio::task::block_in_place;
+
+use self::extended::Extended;
+use self::transaction::Transaction;
+use crate::Server;
+use crate::error::{Error, Result, state};
+use crate::prepared::Prepared;
+use crate::rows::{Layout, Rows};
+use crate::schema::{QUICK_SQL_BYTES, Schema};
+use crate::settings::Settings;
+use crate::sql::Command;
+use crate::startup::{Admitted, Seat};
+use crate::wire::Wire;
+
+pub(crate) struct Session {
+    server: Arc<Server>,
+    link: Link,
+    role: Role,
+    settings: Settings,
+    /// What `RESET` goes back to.
+    initial: Settings,
+    /// Of the last write that this session committed.
+    token: String,
+    transaction: Option<Box<Transaction>>,
+    /// The live schema when last looked at, with its decree's number.
+    live: Option<(u64, Arc<Schema>)>,
+    extended: Extended,
+}
+
+/// The ways in which the client is heard.
+struct Link {
+    wire: Wire,
+    seat: Seat,
+}
+
+/// What a statement gave.
+#[derive(Default)]
+struct Outcome {
+    rows: Rows,
+    tag: Tag,
+}
+
+/// The text of `CommandComplete`.
+#[derive(Default)]
+enum Tag {
+    /// There was no statement.
+    #[default]
+    Empty,
+    /// `SELECT`, and the number of rows sent.
+    Select,
+    Text(String),
+}
+
+impl Outcome {
+    fn done(tag: impl Into<String>) -> Self {
+        Self { rows: Rows::default(), tag: Tag::Text(tag.into()) }
+    }
+}
+
+impl Link {
+    /// Waits for `work`, and drops it if the client cancels it or goes away.
+    async fn attend<T, E: Into<Error>>(
+        &mut self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T> {
+        let cancelled = self.seat.signals.cancel.notified();
+        tokio::select! {
+            biased;
+            outcome = work => outcome.map_err(Into::into),
+            () = cancelled => Err(Error::cancelled()),
+            error = self.wire.hung_up() => Err(error),
+        }
+    }
+
+    /// Waits for the writer's `work` to its end, since only that tells whether it committed. A
+    /// cancel request sets `cancel`.
+    async fn attend_writer<T>(&self, cancel: &AtomicBool, work: impl Future<Output = T>) -> T {
+        let relay = async {
+            self.seat.signals.cancel.notified().await;
+            cancel.store(true, SeqCst);
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = relay => never,
+        }
+    }
+
+    /// Sends up to `limit` rows, and says whether that completed the statement.
+    async fn deliver(&mut self, outcome: &mut Outcome, limit: u64) -> Result<bool> {
+        let (messages, count) = outcome.rows.take(limit);
+        self.wire.send_encoded(&messages).await?;
+        match &outcome.tag {
+            _ if outcome.rows.count > 0 => return Ok(false),
+            Tag::Empty => self.wire.send(EmptyQueryResponse::new())?,
+            Tag::Select => self.wire.send(CommandComplete::new(format!("SELECT {count}")))?,
+            Tag::Text(text) => self.wire.send(CommandComplete::new(text.clone()))?,
+        }
+        Ok(true)
+    }
+
+    /// Sends a whole result of the simple protocol.
+    async fn answer(&mut self, mut outcome: Outcome) -> Result<()> {
+        if !outcome.rows.fields.is_empty() {
+            self.wire.send_fields(&outcome.rows.fields, &[])?;
+        }
+        self.deliver(&mut outcome, u64::MAX).await.map(drop)
+    }
+}
+
+impl Session {
+    pub fn new(server: Arc<Server>, client: Admitted) -> Self {
+        let Admitted { wire, settings, role, seat } = client;
+        Self {
+            server,
+            link: Link { wire, seat },
+            role,
+            initial: settings.clone(),
+            settings,
+            token: String::new(),
+            transaction: None,
+            live: None,
+            extended: Extended::default(),
+        }
+    }
+
+    /// Serves the client until it leaves or the node stops. An open transaction is then forgotten.
+    pub async fn run(mut self) {
+        let Err(error) = self.converse().await else { return };
+        if error.state != state::CONNECTION_FAILURE && self.link.wire.send_error(&error).is_ok() {
+            let _ = self.link.wire.flush().await;
+        }
+    }
+
+    async fn converse(&mut self) -> Result<()> {
+        // After an error in the extended protocol, all is ignored up to the next Sync.
+        let mut skipping = false;
+        loop {
+            let request = self.receive().await?;
+            let ends_exchange = matches!(request, Request::Sync(_) | Request::Query(_));
+            let outcome = match request {
+                Request::Terminate(_) => return Ok(()),
+                Request::Sync(_) => self.end_implicit_transaction().await,
+                Request::Flush(_) => self.link.wire.flush().await,
+                _ if skipping => continue,
+                Request::Query(query) => self.query(&query.query).await,
+                other => self.extended_request(other).await,
+            };
+            if let Err(error) = outcome {
+                if error.fatal {
+                    return Err(error);
+                }
+                self.fail_transaction();
+                self.link.wire.send_error(&error)?;
+                self.link.wire.flush().await?;
+                skipping = true;
+            }
+            if ends_exchange {
+                skipping = false;
+                self.send_ready().await?;
+            }
+            self.link.wire.make_room().await?;
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Request> {
+        let Link { wire, seat } = &mut self.link;
+        let stopping = || Error::fatal(state::SHUTDOWN, "this node is shutting down");
+        if seat.signals.closing.load(SeqCst) {
+            return Err(stopping());
+        }
+        tokio::select! {
+            biased;
+            request = wire.receive() => request,
+            () = seat.signals.close.notified() => Err(stopping()),
+        }
+    }
+
+    async fn send_ready(&mut self) -> Result<()> {
+        let status = match &self.transaction {
+            None => TransactionStatus::Idle,
+            Some(transaction) if transaction.failed => TransactionStatus::Error,
+            Some(_) => TransactionStatus::Transaction,
+        };
+        if self.transaction.is_none() {
+            self.extended.close_portals();
+        }
+        self.link.wire.send(ReadyForQuery::new(status))?;
+        self.link.wire.flush().await
+    }
+
+    /// The schema as this session sees it, with its own uncommitted changes.
+    async fn schema(&mut self) -> Result<Arc<Schema>> {
+        match self.transaction.as_deref().and_then(Transaction::schema) {
+            Some(own) => Ok(own.clone()),
+            None => self.live_schema().await.cloned(),
+        }
+    }
+
+    async fn live_schema(&mut self) -> Result<&Arc<Schema>> {
+        let Server { node, schemas, .. } = &*self.server;
+        let number = node.schema_number();
+        let current = match self.live.take().filter(|(loaded, _)| *loaded == number) {
+            Some(current) => current,
+            None => (number, schemas.live(node, number).await?),
+        };
+        Ok(&self.live.insert(current).1)
+    }
+
+    /// Runs the statements of one `Query` message. Outside `BEGIN`, they are one transaction.
+    async fn query(&mut self, text: &str) -> Result<()> {
+        let tokens = unhurried(text, || tokenize(text));
+        let statements: Vec<_> = lexer::statements(&tokens).collect();
+        if statements.is_empty() {
+            return self.link.answer(Outcome::default()).await;
+        }
+        let (mut at, mut searched) = (0, 0);
+        while let Some(&statement) = statements.get(at) {
+            let schema = self.schema().await?;
+            let mut prepared = Prepared::parse(text, statement, &schema)?;
+            if matches!(prepared.command, Command::Write(_)) && at >= searched {
+                let run = statements[at..].iter().take_while(|it| is_write(it, &schema)).count();
+                searched = at + run;
+                if let Some(ending) = self.commits_after(statements.get(searched), &schema) {
+                    self.finish_with(text, &statements[at..searched], &schema, ending == 1).await?;
+                    at = searched + ending;
+                    continue;
+                }
+            }
+            self.check_not_failed(&prepared.command)?;
+            if self.needs_description(&prepared.command) {
+                prepared = unhurried(text, || prepared.describe(statement, &[], &schema))?;
+            }
+            at += 1;
+            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
+            let last = at == statements.len();
+            let outcome = self.execute(&prepared, Vec::new(), layout, last).await?;
+            if last {
+                // Success is not reported before the commit, which can fail.
+                self.end_implicit_transaction().await?;
+            }
+            self.link.answer(outcome).await?;
+        }
+        Ok(())
+    }
+
+    /// A plain read can run as it is, unless the transaction has changes that it might see.
+    fn needs_description(&self, command: &Command) -> bool {
+        match command {
+            Command::Write(_) => true,
+            Command::Read { .. } => {
+                self.transaction.as_deref().is_some_and(Transaction::has_changes)
+            }
+            _ => false,
+        }
+    }
+
+    /// If the transaction commits right before `next` or with it: how many statements say so.
+    fn commits_after(&self, next: Option<&&[Token]>, schema: &Schema) -> Option<usize> {
+        let transaction = self.transaction.as_deref();
+        let explicit = transaction.is_some_and(|transaction| transaction.explicit);
+        match next.map(|next| Command::parse(next, &schema.catalog)) {
+            _ if !transaction.is_none_or(Transaction::is_plain) => None,
+            None if !explicit => Some(0),
+            Some(Ok(Command::Commit)) if explicit => Some(1),
+            _ => None,
+        }
+    }
+
+    /// Commits with these writes as the last statements. The client awaits none of their results
+    /// singly, so they need no rehearsal.
+    async fn finish_with(
+        &mut self,
+        text: &str,
+        writes: &[&[Token<'_>]],
+        schema: &Schema,
+        explicit: bool,
+    ) -> Result<()> {
+        let prepare = |&tokens: &&[Token]| {
+            let prepared = Prepared::parse(text, tokens, schema)?;
+            match tokens.iter().any(|token| token.is("RETURNING")) {
+                true => prepared.describe(tokens, &[], schema),
+                false => Ok(prepared),
+            }
+        };
+        let writes = unhurried(text, || writes.iter().map(prepare).collect::<Result<Vec<_>>>())?;
+        let lines = writes.iter().map(|it| self.line(it, Vec::new())).collect();
+        self.check_may(Role::Write)?;
+        let results = self.commit(lines).await.inspect_err(|error| {
+            // As if a statement had failed, and so the COMMIT had been skipped.
+            if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {
+                self.begin().explicit = true;
+            }
+        })?;
+        for (prepared, result) in writes.iter().zip(&results) {
+            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
+            let outcome = self.outcome(prepared, result, layout)?;
+            self.link.answer(outcome).await?;
+        }
+        if explicit {
+            self.link.answer(Outcome::done("COMMIT")).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_write(tokens: &[Token], schema: &Schema) -> bool {
+    matches!(Command::parse(tokens, &schema.catalog), Ok(Command::Write(_)))
+}
+
+/// Runs `work` on `text`. If that is long, other sessions first move to another thread.
+fn unhurried<T>(text: &str, work: impl FnOnce() -> T) -> T {
+    if text.len() > QUICK_SQL_BYTES { block_in_place(work) } else { work() }
+}

@@ -1,0 +1,197 @@
+//! What `SET` and `SHOW` reach.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use meshrow_core::ids::Stamp;
+use meshrow_node::Config;
+
+use crate::error::{Error, Result, fail, state};
+use crate::types::parse_bool;
+
+/// The oldest version whose clients' catalog queries are all answered.
+pub(crate) const SERVER_VERSION: &str = "14.0";
+pub(crate) const TOKEN: &str = "meshrow.token";
+
+/// Facts about the server. Setting one is fine only to the value that it has.
+const FIXED: &[(&str, &str)] = &[
+    ("server_version", SERVER_VERSION),
+    ("server_version_num", "140000"),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("bytea_output", "hex"),
+    ("in_hot_standby", "off"),
+    ("is_superuser", "off"),
+    ("max_identifier_length", "63"),
+];
+
+/// Drivers set these unasked. They are kept and shown, and nothing here depends on them.
+const INERT: &[(&str, &str)] = &[
+    ("application_name", ""),
+    ("client_min_messages", "notice"),
+    ("DateStyle", "ISO, MDY"),
+    ("extra_float_digits", "1"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("IntervalStyle", "postgres"),
+    ("jit", "off"),
+    ("lock_timeout", "0"),
+    ("search_path", "public"),
+    ("synchronous_commit", "on"),
+    ("TimeZone", "UTC"),
+];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Isolation {
+    #[default]
+    ReadCommitted,
+    Serializable,
+}
+
+impl Isolation {
+    /// Each level is given as itself or as a stricter one.
+    pub fn named(name: &str) -> Option<Self> {
+        match name.to_ascii_lowercase().as_str() {
+            "read uncommitted" | "read committed" => Some(Self::ReadCommitted),
+            "repeatable read" | "serializable" => Some(Self::Serializable),
+            _ => None,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::ReadCommitted => "read committed",
+            Self::Serializable => "serializable",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Settings {
+    pub strict: bool,
+    pub other_region: bool,
+    /// Writes that the session has waited for.
+    pub after: Vec<Stamp>,
+    pub timeout: Option<Duration>,
+    pub isolation: Isolation,
+    pub read_only: bool,
+    pub user: String,
+    pub database: String,
+    inert: BTreeMap<&'static str, String>,
+}
+
+impl Settings {
+    /// The node's defaults, then the start-up message's parameters and its `-c name=value` options.
+    pub fn at_startup(node: &Config, parameters: &BTreeMap<String, String>) -> Result<Self> {
+        let user = parameters.get("user").cloned().unwrap_or_default();
+        let database = parameters.get("database").unwrap_or(&user).clone();
+        let mut settings = Self { strict: node.strict, user, database, ..Self::default() };
+        for (name, value) in parameters {
+            match name.as_str() {
+                "user" | "database" => {}
+                "options" => settings.set_options(value)?,
+                _ if name.starts_with("_pq_.") => {}
+                _ => settings.set(name, value)?,
+            }
+        }
+        Ok(settings)
+    }
+
+    fn set_options(&mut self, options: &str) -> Result<()> {
+        let options = options.replace("\\ ", "\0");
+        for option in options.split_whitespace().filter(|&option| option != "-c") {
+            let setting = option.strip_prefix("-c").or_else(|| option.strip_prefix("--"));
+            let Some((name, value)) = setting.unwrap_or(option).split_once('=') else {
+                fail!(BAD_SETTING, "the option {option} should look like -c name=value");
+            };
+            self.set(&name.replace('-', "_"), &value.replace('\0', " "))?;
+        }
+        Ok(())
+    }
+
+    /// What a client is told without asking.
+    pub fn reported(&self) -> HashMap<String, String> {
+        let fixed = FIXED.iter().map(|(name, _)| *name);
+        let others = ["application_name", "DateStyle", "IntervalStyle", "TimeZone"];
+        let names = fixed.chain(others).chain(["default_transaction_read_only"]);
+        names.filter_map(|name| Some((name.to_owned(), self.get(name).ok()?))).collect()
+    }
+
+    pub fn get(&self, name: &str) -> Result<String> {
+        let on = |flag: bool| if flag { "on" } else { "off" }.to_owned();
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "meshrow.strict" => on(self.strict),
+            "meshrow.other_region" => on(self.other_region),
+            "meshrow.after" => {
+                self.after.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+            }
+            "statement_timeout" => {
+                self.timeout.map_or("0".to_owned(), |limit| format!("{}ms", limit.as_millis()))
+            }
+            "default_transaction_isolation" => self.isolation.name().to_owned(),
+            "default_transaction_read_only" => on(self.read_only),
+            _ => {
+                let (name, default) =
+                    find(FIXED, name).or(find(INERT, name)).ok_or(unknown(name))?;
+                self.inert.get(name).map_or(default, String::as_str).to_owned()
+            }
+        })
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let invalid =
+            || Error::new(state::BAD_SETTING, format!("invalid value for \"{name}\": \"{value}\""));
+        let flag = || parse_bool(value).ok_or_else(invalid);
+        match name.to_ascii_lowercase().as_str() {
+            "meshrow.strict" => self.strict = flag()?,
+            "meshrow.other_region" => self.other_region = flag()?,
+            "meshrow.after" => {
+                let tokens = value.split(',').map(str::trim).filter(|token| !token.is_empty());
+                self.after =
+                    tokens.map(str::parse).collect::<Result<_, _>>().map_err(|_| invalid())?;
+            }
+            "statement_timeout" => {
+                self.timeout =
+                    Some(duration(value).ok_or_else(invalid)?).filter(|it| !it.is_zero());
+            }
+            "default_transaction_isolation" => {
+                self.isolation = Isolation::named(value).ok_or_else(invalid)?;
+            }
+            "default_transaction_read_only" => self.read_only = flag()?,
+            "client_encoding" if passes_as_utf8(value) => {}
+            TOKEN => fail!(BAD_SETTING, "{TOKEN} can only be shown: set meshrow.after to wait"),
+            _ => match (find(FIXED, name), find(INERT, name)) {
+                (Some((_, fixed)), _) if fixed.eq_ignore_ascii_case(value) => {}
+                (Some((name, fixed)), _) => fail!(BAD_SETTING, "{name} can only be {fixed}"),
+                (_, Some((name, _))) => drop(self.inert.insert(name, value.to_owned())),
+                (None, None) => return Err(unknown(name)),
+            },
+        }
+        Ok(())
+    }
+}
+
+type Entry = (&'static str, &'static str);
+
+fn find(table: &[Entry], name: &str) -> Option<Entry> {
+    table.iter().copied().find(|(known, _)| known.eq_ignore_ascii_case(name))
+}
+
+fn unknown(name: &str) -> Error {
+    Error::new(state::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+/// `SQL_ASCII` asks for no conversion.
+fn passes_as_utf8(encoding: &str) -> bool {
+    let name = encoding.replace(['-', '_', '\''], "").to_ascii_uppercase();
+    ["UTF8", "UNICODE", "SQLASCII"].contains(&name.as_str())
+}
+
+/// Milliseconds, unless a unit follows.
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let units = [("", 1e-3), ("us", 1e-6), ("ms", 1e-3), ("s", 1.0), ("min", 60.0), ("h", 3600.0)];
+    let (_, seconds) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
+    Duration::try_from_secs_f64(number.trim().parse::<f64>().ok()? * seconds).ok()
+}

@@ -1,0 +1,268 @@
+//! Sorts statements: SQLite's, which run on the node, and PostgreSQL's, which run on the session.
+
+use meshrow_schema::Catalog;
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
+
+use super::dialect::{parameter_number, without_locking};
+use crate::catalog;
+use crate::error::{Error, Result, fail, state};
+use crate::settings::Isolation;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Command {
+    Empty,
+    /// `locking` is for `FOR UPDATE` and `FOR SHARE`.
+    Read {
+        locking: bool,
+    },
+    /// With the start of its tag.
+    Write(&'static str),
+    /// With its tag.
+    Ddl(String),
+    /// A read of PostgreSQL's catalog.
+    Catalog,
+    Begin(Modes),
+    SetTransaction(Modes),
+    SetDefaultTransaction(Modes),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// Without a value, it restores the default.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    SetConfig {
+        name: Argument,
+        value: Argument,
+        local: bool,
+    },
+    ResetAll,
+    Show {
+        name: Argument,
+        column: String,
+    },
+    /// Without a name, all statements.
+    Deallocate(Option<String>),
+    DiscardAll,
+    /// Pools send these to clear what a session here never has. With its tag.
+    Nothing(&'static str),
+}
+
+/// Text that is written out, or the index of the parameter that will give it.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Argument {
+    Text(String),
+    Parameter(usize),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Modes {
+    pub isolation: Option<Isolation>,
+    pub read_only: Option<bool>,
+}
+
+impl Command {
+    pub fn parse(tokens: &[Token], schema: &Catalog) -> Result<Self> {
+        let Some((first, rest)) = tokens.split_first() else { return Ok(Self::Empty) };
+        let verb = match first.is("WITH") {
+            true => main_verb(rest).unwrap_or(first),
+            false => first,
+        };
+        Ok(match verb.text.to_ascii_uppercase().as_str() {
+            "SELECT" => select(tokens, schema),
+            "INSERT" | "REPLACE" => Self::Write("INSERT 0"),
+            "UPDATE" => Self::Write("UPDATE"),
+            "DELETE" => Self::Write("DELETE"),
+            verb @ ("CREATE" | "ALTER" | "DROP") => {
+                let object = rest.first().map(|it| it.text.to_ascii_uppercase());
+                Self::Ddl(format!("{verb} {}", object.unwrap_or_default()))
+            }
+            "BEGIN" | "START" => Self::Begin(modes(rest)?),
+            "COMMIT" | "END" => end(without_noise(rest)).map(|()| Self::Commit)?,
+            "ROLLBACK" | "ABORT" => match without_noise(rest) {
+                [to, target @ ..] if to.is("TO") => Self::RollbackTo(savepoint(target)?),
+                other => end(other).map(|()| Self::Rollback)?,
+            },
+            "SAVEPOINT" => Self::Savepoint(savepoint(rest)?),
+            "RELEASE" => Self::Release(savepoint(rest)?),
+            "SET" => set(rest)?,
+            "RESET" if starts_with(rest, &["ALL"]) => Self::ResetAll,
+            "RESET" => Self::Set { name: setting(rest), value: None, local: false },
+            "SHOW" => Self::Show { name: Argument::Text(setting(rest)), column: setting(rest) },
+            "DEALLOCATE" => Self::Deallocate(rest.last().filter(|it| !it.is("ALL")).map(name)),
+            "DISCARD" if starts_with(rest, &["ALL"]) => Self::DiscardAll,
+            "UNLISTEN" => Self::Nothing("UNLISTEN"),
+            "CLOSE" if starts_with(rest, &["ALL"]) => Self::Nothing("CLOSE CURSOR ALL"),
+            "COPY" => fail!(NOT_SUPPORTED, "COPY is not supported: use INSERT or SELECT"),
+            "TRUNCATE" => fail!(NOT_SUPPORTED, "TRUNCATE is not supported: use DELETE"),
+            verb @ ("LISTEN" | "NOTIFY") => {
+                fail!(NOT_SUPPORTED, "{verb} is not supported: subscribe to a query over HTTP")
+            }
+            verb @ ("PREPARE" | "EXECUTE" | "DECLARE" | "FETCH") => fail!(
+                NOT_SUPPORTED,
+                "{verb} is not supported: use the driver's own prepared statements and portals"
+            ),
+            _ => Self::Read { locking: false },
+        })
+    }
+
+    /// The one column that a session's command returns.
+    pub fn column(&self) -> Option<&str> {
+        match self {
+            Self::Show { column, .. } => Some(column),
+            Self::SetConfig { .. } => Some("set_config"),
+            _ => None,
+        }
+    }
+
+    /// How many parameters a session's command takes.
+    pub fn parameter_count(&self) -> usize {
+        let needs = |argument: &Argument| match argument {
+            Argument::Text(_) => 0,
+            Argument::Parameter(index) => index + 1,
+        };
+        match self {
+            Self::Show { name, .. } => needs(name),
+            Self::SetConfig { name, value, .. } => needs(name).max(needs(value)),
+            _ => 0,
+        }
+    }
+
+    /// Whether it may run in a transaction that has failed.
+    pub fn ends_failure(&self) -> bool {
+        matches!(self, Self::Commit | Self::Rollback | Self::RollbackTo(_) | Self::Empty)
+    }
+}
+
+/// The verb after a `WITH` clause, which follows a closing parenthesis.
+fn main_verb<'t, 'a>(tokens: &'t [Token<'a>]) -> Option<&'t Token<'a>> {
+    let verbs = ["SELECT", "VALUES", "INSERT", "REPLACE", "UPDATE", "DELETE"];
+    let found =
+        outermost(tokens).find(|(at, it)| *at > 0 && tokens[at - 1].is(")") && it.is_any(&verbs));
+    found.map(|(_, token)| token)
+}
+
+fn select(tokens: &[Token], schema: &Catalog) -> Command {
+    if let Some(command) = setting_function(&tokens[1..]) {
+        return command;
+    }
+    match catalog::is_used_by(tokens, schema) {
+        true => Command::Catalog,
+        false => Command::Read { locking: without_locking(tokens).len() < tokens.len() },
+    }
+}
+
+/// A lone call of `set_config` or `current_setting`.
+fn setting_function(mut call: &[Token]) -> Option<Command> {
+    if starts_with(call, &["pg_catalog", "."]) {
+        call = &call[2..];
+    }
+    let function = call.first().filter(|it| it.is_any(&["set_config", "current_setting"]))?;
+    let close = closing(call, 1).filter(|&close| close > 1)?;
+    let column = match &call[close + 1..] {
+        [] => name(function),
+        [keyword, alias] if keyword.is("AS") => name(alias),
+        _ => return None,
+    };
+    let argument = |tokens: &[Token]| match tokens {
+        [text] if text.kind == Kind::String => Some(Argument::Text(text.unquoted())),
+        [parameter] => Some(Argument::Parameter(parameter_number(parameter)? - 1)),
+        _ => None,
+    };
+    match (function.is("set_config"), &items(&call[2..close])[..]) {
+        (true, [name, value, [local]]) if local.is_any(&["true", "false"]) => {
+            let (name, value) = (argument(name)?, argument(value)?);
+            Some(Command::SetConfig { name, value, local: local.is("true") })
+        }
+        (false, [name, ..]) => Some(Command::Show { name: argument(name)?, column }),
+        _ => None,
+    }
+}
+
+fn set(mut tokens: &[Token]) -> Result<Command> {
+    let defaults = ["SESSION", "CHARACTERISTICS", "AS", "TRANSACTION"];
+    if starts_with(tokens, &defaults) {
+        return modes(&tokens[defaults.len()..]).map(Command::SetDefaultTransaction);
+    }
+    let local = starts_with(tokens, &["LOCAL"]);
+    if local || starts_with(tokens, &["SESSION"]) {
+        tokens = &tokens[1..];
+    }
+    if starts_with(tokens, &["TRANSACTION"]) {
+        return modes(tokens).map(Command::SetTransaction);
+    }
+    let (name, value) = match tokens.iter().position(|token| token.is_any(&["=", "TO"])) {
+        Some(at) => (setting(&tokens[..at]), &tokens[at + 1..]),
+        None if starts_with(tokens, &["TIME", "ZONE"]) => (setting(&tokens[..2]), &tokens[2..]),
+        None if starts_with(tokens, &["NAMES"]) => ("client_encoding".to_owned(), &tokens[1..]),
+        None => fail!(SYNTAX, "syntax error: write SET name = value"),
+    };
+    let word = |tokens: &&[Token]| tokens.iter().map(Token::unquoted).collect::<String>();
+    let value = match value {
+        [] => fail!(SYNTAX, "syntax error: SET needs a value"),
+        [default] if default.is("DEFAULT") => None,
+        _ => Some(items(value).iter().map(word).collect::<Vec<_>>().join(", ")),
+    };
+    Ok(Command::Set { name, value, local })
+}
+
+fn setting(tokens: &[Token]) -> String {
+    match tokens.iter().map(name).collect::<String>() {
+        words if words == "transactionisolationlevel" => "transaction_isolation".to_owned(),
+        words => words,
+    }
+}
+
+fn modes(mut tokens: &[Token]) -> Result<Modes> {
+    let mut modes = Modes::default();
+    while let Some(first) = tokens.first() {
+        let length = if starts_with(tokens, &["ISOLATION", "LEVEL"]) {
+            let length = if starts_with(&tokens[2..], &["SERIALIZABLE"]) { 3 } else { 4 };
+            let level: Vec<_> = tokens.iter().take(length).skip(2).map(|it| it.text).collect();
+            modes.isolation = Some(Isolation::named(&level.join(" ")).ok_or(near(first))?);
+            length
+        } else if first.is("READ") {
+            let mode = tokens.get(1).filter(|it| it.is_any(&["ONLY", "WRITE"]));
+            modes.read_only = Some(mode.ok_or(near(first))?.is("ONLY"));
+            2
+        } else if first.is_any(&["IMMEDIATE", "EXCLUSIVE"]) {
+            modes.isolation = Some(Isolation::Serializable);
+            1
+        } else if first.is_any(&[",", "WORK", "TRANSACTION", "DEFERRED", "NOT", "DEFERRABLE"]) {
+            1
+        } else {
+            return Err(near(first));
+        };
+        tokens = &tokens[length..];
+    }
+    Ok(modes)
+}
+
+fn without_noise<'t, 'a>(tokens: &'t [Token<'a>]) -> &'t [Token<'a>] {
+    &tokens[usize::from(tokens.first().is_some_and(|it| it.is_any(&["WORK", "TRANSACTION"])))..]
+}
+
+fn savepoint(tokens: &[Token]) -> Result<String> {
+    match tokens {
+        [only] if only.is_name() => Ok(name(only)),
+        [keyword, only] if keyword.is("SAVEPOINT") && only.is_name() => Ok(name(only)),
+        _ => fail!(SYNTAX, "syntax error: a savepoint needs one name"),
+    }
+}
+
+fn end(tokens: &[Token]) -> Result<()> {
+    tokens.first().map_or(Ok(()), |token| Err(near(token)))
+}
+
+fn near(token: &Token) -> Error {
+    Error::new(state::SYNTAX, format!("syntax error at or near \"{}\"", token.text))
+}
+
+/// PostgreSQL folds a name to lower case unless it is quoted.
+fn name(token: &Token) -> String {
+    if token.kind == Kind::Word { token.text.to_ascii_lowercase() } else { token.unquoted() }
+}

@@ -1,0 +1,225 @@
+//! Letting clients in: TLS, passwords, and the requests that cancel another connection's statement.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use meshrow_node::{Access, Node, Role};
+use parking_lot::Mutex;
+use pgwire::api::auth::sasl::SASLAuthStartupHandler;
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password};
+use pgwire::api::auth::{self, AuthSource, LoginInfo, Password, StartupHandler};
+use pgwire::api::{
+    ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator,
+};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::startup::SecretKey;
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage as Request};
+use pgwire::tokio::TlsAcceptor;
+use pgwire::tokio::server::negotiate_tls;
+use pgwire::tokio::tokio_rustls::rustls::ServerConfig;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+use crate::error::{Error, state};
+use crate::settings::Settings;
+use crate::wire::Wire;
+
+const STARTUP_TIME: Duration = Duration::from_secs(30);
+const MAX_CONNECTIONS: usize = 4096;
+
+type Sessions = Arc<Mutex<HashMap<i32, (SecretKey, Arc<Signals>)>>>;
+
+/// How others get a session's attention.
+#[derive(Default)]
+pub(crate) struct Signals {
+    /// Wakes a statement that is waiting. A request that finds none is lost, as in PostgreSQL.
+    pub cancel: Notify,
+    /// The node is stopping.
+    pub close: Notify,
+    pub closing: AtomicBool,
+}
+
+/// A client that may send statements.
+pub(crate) struct Admitted {
+    pub wire: Wire,
+    pub settings: Settings,
+    pub role: Role,
+    pub seat: Seat,
+}
+
+/// A session's entry among those that can be cancelled.
+pub(crate) struct Seat {
+    pub pid: i32,
+    pub signals: Arc<Signals>,
+    sessions: Sessions,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.sessions.lock().remove(&self.pid);
+    }
+}
+
+pub(crate) struct Door {
+    tls: Option<TlsAcceptor>,
+    scram: Option<ScramAuth>,
+    keys: Arc<RandomPidSecretKeyGenerator>,
+    sessions: Sessions,
+}
+
+impl Door {
+    pub fn new(access: &Access) -> anyhow::Result<Self> {
+        let tls = access.tls().map(acceptor);
+        let scram = (!access.is_open()).then(|| scram(access)).transpose()?;
+        Ok(Self { tls, scram, keys: Arc::default(), sessions: Sessions::default() })
+    }
+
+    /// Tells every session to end once its statement has.
+    pub fn close(&self) {
+        for (_, signals) in self.sessions.lock().values() {
+            signals.closing.store(true, SeqCst);
+            signals.close.notify_one();
+        }
+    }
+
+    /// Gives nothing if the client was refused, went away, or only came to cancel a statement.
+    pub async fn admit(&self, node: &Node, socket: TcpStream) -> Option<Admitted> {
+        tokio::time::timeout(STARTUP_TIME, self.handshake(node, socket)).await.ok()?
+    }
+
+    async fn handshake(&self, node: &Node, socket: TcpStream) -> Option<Admitted> {
+        let mut client = negotiate_tls::<()>(socket, self.tls.clone()).await.ok()??;
+        let startup = match client.next().await?.ok()? {
+            Request::Startup(startup) => startup,
+            Request::CancelRequest(request) => {
+                let sessions = self.sessions.lock();
+                let (secret, signals) = sessions.get(&request.pid)?;
+                if secret.eq_value(&request.secret_key) {
+                    signals.cancel.notify_waiters();
+                }
+                return None;
+            }
+            _ => return None,
+        };
+        let login = async {
+            self.check_room(node, client.is_secure())?;
+            let settings = Settings::at_startup(node.config(), &startup.parameters)?;
+            node.wait_for(&settings.after, settings.timeout).await.map_err(Error::from)?;
+            let reported = Arc::new(Reported(settings.reported()));
+            if let Some(scram) = &self.scram {
+                let handler = SASLAuthStartupHandler::new(reported)
+                    .with_scram(scram.clone())
+                    .with_pid_secret_key_generator(self.keys.clone());
+                handler.on_startup(&mut client, Request::Startup(startup)).await?;
+                while !matches!(client.state(), PgWireConnectionState::ReadyForQuery) {
+                    let gone = || Error::fatal(state::CONNECTION_FAILURE, "no password was sent");
+                    let request = client.next().await.ok_or_else(gone)??;
+                    handler.on_startup(&mut client, request).await?;
+                }
+            } else {
+                auth::protocol_negotiation(&mut client, &startup).await?;
+                let (pid, secret) = self.keys.generate(&client);
+                client.set_pid_and_secret_key(pid, secret);
+                auth::finish_authentication(&mut client, &reported).await?;
+            }
+            Ok::<_, PgWireError>(settings)
+        };
+        match login.await {
+            Ok(settings) => {
+                let (pid, secret) = client.pid_and_secret_key();
+                let signals = Arc::new(Signals::default());
+                self.sessions.lock().insert(pid, (secret, signals.clone()));
+                let seat = Seat { pid, signals, sessions: self.sessions.clone() };
+                let access = &node.config().access;
+                let role =
+                    if access.is_open() { Role::Admin } else { access.user(&settings.user)?.role };
+                let parts = client.into_parts();
+                Some(Admitted { wire: Wire::new(parts.io, parts.read_buf), settings, role, seat })
+            }
+            Err(error) => {
+                let mut refusal = ErrorInfo::from(error);
+                refusal.severity = "FATAL".into();
+                let _ = client.send(PgWireBackendMessage::ErrorResponse(refusal.into())).await;
+                None
+            }
+        }
+    }
+
+    fn check_room(&self, node: &Node, secure: bool) -> Result<(), Error> {
+        if self.tls.is_some() && !secure {
+            let message = "this node takes only TLS connections: use sslmode=require or stricter";
+            return Err(Error::fatal(state::NOT_AUTHORIZED, message));
+        }
+        if self.sessions.lock().len() >= MAX_CONNECTIONS {
+            let message = format!("a node serves at most {MAX_CONNECTIONS} PostgreSQL clients");
+            return Err(Error::fatal(state::TOO_MANY_CONNECTIONS, message));
+        }
+        // So that a client with several hosts goes on to the next.
+        Ok(node.admit_reader()?)
+    }
+}
+
+impl From<Error> for PgWireError {
+    fn from(error: Error) -> Self {
+        Self::UserError(Box::new(ErrorInfo::new("FATAL".into(), error.state.into(), error.message)))
+    }
+}
+
+struct Reported(HashMap<String, String>);
+
+impl auth::ServerParameterProvider for Reported {
+    fn server_parameters<C: ClientInfo>(&self, _: &C) -> Option<HashMap<String, String>> {
+        Some(self.0.clone())
+    }
+}
+
+/// The tokens file: a user's password is the token beside that name.
+struct Passwords {
+    access: Access,
+    salt: [u8; 16],
+}
+
+impl std::fmt::Debug for Passwords {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("Passwords")
+    }
+}
+
+#[async_trait::async_trait]
+impl AuthSource for Passwords {
+    async fn get_password(&self, login: &LoginInfo) -> PgWireResult<Password> {
+        // An unknown name fails just as a wrong password does.
+        let token = match self.access.user(login.user().unwrap_or_default()) {
+            Some(user) => user.token.clone(),
+            None => format!("{:?}", random()?),
+        };
+        let salted = gen_salted_password(&token, &self.salt, SCRAM_ITERATIONS)?;
+        Ok(Password::new(Some(self.salt.into()), salted))
+    }
+}
+
+fn random() -> std::io::Result<[u8; 16]> {
+    let mut bytes = [0; 16];
+    getrandom::fill(&mut bytes).map_err(|error| std::io::Error::other(error.to_string()))?;
+    Ok(bytes)
+}
+
+fn scram(access: &Access) -> anyhow::Result<ScramAuth> {
+    let mut scram = ScramAuth::new(Arc::new(Passwords { access: access.clone(), salt: random()? }));
+    // Some certificates, such as Ed25519 ones, have no hash to bind a password to.
+    if access.tls().is_some()
+        && let Err(error) = scram.configure_certificate(access.chain().as_bytes())
+    {
+        tracing::info!(%error, "PostgreSQL clients cannot use channel binding");
+    }
+    Ok(scram)
+}
+
+fn acceptor(config: Arc<ServerConfig>) -> TlsAcceptor {
+    let mut config = Arc::unwrap_or_clone(config);
+    config.alpn_protocols = vec![b"postgresql".to_vec()];
+    Arc::new(config).into()
+}

@@ -1,0 +1,142 @@
+//! A client's connection after start-up: messages in, with one of look-ahead, and buffered out.
+
+use bytes::BytesMut;
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
+use pgwire::tokio::server::MaybeTls;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::error::{Error, Result, state};
+use crate::rows::is_binary;
+use crate::types::{Field, Type};
+
+/// Room for the largest row that a node stores, in hexadecimal.
+const MAX_MESSAGE_BYTES: usize = 2 * meshrow_store::MAX_ROW_BYTES + (1 << 20);
+const READ_BYTES: usize = 4 << 10;
+/// Output is sent once there is this much, and buffers larger than this are given back.
+const BUFFER_BYTES: usize = 64 << 10;
+
+pub(crate) struct Wire {
+    socket: MaybeTls,
+    context: DecodeContext,
+    input: BytesMut,
+    output: BytesMut,
+    ahead: Option<Request>,
+}
+
+impl Wire {
+    /// `input` has been read from the socket already.
+    pub fn new(socket: MaybeTls, input: BytesMut) -> Self {
+        let mut context = DecodeContext::default();
+        (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+        Self { socket, context, input, output: BytesMut::new(), ahead: None }
+    }
+
+    /// The next message. It is safe to drop this future.
+    pub async fn receive(&mut self) -> Result<Request> {
+        loop {
+            if let Some(request) =
+                self.ahead.take().map_or_else(|| self.decode(), |it| Ok(Some(it)))?
+            {
+                return Ok(request);
+            }
+            self.read().await?;
+        }
+    }
+
+    /// The next message, left to be received. A client sends `Sync` or `Flush` before it waits.
+    pub async fn peek(&mut self) -> Result<&Request> {
+        let request = self.receive().await?;
+        Ok(self.ahead.insert(request))
+    }
+
+    /// Resolves if the client goes away while the node works for it.
+    pub async fn hung_up(&mut self) -> Error {
+        while self.input.len() < BUFFER_BYTES {
+            if let Err(error) = self.read().await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        self.input.reserve(READ_BYTES);
+        match self.socket.read_buf(&mut self.input).await? {
+            0 => Err(Error::fatal(state::CONNECTION_FAILURE, "the client closed the connection")),
+            _ => Ok(()),
+        }
+    }
+
+    fn decode(&mut self) -> Result<Option<Request>> {
+        let Some(&[kind, a, b, c, d]) = self.input.first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes([a, b, c, d]) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            let message = format!("a message is limited to {} MiB", MAX_MESSAGE_BYTES >> 20);
+            return Err(Error::fatal(state::TOO_LARGE, message));
+        }
+        // The decoder would put U+FFFD in place of bad bytes, and that would be stored.
+        let strings = match kind {
+            b'Q' => 1,
+            b'P' => 2,
+            _ => 0,
+        };
+        let body = self.input.get(5..=length).unwrap_or_default();
+        if body.split(|&byte| byte == 0).take(strings).any(|it| std::str::from_utf8(it).is_err()) {
+            let message = "invalid byte sequence for encoding \"UTF8\" in a statement";
+            return Err(Error::fatal(state::BAD_ENCODING, message));
+        }
+        let request = Request::decode(&mut self.input, &self.context)
+            .map_err(|error| Error::fatal(state::PROTOCOL_VIOLATION, error))?;
+        if request.is_some() && length > BUFFER_BYTES {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(request)
+    }
+
+    pub fn send(&mut self, message: impl Message) -> Result<()> {
+        let start = self.output.len();
+        message.encode(&mut self.output).map_err(|error| {
+            self.output.truncate(start);
+            Error::new(state::TOO_LARGE, error)
+        })
+    }
+
+    pub fn send_error(&mut self, error: &Error) -> Result<()> {
+        self.send(ErrorResponse::new(error.fields(if error.fatal { "FATAL" } else { "ERROR" })))
+    }
+
+    pub fn send_notice(&mut self, severity: &str, notice: &Error) -> Result<()> {
+        self.send(NoticeResponse::new(notice.fields(severity)))
+    }
+
+    pub fn send_fields(&mut self, fields: &[Field], formats: &[i16]) -> Result<()> {
+        let describe = |(at, field): (usize, &Field)| {
+            let (kind, format) = (field.kind.unwrap_or(Type::Text), is_binary(formats, at).into());
+            FieldDescription::new(field.name.clone(), 0, 0, kind.oid(), kind.size(), -1, format)
+        };
+        self.send(RowDescription::new(fields.iter().enumerate().map(describe).collect()))
+    }
+
+    /// Sends messages that are encoded already. Many go straight from where they are.
+    pub async fn send_encoded(&mut self, messages: &[u8]) -> Result<()> {
+        if messages.len() < BUFFER_BYTES {
+            self.output.extend_from_slice(messages);
+            return self.make_room().await;
+        }
+        self.flush().await?;
+        Ok(self.socket.write_all(messages).await?)
+    }
+
+    /// Keeps a long pipeline's replies from piling up.
+    pub async fn make_room(&mut self) -> Result<()> {
+        if self.output.len() >= BUFFER_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all(&self.output).await?;
+        self.output.clear();
+        Ok(self.socket.flush().await?)
+    }
+}

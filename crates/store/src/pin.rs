@@ -1,0 +1,94 @@
+//! Lets a statement run again with the same clock and the same random numbers.
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::ffi::c_int;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rand_chacha::ChaCha12Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use rusqlite::functions::FunctionFlags;
+use rusqlite::{Connection, ffi};
+
+use crate::MAX_ROW_BYTES;
+
+/// The Unix epoch, in SQLite's milliseconds since noon on 24 November 4714 BC.
+const JULIAN_EPOCH_MILLIS: i64 = 210_866_760_000_000;
+
+thread_local! {
+    /// The pin in force, and its random numbers once any have been drawn.
+    static PINNED: RefCell<Option<(Pin, Option<ChaCha12Rng>)>> = const { RefCell::new(None) };
+}
+
+/// What a statement finds when it asks for the time or for random numbers.
+#[derive(Clone, Copy, Debug)]
+pub struct Pin {
+    time: SystemTime,
+    seed: [u8; 32],
+}
+
+impl Pin {
+    /// With a fresh seed.
+    pub fn at(time: SystemTime) -> Self {
+        let mut seed = [0; 32];
+        fill_freshly(&mut seed);
+        Self { time, seed }
+    }
+
+    /// Pins the SQL that `run` runs on this thread.
+    pub(crate) fn during<T>(&self, run: impl FnOnce() -> T) -> T {
+        struct Unpin;
+        impl Drop for Unpin {
+            fn drop(&mut self) {
+                PINNED.set(None);
+            }
+        }
+        PINNED.set(Some((*self, None)));
+        let _unpin = Unpin;
+        run()
+    }
+}
+
+/// The clock that all of SQLite's date functions ask, through the file layer.
+pub(crate) unsafe extern "C" fn current_time(_: *mut ffi::sqlite3_vfs, out: *mut i64) -> c_int {
+    let pinned = PINNED.with_borrow(|pinned| pinned.as_ref().map(|(pin, _)| pin.time));
+    let since = pinned.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
+    // SAFETY: SQLite passes a pointer to its own variable.
+    unsafe { *out = JULIAN_EPOCH_MILLIS + since.unwrap_or_default().as_millis() as i64 };
+    ffi::SQLITE_OK
+}
+
+/// Replaces `random()` and `randomblob()` with ones that can be pinned.
+pub(crate) fn install_random(conn: &mut Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    conn.create_scalar_function("random", 0, flags, |_| {
+        let mut bytes = [0; 8];
+        fill(&mut bytes);
+        // Like SQLite's own, it never gives the one integer that abs() refuses.
+        Ok(i64::from_le_bytes(bytes).max(-i64::MAX))
+    })?;
+    conn.create_scalar_function("randomblob", 1, flags, |call| {
+        let text = || call.get::<String>(0).ok()?.trim().parse().ok();
+        let length = call.get::<f64>(0).ok().or_else(text).unwrap_or(1.0).max(1.0) as usize;
+        if length > MAX_ROW_BYTES {
+            return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_TOOBIG), None));
+        }
+        let mut bytes = vec![0; length];
+        fill(&mut bytes);
+        Ok(bytes)
+    })
+}
+
+fn fill(bytes: &mut [u8]) {
+    PINNED.with_borrow_mut(|pinned| match pinned {
+        Some((pin, stream)) => {
+            stream.get_or_insert_with(|| ChaCha12Rng::from_seed(pin.seed)).fill_bytes(bytes);
+        }
+        None => fill_freshly(bytes),
+    });
+}
+
+fn fill_freshly(bytes: &mut [u8]) {
+    // SAFETY: SQLite writes exactly that many bytes, and the length is far below `c_int::MAX`.
+    unsafe { ffi::sqlite3_randomness(bytes.len() as c_int, bytes.as_mut_ptr().cast()) }
+}

@@ -1,0 +1,102 @@
+//! A transaction whose client sees each statement's result before it sends the next.
+//!
+//! The writer never waits for such a client. It rehearses the statements so far and takes them
+//! back, and at the end runs them all for good, provided that they still give what the client saw.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
+use meshrow_schema::Change;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Column, Pin, RowSink};
+
+/// A statement that gives the same result whenever it meets the same rows.
+#[derive(Debug)]
+pub struct Line {
+    pub statement: Statement,
+    pub pin: Pin,
+}
+
+/// A hash of a statement's rows, and of how many rows it changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen(u128);
+
+/// Statements for the writer to run as one transaction.
+#[derive(Debug, Default)]
+pub struct Script {
+    /// These run first. If one gives another result, the script fails with [`Code::Conflict`].
+    pub seen: Vec<(Arc<Line>, Seen)>,
+    /// These run next, and their results are returned.
+    pub new: Vec<Arc<Line>>,
+    pub ending: Ending,
+    /// Once set, it stops the statement that is running.
+    pub cancel: Arc<AtomicBool>,
+}
+
+/// What becomes of a [`Script`]'s changes.
+#[derive(Debug, Default)]
+pub enum Ending {
+    #[default]
+    Commit,
+    /// They are taken back, along with this schema change, which comes before them.
+    Rehearsal(Option<Change>),
+}
+
+impl Seen {
+    pub fn of(result: &StatementResult) -> Self {
+        let mut witness = Witness::new(None);
+        for row in result.rows.iter().flatten() {
+            row.iter().map(Value::as_ref).for_each(|cell| witness.add(cell));
+        }
+        witness.finish(result.rows_affected)
+    }
+}
+
+pub(crate) fn conflict() -> ApiError {
+    let message = "could not serialize access: another write changed what this transaction has \
+                   seen, so run it again";
+    ApiError::new(Code::Conflict, message)
+}
+
+/// Hashes rows on their way to a sink, or to nowhere.
+pub(crate) struct Witness<'a> {
+    hasher: Xxh3Default,
+    sink: Option<&'a mut dyn RowSink>,
+}
+
+impl<'a> Witness<'a> {
+    pub fn new(sink: Option<&'a mut dyn RowSink>) -> Self {
+        Self { hasher: Xxh3Default::new(), sink }
+    }
+
+    pub fn finish(mut self, rows_affected: u64) -> Seen {
+        self.hasher.update(&rows_affected.to_le_bytes());
+        Seen(self.hasher.digest128())
+    }
+
+    fn add(&mut self, cell: ValueRef) {
+        let (kind, word, bytes) = match cell {
+            ValueRef::Null => (0, 0, &[][..]),
+            ValueRef::Integer(number) => (1, number as u64, &[][..]),
+            ValueRef::Real(number) => (2, number.to_bits(), &[][..]),
+            ValueRef::Text(text) => (3, text.len() as u64, text.as_bytes()),
+            ValueRef::Blob(bytes) => (4, bytes.len() as u64, bytes),
+        };
+        for part in [&[kind], &word.to_le_bytes()[..], bytes] {
+            self.hasher.update(part);
+        }
+    }
+}
+
+impl RowSink for Witness<'_> {
+    fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.columns(columns))
+    }
+
+    fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        cells.iter().for_each(|&cell| self.add(cell));
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.row(cells))
+    }
+}

@@ -80,6 +80,7 @@ pub enum Refusal {
 struct Request {
     id: u64,
     decree: Decree,
+    began: Micros,
     expires: Micros,
     forced: bool,
     /// The decree went out for acceptance in the current slot.
@@ -148,7 +149,7 @@ impl Council {
 
     /// Asks for a decree. Exactly one [`Output::Done`] follows, within `timeout`.
     pub fn propose(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
-        self.enqueue(request, decree, now.saturating_add(timeout), false);
+        self.enqueue(request, decree, now, timeout, false);
     }
 
     /// Passes a decree with the voters that are left, when most are gone for good. The decree
@@ -158,7 +159,7 @@ impl Council {
     /// If the missing voters are only cut off, they can decide the same number differently. The
     /// two sides then ignore each other until one retires the other's members.
     pub fn force(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
-        self.enqueue(request, decree, now.saturating_add(timeout), true);
+        self.enqueue(request, decree, now, timeout, true);
     }
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
@@ -202,11 +203,13 @@ impl Council {
         self.out.outputs.pop_front()
     }
 
-    fn enqueue(&mut self, id: u64, decree: Decree, expires: Micros, forced: bool) {
+    fn enqueue(&mut self, id: u64, decree: Decree, began: Micros, timeout: Micros, forced: bool) {
         if self.requests.len() >= MAX_REQUESTS {
             return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
         }
-        let request = Request { id, decree, expires, forced, offered: false, justified: false };
+        let expires = began.saturating_add(timeout);
+        let request =
+            Request { id, decree, began, expires, forced, offered: false, justified: false };
         if forced {
             // The requests before it are waiting for the majority that it is to restore.
             self.requests.push_front(request);
@@ -239,14 +242,18 @@ impl Council {
         if self.requests.is_empty() {
             return;
         }
-        let which = |state| -> Vec<_> {
-            let matches = |id: &MemberId| self.heard.get(id).map(|heard| heard.1) == state;
-            voters.iter().copied().filter(matches).collect()
-        };
-        let timed_out = if which(Some(true)).len() >= majority(voters.len()) {
-            Refusal::Busy
-        } else {
-            Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
+        let heard = self.heard.clone();
+        // An answer from before the request says nothing of why it failed.
+        let timed_out = |since: Micros| {
+            let which = |state| -> Vec<_> {
+                let said = |id: &MemberId| heard.get(id).filter(|it| it.0 >= since).map(|it| it.1);
+                voters.iter().copied().filter(|id| said(id) == state).collect()
+            };
+            if which(Some(true)).len() >= majority(voters.len()) {
+                Refusal::Busy
+            } else {
+                Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
+            }
         };
         self.end_requests(|request| {
             let expired = now >= request.expires;
@@ -255,7 +262,7 @@ impl Council {
             } else if !ledger.allows(&request.decree) {
                 Some(Err(Refusal::Stale))
             } else {
-                expired.then(|| Err(timed_out.clone()))
+                expired.then(|| Err(timed_out(request.began)))
             }
         });
     }

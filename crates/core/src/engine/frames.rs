@@ -112,7 +112,7 @@ impl Engine {
             // The snapshot's ledger will show that this node's state cannot be kept.
             return self.repair.demand_snapshot(now.steady, from);
         }
-        self.gate.iter_mut().for_each(|gate| gate.forget(from));
+        self.gate.iter_mut().for_each(|gate| gate.shun(now.steady, from));
         self.out.act(Action::Rejected { from, reason: FORKED });
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use super::inbox::Inbox;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
 use crate::wire::{Standing, Summary};
@@ -42,6 +43,7 @@ pub struct Gate {
     /// What the disk came with.
     brought: Vec<(OriginId, u64)>,
     targets: BTreeMap<SocketAddr, Target>,
+    shunned: BTreeMap<SocketAddr, Micros>,
     /// When it started, or last heard from a running peer.
     quiet_since: Micros,
     looked_at: Micros,
@@ -72,6 +74,7 @@ impl Gate {
             others,
             brought: Summary::of(ledger, Standing::Outsider).held,
             targets: BTreeMap::new(),
+            shunned: BTreeMap::new(),
             quiet_since: now,
             looked_at: now,
             refused_since: None,
@@ -87,8 +90,16 @@ impl Gate {
         self.targets.remove(&peer);
     }
 
+    /// The peer has passed other decrees than this node, so its holdings cannot be reached.
+    pub fn shun(&mut self, now: Micros, peer: SocketAddr) {
+        self.forget(peer);
+        self.shunned.retain(|_, until| now < *until);
+        self.shunned.insert(peer, now + ALONE);
+    }
+
     pub fn on_summary(&mut self, now: Micros, from: SocketAddr, summary: &Summary, held: &Ledger) {
-        if summary.standing == Standing::Outsider {
+        let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
+        if summary.standing == Standing::Outsider || shunned {
             return self.forget(from);
         }
         if summary.standing == Standing::Ready {
@@ -120,13 +131,13 @@ impl Gate {
         self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
     }
 
-    pub fn passage(&mut self, now: Micros, held: &Ledger) -> Passage {
+    pub fn passage(&mut self, now: Micros, held: &Ledger, inbox: &Inbox) -> Passage {
         if std::mem::replace(&mut self.looked_at, now) + STALL < now {
             // The process was paused, so the silence was its own.
             self.quiet_since = now;
         }
         self.targets.retain(|_, target| now < target.latest_at + ALONE);
-        if !self.targets.values().all(|target| target.is_reached(held)) {
+        if !self.targets.values().all(|target| target.is_reached(held, inbox)) {
             return Passage::CatchingUp;
         }
         let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
@@ -193,14 +204,14 @@ impl Gate {
 }
 
 impl Target {
-    fn is_reached(&self, held: &Ledger) -> bool {
+    fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.
         let starting = self.latest.standing == Standing::Starting;
         let reached = |(origin, version): &(OriginId, u64)| {
             held.version(*origin) >= *version
                 || held.is_closed(*origin)
-                || (starting && held.is_ended(*origin))
+                || (starting && inbox.is_ended(*origin))
         };
         held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
     }

@@ -83,6 +83,12 @@ impl Inbox {
         self.queues.is_empty()
     }
 
+    /// Whether an origin is over, even if only its waiting first transaction shows that.
+    pub fn is_ended(&self, origin: OriginId) -> bool {
+        self.admitted.is_ended(origin)
+            || self.queues.get(&origin).is_some_and(|queue| queue.is_ended(&self.admitted))
+    }
+
     /// Bytes that wait for other transactions or for the writer.
     pub fn backlog_bytes(&self) -> usize {
         self.waiting_bytes + self.writer_bytes

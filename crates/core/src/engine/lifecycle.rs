@@ -141,7 +141,7 @@ impl Engine {
 
     fn approach(&mut self, now: Micros) -> State {
         let Some(gate) = &mut self.gate else { return self.state };
-        match gate.passage(now, &self.durable) {
+        match gate.passage(now, &self.durable, &self.inbox) {
             Passage::Waiting => State::Waiting,
             Passage::CatchingUp => State::CatchingUp,
             Passage::Outcast => State::Outcast,

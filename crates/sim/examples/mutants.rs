@@ -25,6 +25,8 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("leave-short-origins-open", "ledger/horizon.rs", "held.time < point && self.is_ended(origin)", "false"),
     ("merge-what-is-left-out", "ledger/install.rs", "self.is_left_out_by(donor)", "false"),
     ("take-older-snapshots", "ledger/install.rs", "donor.prune_point() < self.prune_point()", "false"),
+    ("seal-without-own-writes", "ledger/horizon.rs", "self.short_of(seal).next().is_none()", "true"),
+    ("start-after-a-double", "engine/gate.rs", "!self.had_a_double(held)", "(true || self.had_a_double(held))"),
     ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "(true || self.goal.held.iter().all(reached))"),
     ("trust-old-summaries", "engine/frames.rs", "echo == Some(self.run_tag())", "true"),
     ("half-is-a-majority", "council/mod.rs", "voters / 2 + 1", "(voters / 2).max(1)"),

@@ -93,6 +93,7 @@ impl World {
         let (now, weather) = (self.now(), self.network.weather);
         let reachable = |peer| {
             self.answers(peer)
+                && !self.history.retired.contains(&self.disk(peer).member)
                 && !self.network.is_cut(host, peer)
                 && !self.network.is_cut(peer, host)
         };

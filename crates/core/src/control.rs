@@ -71,7 +71,7 @@ pub enum Decree {
         change: Bytes,
     },
     Voters(Vec<MemberId>),
-    /// Stops waiting for a member. If it was the only voter, `heir` takes its place.
+    /// Stops waiting for a member. If it was a voter and `heir` is not, `heir` takes its seat.
     Retire {
         member: MemberId,
         heir: MemberId,

@@ -215,7 +215,11 @@ impl Council {
             self.requests.push_front(request);
             self.attempt.take_if(|attempt| !attempt.is_forced());
         } else {
-            self.requests.push_back(request);
+            // A change of voters may be waiting for newcomers that are down, and need not go first.
+            let can_wait =
+                |r: &Request| matches!(r.decree, Decree::Voters(_)) && !r.offered && !r.forced;
+            let place = self.requests.iter().rposition(|r| !can_wait(r)).map_or(0, |last| last + 1);
+            self.requests.insert(place, request);
         }
         self.tick_now = true;
     }

@@ -359,10 +359,12 @@ fn the_council_does_not_hand_over_to_voters_that_are_mostly_silent() {
     [1, 2].into_iter().for_each(|node| fleet.stop(node));
     let all = Decree::Voters((0..3).map(id).collect());
     let request = fleet.ask(0, all.clone(), false);
+    let behind_it = fleet.propose(0);
+    assert_eq!(fleet.outcome(behind_it), Ok(2));
     assert_eq!(fleet.outcome(request), Err(Refusal::Busy));
     fleet.start(1);
     let request = fleet.ask(0, all, false);
-    assert_eq!(fleet.outcome(request), Ok(2));
+    assert_eq!(fleet.outcome(request), Ok(3));
 }
 
 #[test]

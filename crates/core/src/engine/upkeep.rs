@@ -85,9 +85,16 @@ impl Upkeep {
             self.down_since.clear();
             return None;
         }
+        // Whoever answers at an address is the member that started there last.
+        let mut latest = BTreeMap::new();
+        for (_, member) in ledger.members() {
+            let start = latest.entry(member.card.address).or_default();
+            *start = member.started.max(*start);
+        }
         let down = ledger.members().filter(|(id, member)| {
-            // Whoever answers at this node's address is this node, not an earlier member.
-            let elsewhere = member.card.address != card.address && is_alive(member.card.address);
+            let address = member.card.address;
+            let elsewhere =
+                address != card.address && latest[&address] == member.started && is_alive(address);
             *id != self.me && !(member.started.is_some() && elsewhere)
         });
         let since = |id| self.down_since.get(&id).copied().unwrap_or(now);

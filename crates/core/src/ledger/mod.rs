@@ -362,8 +362,9 @@ impl Ledger {
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
+                let seats = decreed.voters.len();
                 decreed.voters.retain(|voter| voter != member);
-                if decreed.voters.is_empty() {
+                if decreed.voters.len() < seats && !decreed.voters.contains(heir) {
                     decreed.voters.push(*heir);
                 }
             }
@@ -387,7 +388,8 @@ impl Ledger {
 
     /// The decree that retires `member`, or `None` if it is the only one.
     pub fn retirement(&self, member: MemberId, proposer: MemberId) -> Option<Decree> {
-        let others = self.members().map(|(id, _)| id);
+        // The proposer is known to be up. Naming a voter instead leaves the seat to upkeep.
+        let others = self.voters().iter().copied().chain(self.members().map(|(id, _)| id));
         let heir = [proposer].into_iter().chain(others).find(|id| *id != member)?;
         Some(Decree::Retire { member, heir })
     }

@@ -168,7 +168,10 @@ fn summaries_return_to_their_size_after_200_members_are_replaced() -> Outcome {
         world.start(host)?;
         world.commit(host, Upsert(1, round as i64 % 10))?;
         world.until("retired", |world| world.disk(host).ledger.is_retired(old))?;
-        world.run(2 * SECOND)?;
+        world.until("known", |world| {
+            world.living().iter().all(|host| world.disk(*host).ledger.is_retired(old))
+        })?;
+        assert_eq!(world.disk(host).ledger.voters().len(), 7);
     }
     world.settle()?;
     assert_eq!(size(&world).0, origins);

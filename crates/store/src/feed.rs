@@ -154,3 +154,36 @@ impl Drop for Follower {
         self.feed.0.0.lock().queues.remove(&self.id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn commit(feed: &Feed, bytes: usize) {
+        let commit = || Commit { effects: vec![vec![0; bytes].into()], ..Commit::default() };
+        feed.around(|| Ok(()), commit).unwrap();
+    }
+
+    #[test]
+    fn a_snapshot_that_a_commit_overlaps_is_taken_again_and_comes_with_that_commit() {
+        let feed = Feed::default();
+        let (follower, mut snapshots) = (feed.follow(), 0);
+        let commits = follower.between_commits(|| {
+            snapshots += 1;
+            if snapshots == 1 {
+                commit(&feed, 1);
+            }
+            Ok::<_, ()>(())
+        });
+        assert_eq!((commits.unwrap().len(), snapshots), (1, 2));
+    }
+
+    #[test]
+    fn a_follower_that_falls_far_behind_hears_that_anything_may_have_changed() {
+        let feed = Feed::default();
+        let mut follower = feed.follow();
+        [QUEUE_BYTES / 2, QUEUE_BYTES / 2, 1].into_iter().for_each(|bytes| commit(&feed, bytes));
+        let (commits, _) = follower.wait(Duration::ZERO);
+        assert_eq!(commits.iter().map(|commit| commit.anything).collect::<Vec<_>>(), [true, false]);
+    }
+}

@@ -197,3 +197,26 @@ async fn only_what_a_query_may_read_can_be_subscribed_to() {
     }
     assert_eq!(node.live.count(), 0);
 }
+
+#[tokio::test]
+async fn no_boundary_shows_half_a_transfer_however_commits_race_the_lane() {
+    let mut node = node();
+    node.write(&format!("{} INSERT INTO checks SELECT i, '', 0 FROM n", numbers(2000)));
+    let mut client = node.subscribe("SELECT ok FROM checks").await;
+    let writer = std::thread::spawn(move || {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..3000 {
+            let transfer = ["+", "-"].map(|sign| {
+                format!("UPDATE checks SET ok = ok {sign} 1 WHERE service = {}", rng.u8(1..=20))
+            });
+            node.write(&transfer.join(";"));
+        }
+        node.write("INSERT INTO checks VALUES (0, 'last', 0)");
+        node
+    });
+    while client.rows.len() == 2000 {
+        client.changes().await;
+        assert_eq!(client.rows.values().filter_map(|row| row[0].as_i64()).sum::<i64>(), 0);
+    }
+    assert_eq!(client.result(), writer.join().unwrap().query(&"SELECT ok FROM checks".into()));
+}

@@ -58,7 +58,7 @@ pub struct Repair {
     snapshot: Snapshot,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
-    /// While behind the fleet's seals: how far it has heard, and since when.
+    /// While behind the fleet's seals or decrees: how far it has got, and since when.
     trailing: Option<(Micros, Micros)>,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
@@ -183,12 +183,20 @@ impl Repair {
     /// snapshot travels, and the next would arrive just as late.
     fn is_sealed_off(&mut self, now: Micros, summary: &Summary, held: &Ledger) -> bool {
         let heard = held.heard();
-        if summary.prune_point <= heard {
+        // A decree may lie in an origin that only this node knows to be over, so nobody vouches for it.
+        let frozen = |(origin, version): &(_, u64)| {
+            held.is_ended(*origin) && held.version(*origin) < *version
+        };
+        let progress = if summary.prune_point > heard {
+            heard
+        } else if summary.decree > held.decree_number() && summary.held.iter().any(frozen) {
+            held.decree_number()
+        } else {
             return false;
-        }
+        };
         let since =
-            self.trailing.filter(|(then, _)| *then == heard).map_or(now, |(_, since)| since);
-        self.trailing = Some((heard, since));
+            self.trailing.filter(|(then, _)| *then == progress).map_or(now, |(_, since)| since);
+        self.trailing = Some((progress, since));
         held.is_empty() || now >= since + TRAILING_PATIENCE
     }
 

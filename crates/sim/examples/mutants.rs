@@ -15,7 +15,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("any-region", "engine/strict.rs", "needs_other_region: other_region", "needs_other_region: false"),
     ("skip-versions", "ledger/mod.rs", "id.version != held.map_or(0, |held| held.version) + 1", "held.is_none() && id.version != 1"),
     ("no-schema-dependency", "author.rs", "unsealed.chain([ledger.schema_stamp()])", "unsealed"),
-    ("wall-clock-stamps", "author.rs", "wall.max(ledger.clock() + 1)", "wall.max(ledger.origins().get(&self.origin).map_or(ledger.clock(), |own| own.time).max(ledger.schema_stamp().time) + 1)"),
+    ("wall-clock-stamps", "author.rs", "wall.max(ledger.clock() + 1)", "wall.max(ledger.prune_point() + 1)"),
     ("old-update-wins", "rows/merge.rs", "filter(|(_, at)| *at > stamp).map", "filter(|_| false).map"),
     ("no-hidden-updates", "rows/merge.rs", "self.hidden = newer;", "self.assigned.clear();"),
     ("seal-one-round-early", "ledger/horizon.rs", "self.lowest_reported(|report| report.heard).min(heard)", "heard"),
@@ -56,22 +56,31 @@ fn main() -> Result<(), Box<dyn Error>> {
             continue;
         }
         fs::write(&path, source.replacen(from, to, 1))?;
-        let run = Command::new("cargo")
-            .current_dir(&copy)
-            .args(["run", "--release", "-p", "meshrow-sim", "--", "--seeds", &seeds])
-            .output();
+        let caught = catch(&copy, &seeds);
         fs::write(&path, source)?;
-        println!("{name:26}{}", verdict(&String::from_utf8(run?.stdout)?));
+        println!("{name:26}{}", caught?);
     }
     Ok(())
 }
 
-fn verdict(report: &str) -> String {
-    let caught: Vec<_> =
-        report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
-    match caught.join(", ") {
-        _ if report.is_empty() => "did not build".to_owned(),
-        none if none.is_empty() => "not caught".to_owned(),
-        caught => caught,
+/// Tries the random runs, then the fixed histories and the protocol's own tests.
+fn catch(copy: &Path, seeds: &str) -> Result<String, Box<dyn Error>> {
+    let cargo = |args: &str| {
+        let output = Command::new("cargo").current_dir(copy).args(args.split(' ')).output()?;
+        Ok::<_, Box<dyn Error>>(String::from_utf8(output.stdout)?)
+    };
+    let report = cargo(&format!("run --release -p meshrow-sim -- --seeds {seeds}"))?;
+    if report.is_empty() {
+        return Ok("did not build".to_owned());
     }
+    let checks: Vec<_> =
+        report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
+    if !checks.is_empty() {
+        return Ok(checks.join(", "));
+    }
+    let tests = cargo(
+        "test --no-fail-fast -p meshrow-core -p meshrow-sim --lib --test sim -- --skip seeds::",
+    )?;
+    let failed = tests.lines().find_map(|line| line.strip_suffix(" ... FAILED"));
+    Ok(failed.unwrap_or("not caught").to_owned())
 }

@@ -12,6 +12,7 @@ mod attempt;
 mod canvass;
 mod choose;
 mod message;
+mod outbox;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -25,8 +26,8 @@ use crate::control::Decree;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 use attempt::{Attempt, Progress};
-use canvass::Canvass;
-use message::{Answer, Ballot, Question};
+use message::{Answer, Ballot};
+use outbox::Outbox;
 use voter::Voter;
 
 /// Requests that may wait their turn on one node.
@@ -381,56 +382,4 @@ impl Council {
 
 fn majority(voters: usize) -> usize {
     voters / 2 + 1
-}
-
-/// This run's identity, randomness and outgoing queue, shared by the voter and the proposer.
-#[derive(Debug)]
-struct Outbox {
-    me: MemberId,
-    run: u64,
-    /// The digest of the decrees before the current slot.
-    after: u64,
-    rng: fastrand::Rng,
-    outputs: VecDeque<Output>,
-    to_self: VecDeque<Message>,
-}
-
-impl Outbox {
-    fn push(&mut self, output: Output) {
-        self.outputs.push_back(output);
-    }
-
-    fn send(&mut self, to: MemberId, message: Message) {
-        if to == self.me {
-            self.to_self.push_back(message);
-        } else {
-            self.push(Output::Send(to, message));
-        }
-    }
-
-    fn ask(&mut self, now: Micros, canvass: &mut Canvass) {
-        for member in canvass.due(now) {
-            self.send(member, Message::Ask(canvass.question.clone()));
-        }
-    }
-
-    fn canvass(
-        &mut self,
-        now: Micros,
-        slot: u64,
-        ballot: Ballot,
-        value: Option<Decree>,
-        asked: BTreeSet<MemberId>,
-    ) -> Canvass {
-        Canvass::new(
-            now,
-            Question { nonce: self.rng.u64(..), slot, after: self.after, ballot, value },
-            asked,
-        )
-    }
-
-    /// A ballot above `other` that this run has never used.
-    fn ballot_above(&mut self, other: Ballot) -> Ballot {
-        Ballot { round: other.round.saturating_add(1), draw: self.rng.u64(..) }
-    }
 }

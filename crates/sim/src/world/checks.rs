@@ -232,6 +232,9 @@ impl World {
         self.history.decrees.insert(digest, passed);
         if let Decree::Retire { member, .. } = decree {
             self.history.retired.insert(*member);
+            if self.settings.retire_after.is_some() {
+                self.count("decree: retirement, with timeouts on");
+            }
         }
         self.count(match decree {
             Decree::Schema { .. } => "decree: schema",

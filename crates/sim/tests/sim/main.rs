@@ -3,5 +3,6 @@
 mod decoders;
 mod forks;
 mod histories;
+mod latecomers;
 mod seeds;
 mod stage;

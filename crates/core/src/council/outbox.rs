@@ -1,0 +1,60 @@
+//! This run's identity, randomness and outgoing queue, shared by the voter and the proposer.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::Output;
+use super::canvass::Canvass;
+use super::message::{Ballot, Message, Question};
+use crate::control::Decree;
+use crate::ids::{MemberId, Micros};
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    pub me: MemberId,
+    pub run: u64,
+    /// The digest of the decrees before the current slot.
+    pub after: u64,
+    pub rng: fastrand::Rng,
+    pub outputs: VecDeque<Output>,
+    pub to_self: VecDeque<Message>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn send(&mut self, to: MemberId, message: Message) {
+        if to == self.me {
+            self.to_self.push_back(message);
+        } else {
+            self.push(Output::Send(to, message));
+        }
+    }
+
+    pub fn ask(&mut self, now: Micros, canvass: &mut Canvass) {
+        for member in canvass.due(now) {
+            self.send(member, Message::Ask(canvass.question.clone()));
+        }
+    }
+
+    pub fn canvass(
+        &mut self,
+        now: Micros,
+        slot: u64,
+        ballot: Ballot,
+        value: Option<Decree>,
+        asked: BTreeSet<MemberId>,
+    ) -> Canvass {
+        Canvass::new(
+            now,
+            Question { nonce: self.rng.u64(..), slot, after: self.after, ballot, value },
+            asked,
+        )
+    }
+
+    /// A ballot above `other` that this run has never used.
+    pub fn ballot_above(&mut self, other: Ballot) -> Ballot {
+        Ballot { round: other.round.saturating_add(1), draw: self.rng.u64(..) }
+    }
+}

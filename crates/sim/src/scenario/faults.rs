@@ -1,0 +1,310 @@
+//! The faults of a random run, and how each one ends.
+
+use std::collections::BTreeSet;
+
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+
+use super::{Scenario, pick};
+use crate::disk::Disk;
+use crate::network::{CutId, Host, Weather};
+use crate::verdict::Violation;
+use crate::world::{Mode, Restore, Statement, Trip, trace};
+
+const HOUR: i64 = 3_600 * SECOND as i64;
+const YEAR: i64 = 365 * 24 * HOUR;
+const MAX_MACHINES: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Crash,
+    CrashAtAMoment,
+    FailedSync,
+    FleetRestart,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    BadWeather,
+    SkewHour,
+    SkewYear,
+    Join,
+    Retire,
+    SchemaChange,
+    // From here on, a disk may be lost.
+    Wipe,
+    Destroy,
+    DestroyAfterStrict,
+    DetectedRollback,
+    UndetectedRollback,
+    OriginalReturns,
+    Clone,
+    LoseMostVoters,
+}
+
+/// Each fault with its name in the counts and its weight.
+const FAULTS: [(Fault, &str, usize); 22] = [
+    (Fault::Crash, "fault: crash", 6),
+    (Fault::CrashAtAMoment, "fault: crash at a chosen moment", 4),
+    (Fault::FailedSync, "fault: failed sync", 2),
+    (Fault::FleetRestart, "fault: whole fleet restarts", 1),
+    (Fault::Pause, "fault: pause", 3),
+    (Fault::Partition, "fault: partition", 5),
+    (Fault::OneWayPartition, "fault: one-way partition", 3),
+    (Fault::BrokenLinks, "fault: broken links", 3),
+    (Fault::BadWeather, "fault: loss, duplication and reordering", 3),
+    (Fault::SkewHour, "fault: clock off by an hour", 1),
+    (Fault::SkewYear, "fault: clock off by a year", 1),
+    (Fault::Join, "fault: join", 2),
+    (Fault::Retire, "fault: retirement", 3),
+    (Fault::SchemaChange, "fault: schema change", 8),
+    (Fault::Wipe, "fault: wiped disk", 2),
+    (Fault::Destroy, "fault: destroyed machine", 1),
+    (Fault::DestroyAfterStrict, "fault: destroy after a strict write", 1),
+    (Fault::DetectedRollback, "fault: detected rollback", 2),
+    (Fault::UndetectedRollback, "fault: undetected rollback", 3),
+    (Fault::OriginalReturns, "fault: original disk returns", 3),
+    (Fault::Clone, "fault: disk copied to a new machine", 1),
+    (Fault::LoseMostVoters, "fault: most voters gone for good", 1),
+];
+
+/// Every fourth seed has only these. Old disks meet seals only when little else stops the seals.
+const OLD_DISKS: [Fault; 7] = [
+    Fault::Crash,
+    Fault::CrashAtAMoment,
+    Fault::Partition,
+    Fault::DetectedRollback,
+    Fault::UndetectedRollback,
+    Fault::OriginalReturns,
+    Fault::Clone,
+];
+
+impl Fault {
+    pub fn keeps_disks(self) -> bool {
+        self < Self::Wipe
+    }
+}
+
+/// The kinds of fault that a seed turns on, each as often as its weight.
+pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
+    let share = pick(rng, &[0.2, 0.4, 0.8]);
+    let on = FAULTS.iter().filter(|(fault, ..)| match seed % 4 {
+        3 => OLD_DISKS.contains(fault) && rng.f64() < 0.8,
+        _ => rng.f64() < share,
+    });
+    on.flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
+}
+
+/// The names of all faults in [`Counts`].
+pub fn fault_names() -> impl Iterator<Item = &'static str> {
+    FAULTS.iter().map(|fault| fault.1)
+}
+
+pub enum Undo {
+    Boot(Host),
+    Resume(Host),
+    Heal(CutId),
+    ClearWeather,
+    SetClock(Host),
+}
+
+impl Scenario {
+    fn afterwards(&mut self, undo: Undo) {
+        let duration = (self.rng.f64().powi(2) * self.longest_fault as f64) as Micros;
+        self.undo.at(self.world.now() + duration, undo);
+    }
+
+    pub(super) fn end(&mut self, undo: Undo) {
+        match undo {
+            Undo::Boot(host) => self.world.boot(host),
+            Undo::Resume(host) => self.world.resume(host),
+            Undo::Heal(cut) => {
+                trace!(self.world, 1, 0, "and others see {cut:?} healed");
+                self.world.network.heal(cut);
+            }
+            Undo::ClearWeather => self.world.network.weather = Weather::default(),
+            Undo::SetClock(host) => self.world.machines[host].skew = 0,
+        }
+    }
+
+    /// Says whether the fault could be inflicted.
+    pub(super) fn inflict(&mut self, fault: Fault, host: Host) -> Result<bool, Violation> {
+        match fault {
+            Fault::Crash => self.restart(host),
+            Fault::CrashAtAMoment => {
+                let trips =
+                    [Trip::CrashAfterWrite, Trip::CrashAfterVote, Trip::CrashAfterBookkeeping];
+                self.world.machines[host].trip = Some(pick(&mut self.rng, &trips));
+                self.undo.at(self.world.now() + self.longest_fault, Undo::Boot(host));
+            }
+            Fault::FailedSync => {
+                self.write(host);
+                self.world.fail_sync(host);
+            }
+            Fault::FleetRestart => {
+                self.world.living().into_iter().for_each(|host| self.restart(host))
+            }
+            Fault::Pause => {
+                self.world.pause(host);
+                self.afterwards(Undo::Resume(host));
+            }
+            Fault::Partition | Fault::OneWayPartition | Fault::BrokenLinks => self.cut(fault, host),
+            Fault::BadWeather => {
+                let mut chance = || pick(&mut self.rng, &[0.0, 0.05, 0.3]);
+                let (loss, duplication, reordering) = (chance(), chance(), chance());
+                let lateness = pick(&mut self.rng, &[20 * MILLI, SECOND, 10 * SECOND]);
+                self.world.network.weather = Weather { loss, duplication, reordering, lateness };
+                trace!(self.world, 1, host, "and others see {:?}", self.world.network.weather);
+                self.afterwards(Undo::ClearWeather);
+            }
+            Fault::SkewHour | Fault::SkewYear => {
+                let skew = pick(&mut self.rng, &[-1, 1])
+                    * if fault == Fault::SkewHour { HOUR } else { YEAR };
+                trace!(self.world, 1, host, "has its clock {} h ahead", skew / HOUR);
+                self.world.machines[host].skew = skew;
+                if self.rng.bool() {
+                    self.afterwards(Undo::SetClock(host));
+                }
+            }
+            Fault::SchemaChange => {
+                let asked = self
+                    .some_hosts(host)
+                    .into_iter()
+                    .filter_map(|host| self.world.change_schema(host));
+                return Ok(asked.count() > 0);
+            }
+            Fault::Retire => {
+                let members = self.world.disk(host).ledger.members().map(|(id, _)| id);
+                let members: Vec<_> =
+                    members.filter(|id| *id != self.world.disk(self.anchor).member).collect();
+                return Ok(self
+                    .rng
+                    .choice(members)
+                    .and_then(|member| self.world.retire(host, member))
+                    .is_some());
+            }
+            Fault::LoseMostVoters => return self.lose_most_voters(),
+            _ => return Ok(self.tamper(fault, host).is_some()),
+        }
+        Ok(true)
+    }
+
+    fn restart(&mut self, host: Host) {
+        self.world.crash(host);
+        if self.rng.u8(..4) == 0 {
+            self.backups.push((host, self.world.disk(host).clone()));
+        }
+        self.afterwards(Undo::Boot(host));
+    }
+
+    fn cut(&mut self, fault: Fault, host: Host) {
+        let near = BTreeSet::from_iter(self.some_hosts(host));
+        let mut far: BTreeSet<_> =
+            (0..MAX_MACHINES).filter(|other| !near.contains(other)).collect();
+        if fault == Fault::BrokenLinks {
+            far.retain(|_| self.rng.bool());
+        }
+        let (from, to) = if self.rng.bool() { (near, far) } else { (far, near) };
+        let shown = |side: &BTreeSet<Host>| Vec::from_iter(side.range(self.world.hosts()).copied());
+        let sides = (shown(&from), shown(&to));
+        if self.world.network.cuts() > 0 {
+            self.world.count("partitions overlap");
+        }
+        let cut = self.world.network.cut(from, to, fault != Fault::OneWayPartition);
+        trace!(self.world, 1, host, "sees {fault:?} {cut:?} {sides:?}");
+        self.afterwards(Undo::Heal(cut));
+    }
+
+    /// The faults that add, swap or take away a disk.
+    fn tamper(&mut self, fault: Fault, host: Host) -> Option<()> {
+        let host = match fault {
+            Fault::Join | Fault::Clone if self.world.machines.len() >= MAX_MACHINES => return None,
+            Fault::Join | Fault::Clone => {
+                self.world.add_machine(pick(&mut self.rng, &self.regions))
+            }
+            Fault::UndetectedRollback | Fault::OriginalReturns => self.unreliable,
+            _ if host == self.anchor => return None,
+            _ => host,
+        };
+        match fault {
+            Fault::Wipe => self.world.wipe(host),
+            Fault::Destroy => drop(self.world.destroy(host)),
+            Fault::DestroyAfterStrict => {
+                self.world.machines[host].trip = Some(Trip::DestroyAfterStrict);
+                self.world.write(
+                    host,
+                    vec![Statement::Upsert(1, 0)],
+                    Mode::Strict { other_region: false },
+                );
+            }
+            Fault::Clone => {
+                let (_, disk) = self.rng.choice(&self.backups)?;
+                self.world.restore(host, disk.clone(), Restore::Detected);
+            }
+            Fault::DetectedRollback | Fault::UndetectedRollback | Fault::OriginalReturns => {
+                let shelf =
+                    if fault == Fault::OriginalReturns { &self.originals } else { &self.backups };
+                let own: Vec<_> = shelf.iter().filter(|(owner, _)| *owner == host).collect();
+                let disk = self.rng.choice(own)?.1.clone();
+                let how = if fault == Fault::DetectedRollback {
+                    Restore::Detected
+                } else {
+                    Restore::Undetected
+                };
+                if how == Restore::Undetected && !self.may_return(&disk) {
+                    return None;
+                }
+                let original = self.world.restore(host, disk, how);
+                if self.rng.u8(..4) == 0 {
+                    // Long enough for a disk that looks intact to start alone.
+                    let cut = self.world.isolate(&[host]);
+                    self.world.boot(host);
+                    self.undo.at(
+                        self.world.now() + self.rng.u64(4 * SECOND..8 * SECOND),
+                        Undo::Heal(cut),
+                    );
+                }
+                self.originals.extend(original.map(|disk| (host, disk)));
+            }
+            _ => {}
+        }
+        self.afterwards(Undo::Boot(host));
+        Some(())
+    }
+
+    /// Whether the disk may come back unseen without forking the decrees. The manual names the
+    /// two cases in which it can: it was a sole voter, or force has overruled what it knows.
+    fn may_return(&self, disk: &Disk) -> bool {
+        let (history, sole) = (&self.world.history, [disk.member]);
+        let mut later = vec![disk.ledger.latest_digest()];
+        let mut was_sole = disk.ledger.voters() == sole;
+        while let Some(after) = later.pop() {
+            for (digest, passed) in
+                history.decrees.iter().filter(|(_, passed)| passed.after == after)
+            {
+                was_sole |= passed.voters == sole;
+                later.push(*digest);
+            }
+        }
+        let anchor = &self.world.disk(self.anchor).ledger;
+        let forked =
+            anchor.decree_digest(disk.ledger.decree_number()) != Some(disk.ledger.latest_digest());
+        !was_sole && (history.forks.is_empty() || !forked)
+    }
+
+    /// Destroys most voters, then has the operator find the way out while all else is well.
+    fn lose_most_voters(&mut self) -> Result<bool, Violation> {
+        let voters = self.world.disk(self.anchor).ledger.voters().to_vec();
+        let is_victim =
+            |host: &Host| *host != self.anchor && voters.contains(&self.world.disk(*host).member);
+        let victims: Vec<_> =
+            self.world.living().into_iter().filter(is_victim).take(voters.len() / 2 + 1).collect();
+        if victims.len() <= voters.len() / 2 {
+            return Ok(false);
+        }
+        for host in victims {
+            self.world.destroy(host);
+        }
+        self.world.converge()?;
+        self.world.retire_the_absent().map(|()| true)
+    }
+}

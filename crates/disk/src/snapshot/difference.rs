@@ -67,6 +67,7 @@ impl<'scope> Difference<'scope> {
                 }
                 Ok(())
             })?;
+            super::memory::give_back();
             Ok(part.shelve(&for_reader, &done)?)
         };
         let spawn =

@@ -3,6 +3,7 @@
 mod difference;
 mod install;
 mod make;
+mod memory;
 mod progress;
 mod receive;
 mod shelf;
@@ -181,6 +182,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             return;
         }
         self.transfer.on_finished(image);
+        memory::give_back();
         match outcome {
             Ok(()) => {
                 tracing::info!("installed a snapshot in {:.1?}", self.began.elapsed());
@@ -253,10 +255,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         tracing::info!("making a snapshot for a peer");
         context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
-            // A donor is a healthy node, whose own clients come first. On Linux this call
-            // concerns only the calling thread.
+            // A donor's own clients come first, but a much lower priority would starve the image
+            // on a busy machine. On Linux this call concerns only the calling thread.
             #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(10);
+            let _ = rustix::process::nice(3);
             if let Err(error) = make::make(context, id, &image.shelf, &image.cancel)
                 && !image.cancel.load(Relaxed)
             {
@@ -271,6 +273,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (context, id, donor) = (self.context, manifest.id, manifest.ledger.clone());
         let image = self.add_image(id)?;
         let own_db_bytes = context.run.shared.stats.lock().db_bytes;
+        memory::give_back();
         self.receiving = Some(Receiving::new(context.dir, manifest, own_db_bytes)?);
         if !self.outcast {
             let (merge, whole) = mpsc::channel();

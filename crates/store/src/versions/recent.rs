@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::io::Write;
+use std::path::Path;
 
+use bytes::Bytes;
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -11,8 +14,8 @@ use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
-use crate::Result;
 use crate::prepared::Prepared;
+use crate::{Result, Spool};
 
 pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
     (id INTEGER PRIMARY KEY, newest INTEGER NOT NULL, entries BLOB NOT NULL)";
@@ -23,7 +26,7 @@ const SHARDS: usize = 64;
 /// Entries that were written together.
 pub(super) struct Chunk {
     newest: Micros,
-    bytes: Box<[u8]>,
+    bytes: Bytes,
 }
 
 /// Where a key's latest entry is.
@@ -63,7 +66,7 @@ impl Chunk {
                 bytes.extend_from_slice(part);
             }
         }
-        Self { newest, bytes: bytes[..].into() }
+        Self { newest, bytes: Bytes::copy_from_slice(&bytes) }
     }
 
     /// The key and encoded versions at `offset`, and where the next entry starts.
@@ -107,14 +110,22 @@ impl Recent {
         };
         let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_recent ORDER BY id")?;
         let mut run = select.run([])?;
+        // A snapshot's merge has three files open, so what is already there stays off the heap.
+        let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+        let (mut spool, mut found) = (Spool::new(dir), Vec::new());
         while run.step()? {
             let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
-            if recent.chunks.queue.is_empty() {
+            if found.is_empty() {
                 recent.chunks.first_id = id.1.cast_signed();
-            } else if recent.chunks.next_id() != id.1.cast_signed() {
+            } else if recent.chunks.first_id + found.len() as i64 != id.1.cast_signed() {
                 return Err(damaged());
             }
-            recent.index(Chunk { newest: newest.1, bytes: entries.2.into() })?;
+            spool.write_all(entries.2)?;
+            found.push((newest.1, entries.2.len()));
+        }
+        let mut bytes = spool.finish()?;
+        for (newest, len) in found {
+            recent.index(Chunk { newest, bytes: bytes.split_to(len) })?;
         }
         Ok(recent)
     }

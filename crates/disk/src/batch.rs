@@ -31,6 +31,7 @@ pub struct Batch<'a> {
     /// Even refusals wait for the commit, since they may rest on earlier jobs of the batch.
     replies: Vec<(Reply, Result<Written, ApiError>)>,
     rows: u64,
+    skipped: bool,
 }
 
 impl<'a> Batch<'a> {
@@ -40,7 +41,16 @@ impl<'a> Batch<'a> {
         replica: &'a mut Replica,
         author: &'a mut Author,
     ) -> Self {
-        Self { shared, origin, replica, author, txns: Vec::new(), replies: Vec::new(), rows: 0 }
+        Self {
+            shared,
+            origin,
+            replica,
+            author,
+            txns: Vec::new(),
+            replies: Vec::new(),
+            rows: 0,
+            skipped: false,
+        }
     }
 
     /// Does waiting jobs. After an error the replica must be dropped.
@@ -101,12 +111,8 @@ impl<'a> Batch<'a> {
         }
         match self.replica.carry_out(&txn) {
             Err(meshrow_store::Error::Unappliable(why)) => {
-                let stuck = Some(format!("transaction {} cannot be applied: {why}", txn.stamp()));
-                let mut stats = self.shared.stats.lock();
-                if stats.stuck != stuck {
-                    tracing::error!("{}", stuck.as_deref().unwrap_or_default());
-                    stats.stuck = stuck;
-                }
+                self.shared.committed.lock().note_unappliable(txn.stamp(), &why);
+                self.skipped = true;
                 return Ok(());
             }
             other => self.rows += other?,
@@ -174,6 +180,9 @@ impl<'a> Batch<'a> {
                 }
             });
             self.shared.emit(self.origin, Event::Committed(self.txns));
+        }
+        if self.skipped {
+            self.shared.emit(self.origin, Event::Skipped);
         }
         for (reply, outcome) in self.replies {
             let _ = reply.send(outcome);

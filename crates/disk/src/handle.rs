@@ -123,7 +123,11 @@ impl Disk {
         let hung = busy.filter(|busy| *busy >= self.shared.options.stuck_after).map(|busy| {
             format!("the writer has been at one step for {} s: check the disk", busy.as_secs())
         });
-        Stats { queued, stuck: hung.or(stats.stuck), ..stats }
+        Stats {
+            queued,
+            stuck: hung.or_else(|| self.shared.committed.lock().unappliable()),
+            ..stats
+        }
     }
 
     /// The oldest stranded transactions. This blocks.

@@ -137,6 +137,8 @@ pub struct Stats {
     pub snapshot_bytes_out: u64,
     /// Transactions that the fleet lacks, and that wait for an operator.
     pub stranded: u64,
+    /// Why there may be more than those.
+    pub unsalvaged: Option<String>,
     /// Rows that were found to differ from two peers' for no reason, and were set right.
     pub rows_mended: u64,
     /// A row that differs from a peer's, when no third node can say which is right.

@@ -47,6 +47,8 @@ struct Host {
 pub struct Committed {
     pub ledger: Ledger,
     waiters: Vec<(Stamp, oneshot::Sender<()>)>,
+    /// The last peer's transaction that could not be applied, and why.
+    unappliable: Option<(Stamp, String)>,
 }
 
 impl Shared {
@@ -116,7 +118,7 @@ impl Shared {
 
     /// Changes the committed ledger, and wakes those who waited for what it now holds.
     pub fn advance(&self, change: impl FnOnce(&mut Ledger)) {
-        let Committed { ledger, waiters } = &mut *self.committed.lock();
+        let Committed { ledger, waiters, .. } = &mut *self.committed.lock();
         change(ledger);
         let done = waiters.extract_if(.., |(stamp, tx)| tx.is_closed() || ledger.holds(*stamp));
         for (_, waiter) in done {
@@ -126,6 +128,20 @@ impl Shared {
 }
 
 impl Committed {
+    pub fn note_unappliable(&mut self, stamp: Stamp, why: &str) {
+        let complaint = format!("transaction {stamp} cannot be applied: {why}");
+        if self.unappliable.as_ref().is_none_or(|(earlier, _)| *earlier != stamp) {
+            tracing::error!("{complaint}");
+        }
+        self.unappliable = Some((stamp, complaint));
+    }
+
+    /// Names a transaction that could not be applied, for as long as it is still missing.
+    pub fn unappliable(&self) -> Option<String> {
+        let missing = self.unappliable.as_ref().filter(|(stamp, _)| !self.ledger.holds(*stamp));
+        missing.map(|(_, complaint)| complaint.clone())
+    }
+
     /// Gives a receiver that fires once the stamp is held, or `None` if it is held already.
     pub fn wait_for(&mut self, stamp: Stamp) -> Option<oneshot::Receiver<()>> {
         if self.ledger.holds(stamp) {

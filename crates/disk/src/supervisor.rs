@@ -11,7 +11,7 @@ use crate::recovery::{self, Recovered};
 use crate::shared::Shared;
 use crate::snapshot::{self, Context};
 use crate::writer::Writer;
-use crate::{Directory, Error, Notice, Opened, Run, audit, random_id, server, vote};
+use crate::{Directory, Error, Notice, Opened, Run, audit, random_id, server, stranded, vote};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
@@ -69,6 +69,7 @@ fn serve(dir: &Directory, shared: &Arc<Shared>, recovered: Recovered) -> Result<
     let context = Context { dir, run: &run, log: &log };
     let mut writer = Writer::new(dir, shared, member, origin, replica);
     writer.publish_state();
+    stranded::count(dir, shared);
 
     thread::scope(|scope| {
         let work = || {

@@ -122,6 +122,8 @@ pub enum Event {
     /// A snapshot was merged, and this is the writer's ledger now. It must keep its place among
     /// the `Committed` events. After `Install::Replace` the host starts a new engine instead.
     Installed(Box<Ledger>),
+    /// The writer could not apply a transaction that was ready, and so skips those that need it.
+    Skipped,
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
     /// A donor's ledger shows that the fleet has left this node's state out of its history.

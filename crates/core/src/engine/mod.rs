@@ -172,6 +172,8 @@ impl Engine {
                 self.on_progress(now);
                 self.timers.exchange_now();
             }
+            // Repair brings it again, and meanwhile nothing else must wait for it to commit.
+            Event::Skipped => self.inbox.reset(&self.durable),
             Event::LeftOut => self.move_to(State::Outcast),
             Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
             Event::Served { request, found } => {

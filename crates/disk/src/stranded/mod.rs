@@ -136,7 +136,7 @@ pub fn awaits_salvage(dir: &Directory) -> bool {
 
 /// Once the node has caught up, takes what the fleet lacks from files that were set aside.
 pub fn salvage(context: &Context) {
-    let (Context { dir, run, .. }, shared) = (context, &context.run.shared);
+    let (dir, shared) = (context.dir, &context.run.shared);
     let fleet = shared.committed.lock().ledger.clone();
     let states = dir.set_aside_states().unwrap_or_default();
     for state in states.iter().filter(|state| !state.join(SALVAGED).exists()) {
@@ -164,12 +164,22 @@ pub fn salvage(context: &Context) {
             tracing::warn!("cannot salvage {} until the next start: {error}", state.display());
         }
     }
-    match Stranded::open(&run.shared).map(|_| shared.stats.lock().stranded) {
-        Ok(0) => {}
-        Ok(count) => {
-            tracing::warn!("{count} transactions are stranded: see `meshrow stranded list`")
+    count(dir, shared);
+}
+
+/// Tells the operator of stranded transactions, and of files that may hold more.
+pub fn count(dir: &Directory, shared: &Shared) {
+    let counted = Stranded::open(shared).map(drop);
+    let set_aside = dir.set_aside_states().is_ok_and(|states| !states.is_empty());
+    let mut stats = shared.stats.lock();
+    stats.unsalvaged = match counted {
+        Err(error) => Some(format!("the stranded transactions cannot be counted: {error}")),
+        Ok(()) => {
+            set_aside.then(|| "the files in set-aside/ may hold writes that the fleet lacks".into())
         }
-        Err(error) => tracing::warn!("cannot count the stranded transactions: {error}"),
+    };
+    if stats.stranded > 0 {
+        tracing::warn!("{} transactions are stranded: see `meshrow stranded list`", stats.stranded);
     }
 }
 

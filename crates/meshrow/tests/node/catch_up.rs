@@ -10,10 +10,9 @@ use serde_json::json;
 
 use crate::harness::{Http, TestFleet, eventually, numbers};
 
-/// Inserts rows after `first`, in `parts` transactions of 100 rows that are too large to be pushed.
-/// A peer takes a snapshot rather than replay 28 of them, and if it lacks over 64 it does not
-/// replay any meanwhile.
-pub fn write_much(node: &Http, first: u64, parts: u64) {
+/// Inserts rows after `first`, in `parts` transactions of 100 rows and 1.1 MB. A peer takes a
+/// snapshot rather than replay 28 of them.
+fn write_much(node: &Http, first: u64, parts: u64) {
     let insert = format!("{} INSERT INTO items (id, value) SELECT", numbers(100));
     for first in (0..parts).map(|part| first + part * 100) {
         node.write(&format!("{insert} {first} + i, randomblob(11000) FROM n")).ok();
@@ -64,8 +63,9 @@ fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
     minor.write("DELETE FROM items WHERE id = 2").ok();
     let bump = "UPDATE items SET value = value + 1 WHERE id = 4";
     let keyed = minor.write_keyed("once", "", bump).token();
-    write_much(&minor, 10_000, 75);
-    write_much(&major, 20_000, 75);
+    // The cut links hold 15 of these, and a gap of up to 64 is pulled while a snapshot travels.
+    write_much(&minor, 10_000, 100);
+    write_much(&major, 20_000, 100);
 
     let (healed, file) = (AtomicBool::new(false), Connection::open(db_path(&fleet, "n2")).unwrap());
     let bumps = std::thread::scope(|scope| {
@@ -87,7 +87,7 @@ fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
                 let rows: i64 = file.query_row(sql, [], |row| row.get(0)).unwrap();
                 assert!(rows >= seen && rows % 100 == 0, "{rows} after {seen}");
                 seen = rows;
-                seen == 15_000 && major.count() == 15_002
+                seen == 20_000 && major.count() == 20_002
             });
         });
         let watched = std::panic::catch_unwind(watch);
@@ -171,6 +171,7 @@ fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed()
     fleet.kill("n2").unwrap();
     fleet.start("n2").unwrap();
     node.await_health();
+    assert_eq!(node.status()["stranded"], 3);
     assert_eq!(node.rows("SELECT * FROM items"), json!([[2, "b"], [3, "c"]]));
     let listed = &node.get("/v1/stranded").ok()["transactions"];
     assert_eq!((&listed[0]["token"], &listed[0]["rows"]), (&json!(first), &json!(2)));
@@ -246,4 +247,53 @@ fn two_nodes_that_differ_say_so_and_change_nothing() {
         fleet.n(0).status()["warnings"].to_string().contains("rows of items differ")
     });
     assert_eq!(fleet.n(0).rows("SELECT value FROM items"), json!([["right"]]));
+}
+
+#[test]
+fn a_transaction_that_one_node_cannot_apply_holds_up_no_other_origin() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(1);
+    node.rows_after(
+        &fleet.n(0).write("INSERT INTO items VALUES (1, 1), (2, 2)").token(),
+        "SELECT 1",
+    );
+    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
+    file.execute_batch("CREATE UNIQUE INDEX in_the_way ON items (value)").unwrap();
+    let token = fleet.n(0).write("UPDATE items SET value = 1").token();
+    eventually("health names it", || node.get("/v1/health").body.contains(&token));
+    write_much(&fleet.n(2), 100, 8);
+    eventually("the other origin's writes arrive", || node.count() == 802);
+
+    file.execute_batch("DROP INDEX in_the_way").unwrap();
+    assert_eq!(node.rows_after(&token, "SELECT value FROM items WHERE id = 2"), json!([[1]]));
+    node.await_health();
+}
+
+#[test]
+fn a_node_killed_while_it_installs_has_the_old_state_or_the_new() {
+    let fleet = TestFleet::up(2, 1);
+    fleet.kill("n1").unwrap();
+    write_much(&fleet.n(0), 0, 28);
+    let receiver = fleet.n(1);
+    for wait in (0..).map(|round| Duration::from_millis(round * round * 5)) {
+        fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();
+        eventually("it installs", || {
+            let health = receiver.get("/v1/health");
+            health.status == 200 || health.body.contains("installing")
+        });
+        std::thread::sleep(wait);
+        fleet.kill("n1").unwrap();
+        let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let file = Connection::open_with_flags(db_path(&fleet, "n1"), flags).unwrap();
+        let sql = "SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM items";
+        let (rows, check): (i64, String) = file.query_row(sql, [], |row| row.try_into()).unwrap();
+        // The pulls that show the need for a snapshot bring some whole transactions.
+        assert!(rows % 100 == 0 && check == "ok", "{rows} rows: {check}");
+        if rows == 2800 {
+            break;
+        }
+    }
+    fleet.start("n1").unwrap();
+    fleet.converge();
+    assert_eq!(receiver.members().len(), 2);
 }

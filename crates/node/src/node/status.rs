@@ -34,6 +34,7 @@ impl Node {
             warnings: (self.fork_warning().into_iter())
                 .chain(disk.divergence)
                 .chain(disk.snapshot_error)
+                .chain(disk.unsalvaged)
                 .collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {

@@ -12,7 +12,7 @@ use crate::harness::{Http, TestFleet, eventually, numbers};
 
 /// Inserts rows after `first`, in `parts` transactions of 100 rows and 1.1 MB. A peer takes a
 /// snapshot rather than replay 28 of them.
-fn write_much(node: &Http, first: u64, parts: u64) {
+pub fn write_much(node: &Http, first: u64, parts: u64) {
     let insert = format!("{} INSERT INTO items (id, value) SELECT", numbers(100));
     for first in (0..parts).map(|part| first + part * 100) {
         node.write(&format!("{insert} {first} + i, randomblob(11000) FROM n")).ok();

@@ -44,6 +44,7 @@ pub enum Event {
     },
     Write(Write),
     Read(Read),
+    Boundary(Boundary),
     Migration(Migration),
     Status(Status),
     Fault(Fault),
@@ -175,6 +176,17 @@ pub struct Schema {
     pub changes: Vec<Id>,
     /// Of the text of all the run's tables, indexes and views.
     pub hash: u64,
+}
+
+/// How a live query's rows differ from those at the node's previous boundary, even one of an earlier stream.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Boundary {
+    pub node: NodeId,
+    pub subscribed: Time,
+    pub at: Time,
+    /// Insert-once rows, each with whether it was joined to its transaction's last row.
+    pub added: Vec<(Id, bool)>,
+    pub removed: Vec<Id>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use http_body_util::BodyExt;
-use hyper::{Request, http::request::Builder};
+use hyper::{Request, Response, body::Incoming, http::request::Builder};
 use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
+    client::legacy::{Client, Error, connect::HttpConnector},
     rt::TokioExecutor,
 };
 use serde_json::{Value, json};
@@ -64,26 +64,34 @@ impl Http {
         rows.first().map(|row| row[0].clone()).ok_or_else(|| malformed("a result has no row"))
     }
 
-    async fn exchange(&self, request: Builder, body: String) -> Result<(bool, String), Failure> {
-        let broke = |error: anyhow::Error| Failure::NoReply(format!("{error:#}"));
-        let request = request.body(body).map_err(|_| Failure::Unreachable)?;
+    /// Opens a reply that streams one JSON value on each line.
+    pub async fn lines(&self, url: &str, path: &str, body: &Value) -> Result<Lines, Failure> {
         let response =
-            self.client.request(request).await.map_err(|error| match error.is_connect() {
-                true => Failure::Unreachable,
-                false => broke(error.into()),
-            })?;
-        let succeeded = response.status().is_success();
-        let body = response.into_body().collect().await.map_err(|error| broke(error.into()))?;
-        Ok((succeeded, String::from_utf8(body.to_bytes().into()).map_err(malformed)?))
+            self.patiently(self.open(Request::post(format!("{url}{path}")), body.to_string()));
+        Ok(Lines { body: response.await?.into_body(), buffer: Vec::new() })
     }
 
     async fn send(&self, request: Builder, body: String) -> Result<String, Failure> {
-        let reply = tokio::time::timeout(self.patience, self.exchange(request, body)).await;
-        let (succeeded, text) =
-            reply.map_err(|_| Failure::NoReply("the client gave up".into()))??;
-        if succeeded {
-            return Ok(text);
+        self.patiently(async { text(self.open(request, body).await?).await }).await
+    }
+
+    async fn patiently<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let outcome = tokio::time::timeout(self.patience, work).await;
+        outcome.map_err(|_| Failure::NoReply("the client gave up".into()))?
+    }
+
+    async fn open(&self, request: Builder, body: String) -> Result<Response<Incoming>, Failure> {
+        let request = request.body(body).map_err(|_| Failure::Unreachable)?;
+        let unanswered =
+            |error: Error| if error.is_connect() { Failure::Unreachable } else { broke(error) };
+        let response = self.client.request(request).await.map_err(unanswered)?;
+        if response.status().is_success() {
+            return Ok(response);
         }
+        let text = text(response).await?;
         let error = parse(&text)?;
         let field = |name: &str| error[name].as_str().map(String::from);
         Err(Failure::Error {
@@ -92,6 +100,35 @@ impl Http {
             token: field("token"),
         })
     }
+}
+
+pub struct Lines {
+    body: Incoming,
+    buffer: Vec<u8>,
+}
+
+impl Lines {
+    /// Loses nothing if it is cancelled.
+    pub async fn next(&mut self) -> Result<Value, Failure> {
+        loop {
+            if let Some(end) = self.buffer.iter().position(|&byte| byte == b'\n') {
+                return serde_json::from_slice(self.buffer.drain(..=end).as_slice())
+                    .map_err(malformed);
+            }
+            let frame =
+                self.body.frame().await.ok_or(Failure::NoReply("the stream ended".into()))?;
+            self.buffer.extend(frame.map_err(broke)?.into_data().unwrap_or_default());
+        }
+    }
+}
+
+async fn text(response: Response<Incoming>) -> Result<String, Failure> {
+    let body = response.into_body().collect().await.map_err(broke)?;
+    String::from_utf8(body.to_bytes().into()).map_err(malformed)
+}
+
+fn broke(error: impl Into<anyhow::Error>) -> Failure {
+    Failure::NoReply(format!("{:#}", error.into()))
 }
 
 /// The rows in the text of a query's reply, each an array.

@@ -1,7 +1,7 @@
 //! Checks Meshrow's eleven promises from outside, knowing only the manual.
 //!
 //! [`record`] drives clients and writes a [`history`]. [`nemesis`] breaks a stand-in fleet meanwhile.
-//! [`check`] judges the history afterwards, and needs no fleet.
+//! [`check`] judges the history afterwards, and needs no fleet. A [`scenario`] is a set piece of its own.
 
 pub mod check;
 pub mod history;
@@ -9,4 +9,5 @@ mod http;
 pub mod model;
 pub mod nemesis;
 pub mod record;
+pub mod scenario;
 mod workload;

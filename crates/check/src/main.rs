@@ -14,6 +14,7 @@ use meshrow_check::{
     model::{Model, Outside},
     nemesis::{self, Schedule},
     record::{self, Load, Target},
+    scenario::{churn::Churn, deleted::Deleted, members::Members},
 };
 use meshrow_fleet::{Fleet, Manifest, Options};
 use tokio::signal::unix::{SignalKind, signal};
@@ -57,6 +58,28 @@ enum Command {
         #[command(flatten)]
         required: Required,
     },
+    /// Delete rows while a node is absent, bring it back, and see that no row returns
+    Deleted(Scenario<Deleted>),
+    /// Churn keys around a fixed live set, and see disk use level off
+    Churn(Scenario<Churn>),
+    /// Replace members by empty disks, and see the fleet forget the old ones
+    Members(Scenario<Members>),
+}
+
+#[derive(clap::Args)]
+struct Scenario<T: clap::Args> {
+    #[command(flatten)]
+    fleet: NewFleet,
+    #[command(flatten)]
+    settings: T,
+}
+
+impl<T: clap::Args> Scenario<T> {
+    fn play(&self, run: fn(&T, &Fleet) -> Result<()>) -> Result<bool> {
+        run(&self.settings, &self.fleet.up()?)?;
+        println!("PASSED");
+        Ok(true)
+    }
 }
 
 #[derive(clap::Args)]
@@ -134,6 +157,9 @@ fn run(command: Command) -> Result<bool> {
             eprintln!("now run: meshrow-check check {}", out.display());
             Ok(true)
         }
+        Command::Deleted(scenario) => scenario.play(Deleted::run),
+        Command::Churn(scenario) => scenario.play(Churn::run),
+        Command::Members(scenario) => scenario.play(Members::run),
         Command::Check { history, outside, required } => judge(&history, &outside, required),
     }
 }

@@ -77,7 +77,7 @@ impl Workload {
             "opened (stream INTEGER, id INTEGER, PRIMARY KEY (stream, id))",
             "closed (stream INTEGER, id INTEGER, echo INTEGER, PRIMARY KEY (stream, id))",
             "contest (k INTEGER PRIMARY KEY, a INTEGER, b INTEGER)",
-            "once (id INTEGER PRIMARY KEY, touched INTEGER)",
+            "once (id INTEGER PRIMARY KEY, stream INTEGER, touched INTEGER)",
             "large (id INTEGER, i INTEGER, filler BLOB, PRIMARY KEY (id, i))",
             "changes (k INTEGER PRIMARY KEY)",
         ];
@@ -100,7 +100,7 @@ impl Workload {
                 ),
                 [id]
             ]),
-            json!([format!("INSERT INTO {p}once (id) VALUES (?)"), [id]]),
+            json!([format!("INSERT INTO {p}once (id, stream) VALUES (?, ?)"), [id, stream]]),
         ];
         statements.extend(self.edit(plan));
         if plan.large {
@@ -178,6 +178,15 @@ impl Workload {
                FROM pragma_table_info('{p}changes') WHERE cid > 0)), \
              'definitions', (SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema \
                WHERE name GLOB '{p}*'))"
+        )
+    }
+
+    /// Joins a row from the middle of each recent transaction to its last.
+    pub fn live_query(&self) -> String {
+        let p = &self.prefix;
+        format!(
+            "SELECT o.id, c.id AS closed FROM {p}once o \
+             LEFT JOIN {p}closed c ON c.stream = o.stream AND c.id = o.id"
         )
     }
 

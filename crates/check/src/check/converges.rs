@@ -3,6 +3,7 @@
 //! At each such time the recorder scans every table on every running node, without `ORDER BY`. One scan that
 //! began within 30 s must have got the same bytes from all. A running node that gives no answer has not
 //! converged, so one that is stuck catching up, or has crashed by itself, fails this check.
+//! At the end, every live query must have come to the rows that a scan gives.
 
 use std::collections::BTreeMap;
 
@@ -38,8 +39,27 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    check_live_queries(model, finding);
     finding.needs(model.settles.len(), "pauses");
     finding.note(seconds(slowest), "at the slowest");
+}
+
+fn check_live_queries(model: &Model, finding: &mut Finding) {
+    let ([ending], Some(scan)) =
+        (&model.endings[..], model.settles.last().and_then(|settle| settle.scans.last()))
+    else {
+        return;
+    };
+    for (node, followed) in model.followed() {
+        if scan.hashes.get(&node).is_some_and(Result::is_ok)
+            && !followed.rows.iter().eq(&ending.contents.once)
+        {
+            let (node, rows, scanned) = (&model.names[node], followed.rows, &ending.contents.once);
+            finding.violation(format_args!(
+                "{node}'s live query ended with {rows:?}, and a scan with {scanned:?}"
+            ));
+        }
+    }
 }
 
 /// The live nodes, by their hash or by why they gave none.

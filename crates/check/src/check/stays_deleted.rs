@@ -2,7 +2,8 @@
 //!
 //! Each key of the insert-once table is inserted by one transaction, while all nodes, cut-off ones included,
 //! keep updating the rows. A transaction's reply names the rows that it deleted. Whoever holds that
-//! transaction must not show them, however much later, and whatever old disk has come back.
+//! transaction must not show them, however much later, and whatever old disk has come back. Nor may
+//! a row that has left a live query return to it.
 //!
 //! A retry on a disk that forgot its key can insert a key twice, so those keys are left out.
 
@@ -11,7 +12,7 @@ use std::collections::HashMap;
 use super::Finding;
 use crate::{
     history::Id,
-    model::{Model, Txn},
+    model::{Model, Txn, seconds},
 };
 
 pub fn check(model: &Model, finding: &mut Finding) {
@@ -29,6 +30,17 @@ pub fn check(model: &Model, finding: &mut Finding) {
             let (holder, deleter) = (holder.describe(model), model.describe(deleter));
             finding.violation(format_args!(
                 "{holder} has row {row}, and also {deleter}, which deleted it"
+            ));
+        }
+    }
+    for (node, followed) in model.followed() {
+        for &(row, at) in
+            followed.returned.iter().filter(|(row, _)| model.txn(*row).is_some_and(inserted_once))
+        {
+            finding.violation(format_args!(
+                "row {row} returned to {}'s live query at {}",
+                model.names[node],
+                seconds(at)
             ));
         }
     }

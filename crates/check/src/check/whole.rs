@@ -4,13 +4,15 @@
 //! deleted, so both tables must list the same transactions. A row from the middle of a transaction may show
 //! only if its first row does. A large transaction's rows are inserted together and deleted together, so all
 //! of those probed are there or none, and none only if a transaction that could delete them is held.
+//!
+//! At a live query's boundary, each middle row must be joined to its last row.
 
 use std::collections::HashSet;
 
 use super::Finding;
 use crate::{
     history::LARGE_PROBES,
-    model::{Ending, Holder, Model, Txn, View},
+    model::{Ending, Holder, Model, Txn, View, seconds},
 };
 
 pub fn check(model: &Model, finding: &mut Finding) {
@@ -28,6 +30,16 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    for boundary in &model.boundaries {
+        for &(id, _) in boundary.added.iter().filter(|(_, whole)| !whole) {
+            let (node, at) = (&model.names[boundary.node], seconds(boundary.at));
+            finding.violation(format_args!(
+                "{node}'s live query at {at} has part of {}",
+                model.describe(id)
+            ));
+        }
+    }
+    finding.note(model.boundaries.len(), "boundaries of live queries");
     let moving = model
         .views
         .iter()

@@ -1,5 +1,6 @@
 //! A history, arranged for the checks. Nothing here passes judgement.
 
+mod live;
 mod timeline;
 mod txn;
 mod view;
@@ -13,7 +14,8 @@ pub use txn::{Fate, Stamp, Txn};
 pub use view::{Ending, Holder, View};
 
 use crate::history::{
-    Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema, Settle, Time, Via,
+    Boundary, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema, Settle,
+    Time, Via,
 };
 
 /// What somebody else did to the fleet for good, which the recorder could not see.
@@ -38,6 +40,7 @@ pub struct Model {
     /// Each node's answers, in order. They never overlap.
     pub views: Vec<Vec<View>>,
     pub failed_reads: Vec<(Read, Failure)>,
+    pub boundaries: Vec<Boundary>,
     pub migrations: Vec<Migration>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
@@ -76,6 +79,7 @@ impl Model {
                     model.txns[id].get_or_insert_with(|| Txn::new(&write)).attempts.push(write);
                 }
                 Event::Read(read) => model.add_read(read, &mut latest),
+                Event::Boundary(boundary) => model.boundaries.push(boundary),
                 Event::Migration(migration) => model.migrations.push(migration),
                 Event::Settle(settle) => model.settles.push(settle),
                 Event::Contents(contents) => model.endings.push(Ending::new(contents)),

@@ -149,7 +149,7 @@ impl Nemesis<'_> {
         else {
             return Ok(false);
         };
-        let (other, path) = (self.node(other), format!("/v1/members/{member}/retire?timeout=4"));
+        let (other, path) = (self.node(other), format!("/v1/members/{member}/retire"));
         let reply = self.runtime.block_on(self.recorder.http.post(
             &other.target.url,
             &path,

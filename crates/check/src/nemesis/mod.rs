@@ -4,7 +4,7 @@
 //! until the nodes agree; then the load goes on in calm until the fleet prunes. Faults are dealt from shuffled
 //! decks, so a long enough run reaches them all. The seed fixes the choices, and not the timing.
 
-mod disks;
+pub(crate) mod disks;
 mod faults;
 mod losses;
 
@@ -31,11 +31,14 @@ use crate::{
 /// How long a calm stretch waits for the prune point to pass its start.
 const CALM: Duration = Duration::from_secs(25);
 
-#[derive(Debug, Clone, Default, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub struct Schedule {
     /// Seconds after which no new round starts
     #[arg(long, default_value_t = 120)]
     pub duration: u64,
+    /// Faults that heal in each round
+    #[arg(long, default_value_t = 8)]
+    pub faults: usize,
     /// Deal only these faults that heal [default: all]
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     pub passing: Vec<Passing>,
@@ -118,7 +121,7 @@ impl Nemesis<'_> {
         sleep(Duration::from_secs(1));
         loop {
             self.back_up()?;
-            self.storm(&mut passing, &mut lasting)?;
+            self.storm(schedule.faults, &mut passing, &mut lasting)?;
             self.restore_all()?;
             self.finish_retirements()?;
             if !self.runtime.block_on(self.recorder.settle(&self.present())) {
@@ -134,10 +137,15 @@ impl Nemesis<'_> {
         }
     }
 
-    fn storm(&mut self, passing: &mut Deck<Passing>, lasting: &mut Deck<Lasting>) -> Result<()> {
+    fn storm(
+        &mut self,
+        faults: usize,
+        passing: &mut Deck<Passing>,
+        lasting: &mut Deck<Lasting>,
+    ) -> Result<()> {
         // Two lost disks leave a copy of each strict write. In a small fleet they could be most of the voters.
         let losses = if self.recorder.nodes().len() < 9 { 1 } else { 2 };
-        let mut steps: Vec<bool> = (0..8 + losses).map(|step| step < losses).collect();
+        let mut steps: Vec<bool> = (0..faults + losses).map(|step| step < losses).collect();
         self.rng.shuffle(&mut steps);
         for lasts in steps {
             if lasts {

@@ -3,6 +3,7 @@
 mod migrator;
 mod reader;
 mod settle;
+mod subscriber;
 mod writer;
 
 use std::{
@@ -29,6 +30,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(15);
 /// How many contested keys are being fought over at any time.
 const HOT_KEYS: u32 = 12;
+/// How many nodes have a live query.
+const SUBSCRIBED_NODES: usize = 12;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Load {
@@ -196,6 +199,9 @@ impl Recorder {
         }
         self.spawn(reader::run(self.clone(), node.clone()));
         self.spawn(reader::watch_status(self.clone(), node.clone()));
+        if node.id < SUBSCRIBED_NODES {
+            self.spawn(subscriber::run(self.clone(), node.clone()));
+        }
         node.id
     }
 

@@ -1,0 +1,96 @@
+//! A client that follows a live query on one node, and records its rows at each boundary.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::{Node, Recorder};
+use crate::{
+    history::{Boundary, Event, Failure, Id},
+    http::malformed,
+};
+
+/// How long a subscription gets, after the nodes agree, to show the same as a query.
+const LAST_WAIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(200);
+
+struct Subscriber {
+    recorder: Arc<Recorder>,
+    node: Arc<Node>,
+    /// The rows at the last boundary, with whether each had its transaction's last row.
+    shown: BTreeMap<Id, bool>,
+    deadline: Option<Instant>,
+}
+
+pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
+    let mut subscriber = Subscriber { recorder, node, shown: BTreeMap::new(), deadline: None };
+    while subscriber.follow().await.is_err() && !subscriber.is_done().await {
+        sleep(POLL).await;
+    }
+}
+
+impl Subscriber {
+    /// Fails when the stream ends before the run does.
+    async fn follow(&mut self) -> Result<(), Failure> {
+        let (recorder, url) = (self.recorder.clone(), &self.node.target.url);
+        let subscribed = recorder.log.now();
+        let sql = json!(recorder.workload.live_query());
+        let mut lines = recorder.http.lines(url, "/v1/subscriptions?boundaries=true", &sql).await?;
+        let mut rows = HashMap::new();
+        loop {
+            let Ok(event) = timeout(POLL, lines.next()).await else {
+                if self.is_done().await {
+                    return Ok(());
+                }
+                continue;
+            };
+            let event = event?;
+            let (kind, body) =
+                event.as_object().and_then(|event| event.iter().next()).ok_or(malformed(&event))?;
+            match kind.as_str() {
+                "row" => _ = rows.insert(body[0].as_u64(), cells(&body[1])),
+                "change" if body[0] == "delete" => _ = rows.remove(&body[1].as_u64()),
+                "change" => _ = rows.insert(body[1].as_u64(), cells(&body[2])),
+                "eoq" | "boundary" => self.boundary(subscribed, rows.values().copied().collect()),
+                "error" => return Err(Failure::NoReply(body.to_string())),
+                _ => {}
+            }
+        }
+    }
+
+    fn boundary(&mut self, subscribed: u64, rows: BTreeMap<Id, bool>) {
+        let added = rows.iter().filter(|&(id, whole)| self.shown.get(id) != Some(whole));
+        let boundary = Boundary {
+            node: self.node.id,
+            subscribed,
+            at: self.recorder.log.now(),
+            added: added.map(|(&id, &whole)| (id, whole)).collect(),
+            removed: self.shown.keys().filter(|id| !rows.contains_key(id)).copied().collect(),
+        };
+        if rows != self.shown {
+            self.recorder.log.add(Event::Boundary(boundary));
+        }
+        self.shown = rows;
+    }
+
+    async fn is_done(&mut self) -> bool {
+        let recorder = &self.recorder;
+        if !recorder.stopping.load(Relaxed) {
+            return false;
+        }
+        let deadline = *self.deadline.get_or_insert(Instant::now() + LAST_WAIT);
+        let sql = format!("SELECT coalesce(sum(id), 0) FROM {}once", recorder.workload.prefix);
+        let sum = recorder.http.cell(&self.node.target.url, "", &sql).await;
+        let shown: u64 = self.shown.keys().map(|&id| u64::from(id)).sum();
+        Instant::now() > deadline || sum.ok().is_none_or(|sum| sum == shown)
+    }
+}
+
+fn cells(row: &Value) -> (Id, bool) {
+    (row[0].as_u64().unwrap_or(0) as Id, !row[1].is_null())
+}

@@ -1,6 +1,7 @@
 //! Drives clients against every node, and writes down all that they send and get back.
 
 mod migrator;
+mod postgres;
 mod reader;
 mod settle;
 mod subscriber;
@@ -74,6 +75,7 @@ pub struct Target {
     pub url: String,
     /// The node's SQLite file, if it is on this machine.
     pub file: Option<PathBuf>,
+    pub postgres: Option<String>,
 }
 
 impl From<&meshrow_fleet::Node> for Target {
@@ -81,6 +83,7 @@ impl From<&meshrow_fleet::Node> for Target {
         Target {
             name: node.name.clone(),
             url: node.http.clone(),
+            postgres: Some(node.pg.clone()),
             file: Some(node.dir.join("data.db")),
         }
     }

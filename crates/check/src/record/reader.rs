@@ -8,7 +8,7 @@ use std::{
 use rusqlite::{Connection, OpenFlags};
 use tokio::time::sleep;
 
-use super::{Node, Recorder};
+use super::{Node, Recorder, postgres::Postgres};
 use crate::{
     history::{Event, Failure, Id, Read, Schema, Seen, Status, Via},
     workload::Probe,
@@ -18,11 +18,13 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut rng = recorder.rng(("reader", node.id));
     let rate = recorder.load.read_rate / recorder.first_size as f64;
     let mut previous = Previous::default();
+    let mut postgres = Postgres::default();
     let mut serving = false;
     while recorder.pace(rate, &mut rng).await {
         // The manual offers the file only while its node runs, so a file read follows an answer.
         let via = match rng.u8(..4) {
             0 if serving && node.target.file.is_some() => Via::File,
+            1 if node.target.postgres.is_some() => Via::Postgres,
             _ => Via::Http,
         };
         let after = match via == Via::Http && serving && rng.u8(..20) == 0 {
@@ -35,7 +37,10 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         let sent = recorder.log.now();
         let text = match via {
             Via::File => read_file(node.clone(), sql).await,
-            _ => read_http(&recorder, &node, &sql, after.as_ref()).await,
+            Via::Postgres => {
+                postgres.cell(node.target.postgres.as_deref().unwrap_or_default(), &sql).await
+            }
+            Via::Http => read_http(&recorder, &node, &sql, after.as_ref()).await,
         };
         let done = recorder.log.now();
         let reply = text.and_then(|text| Probe::parse(&text)).map(|probe| previous.compress(probe));

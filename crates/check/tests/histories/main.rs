@@ -98,7 +98,8 @@ fn a_node_with_one_peer_in_reach_must_not_confirm() {
 
 #[test]
 fn any_part_of_a_transaction_without_the_rest_is_caught() {
-    let parts: [(&[Id], fn(&mut Seen)); 4] = [
+    type Part = fn(&mut Seen);
+    let parts: [(&[Id], Part); 4] = [
         (&[1], |seen| (seen.closed, seen.large) = (vec![(0, vec![])], vec![(1, 9)])),
         (&[], |seen| seen.once = vec![1]),
         (&[1], |seen| seen.large = vec![(1, 4)]),

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use meshrow_fleet::{Fleet, Options};
 use serde_json::{Value, json};
@@ -209,6 +210,33 @@ fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
         2
     );
     shell.run(&["verify", "--wait", "60"]).ok();
+}
+
+#[test]
+fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
+    let shell = Shell::with_nodes(3);
+    shell.run(&["exec", NOTES]).ok();
+    shell.run(&["verify", "--wait", "60"]).ok();
+    assert_eq!(shell.on("n2", &["stranded", "list"]).ok(), "no stranded transactions\n");
+    shell.fleet.partition("n2").unwrap();
+    let write = shell
+        .on("n2", &["exec", "-f", "json", "INSERT INTO notes VALUES ('a', 'unsent', 1)"])
+        .json();
+    shell.run(&["member", "retire", "n2"]).ok();
+    let retired =
+        shell.run(&["exec", "-f", "json", "INSERT INTO notes VALUES ('b', 'later', 2)"]).json();
+    shell.fleet.heal().unwrap();
+
+    let after = ["query", "--after", retired["token"].as_str().unwrap(), "SELECT 1"];
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while shell.on("n2", &after).code != 0 {
+        assert!(Instant::now() < deadline, "n2 did not come back");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(shell.on("n2", &["stranded", "list"]).ok().contains(write["token"].as_str().unwrap()));
+    assert_eq!(shell.on("n2", &["stranded", "replay"]).ok(), "replayed 1 transaction\n");
+    assert_eq!(shell.on("n2", &["stranded", "discard"]).ok(), "discarded 0 transactions\n");
+    assert!(shell.run(&["verify", "--wait", "60"]).ok().ends_with("2 rows\n"));
 }
 
 #[test]

@@ -20,7 +20,7 @@ pub(crate) struct Prepared {
     pub bound: usize,
     /// Absent unless the statement has been described.
     pub fields: Option<Arc<[Field]>>,
-    /// The tables that it reads.
+    /// The tables that it may read.
     pub reads: Vec<String>,
     /// The table that it writes.
     pub writes: Option<String>,
@@ -72,8 +72,7 @@ impl Prepared {
         let mut typer = Typer::new(tokens, &description, &schema.catalog, declared);
         self.set_parameters(declared, typer.parameters());
         self.fields = Some(typer.fields().into());
-        self.reads = description.columns_used.iter().map(|(table, _)| table.clone()).collect();
-        self.reads.dedup();
+        self.reads = schema.catalog.named_in(tokens).0.iter().map(|it| it.name.clone()).collect();
         if let Some(table) = description.written.as_deref().and_then(|it| schema.catalog.table(it))
         {
             self.footprint = Footprint::of(tokens, table);

@@ -1,11 +1,12 @@
 //! What the schema holds, with the permanent ids by which row effects name tables and columns.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::lexer::{render, tokenize};
+use crate::lexer::{Kind, Token, render, tokenize};
 use crate::syntax::{TableSyntax, clauses};
 use crate::{Error, plan, syntax};
 
@@ -134,6 +135,25 @@ impl Catalog {
     /// The table with this id, unless it was dropped.
     pub fn table_by_id(&self, id: u32) -> Option<&Table> {
         self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
+    }
+
+    /// The tables and views whose names appear in a statement, or in those views. SQLite's
+    /// authorizer would be more exact, but it misses a table that is read only through `USING`.
+    pub fn named_in(&self, tokens: &[Token]) -> (Vec<&Table>, Vec<&View>) {
+        fn names(tokens: &[Token]) -> impl Iterator<Item = String> {
+            let words = tokens.iter().filter(|it| it.is_name() || it.kind == Kind::String);
+            words.map(|token| token.unquoted().to_ascii_lowercase())
+        }
+        let mut named: HashSet<_> = names(tokens).collect();
+        let (mut views, mut others) = (Vec::new(), self.views.iter().collect::<Vec<_>>());
+        while let Some(at) =
+            others.iter().position(|it| named.contains(&it.name.to_ascii_lowercase()))
+        {
+            named.extend(names(&tokenize(&others[at].sql)));
+            views.push(others.swap_remove(at));
+        }
+        let tables = self.tables.iter().filter(|it| named.contains(&it.name.to_ascii_lowercase()));
+        (tables.collect(), views)
     }
 
     /// The statements that build this schema in an empty database.

@@ -1,6 +1,6 @@
 //! What the words of any statement show: its parameters, and what it may read.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use meshrow_api::{self as api, Params};
 use meshrow_core::rows::{TableId, Value};
@@ -54,8 +54,7 @@ fn stored(value: &api::Value) -> Value {
 /// All that a result may depend on.
 #[derive(Default)]
 pub struct Inputs {
-    /// Every table that is named anywhere. SQLite's authorizer would be more exact, but it misses a
-    /// table that is read only through `USING`.
+    /// Every table that is named anywhere.
     pub tables: BTreeSet<TableId>,
     /// The result may change by itself, with the clock or by chance.
     pub volatile: bool,
@@ -64,19 +63,16 @@ pub struct Inputs {
 impl Inputs {
     pub fn of(sql: &str, params: &Parameters, catalog: &Catalog) -> Self {
         let now = |value: &Value| matches!(value, Value::Text(text) if means_now(text));
-        let mut inputs = Self { volatile: params.values.iter().any(now), ..Self::default() };
-        let (mut texts, mut views) = (vec![sql], HashSet::new());
-        while let Some(text) = texts.pop() {
-            let tokens = tokenize(text);
-            for (at, token) in tokens.iter().enumerate() {
-                let name = token.unquoted();
-                inputs.volatile |= is_volatile(&tokens, at, &name.to_ascii_lowercase());
-                inputs.tables.extend(catalog.table(&name).map(|table| table.id));
-                let view = catalog.views.iter().find(|view| view.name.eq_ignore_ascii_case(&name));
-                texts.extend(view.filter(|view| views.insert(&view.name)).map(|view| &*view.sql));
-            }
-        }
-        inputs
+        let tokens = tokenize(sql);
+        let (tables, views) = catalog.named_in(&tokens);
+        let varies = |tokens: &[Token]| {
+            let name = |at: usize| tokens[at].unquoted().to_ascii_lowercase();
+            (0..tokens.len()).any(|at| is_volatile(tokens, at, &name(at)))
+        };
+        let volatile = params.values.iter().any(now)
+            || varies(&tokens)
+            || views.iter().any(|view| varies(&tokenize(&view.sql)));
+        Self { tables: tables.iter().map(|table| table.id).collect(), volatile }
     }
 }
 

@@ -261,6 +261,31 @@ async fn malformed_messages_end_only_their_own_connection() {
     assert_eq!(text(&client, "SELECT count(*) FROM things").await, "0");
 }
 
+/// JDBC asks for a statement's types once, and from then on wants binary values of those types.
+#[tokio::test]
+async fn a_portal_that_is_not_described_keeps_the_types_told_before() {
+    let (cluster, _client) = Cluster::start(1).await;
+    let mut socket = raw_session(&cluster).await;
+    let execute = message(b'E', b"\0\0\0\0\0");
+    let exchange = [
+        message(b'P', b"s\0SELECT '[7]' ->> 0\0\0\0"),
+        message(b'B', b"\0s\0\0\0\0\0\0\0"),
+        message(b'D', b"P\0"),
+        execute.clone(),
+        message(b'B', b"\0s\0\0\0\0\0\0\x01\0\x01"),
+        execute,
+        message(b'S', b""),
+    ];
+    socket.write_all(&exchange.concat()).await.unwrap();
+    let mut values = Vec::new();
+    for expected in *b"12TDC2DCZ" {
+        let (kind, body) = read_message(&mut socket).await;
+        assert_eq!(kind, expected);
+        values.extend((kind == b'D').then(|| body[6..].to_vec()));
+    }
+    assert_eq!(values, [&b"7"[..], &7i64.to_be_bytes()]);
+}
+
 #[tokio::test]
 async fn a_stopping_node_tells_its_idle_clients() {
     let (cluster, _client) = Cluster::start(1).await;

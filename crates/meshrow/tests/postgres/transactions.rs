@@ -31,6 +31,20 @@ async fn a_transaction_sees_its_own_writes_and_others_see_them_only_after_the_co
 }
 
 #[tokio::test]
+async fn own_writes_are_seen_however_their_table_is_reached() {
+    let (_cluster, client) = Cluster::start(1).await;
+    send(
+        &client,
+        "CREATE VIEW some AS SELECT 1 FROM Accounts; CREATE VIEW more AS SELECT * FROM some",
+    )
+    .await;
+    send(&client, "BEGIN; DELETE FROM accounts WHERE id = 1").await;
+    for source in ["ACCOUNTS", "more", "(SELECT 1 id UNION SELECT 2) JOIN accounts USING (id)"] {
+        assert_eq!(text(&client, &format!("SELECT count(*) FROM {source}")).await, "1");
+    }
+}
+
+#[tokio::test]
 async fn an_idle_transaction_stalls_neither_writers_nor_replication() {
     let (cluster, idle) = Cluster::start(2).await;
     send(&idle, "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1").await;

@@ -31,6 +31,7 @@ const ALWAYS_NULL: &[&str] = &[
     "col_description",
     "shobj_description",
     "array_to_string",
+    "pg_advisory_unlock_all",
     "pg_table_size",
     "pg_relation_size",
     "pg_total_relation_size",

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshrow_api::Value;
-use meshrow_schema::lexer::{self, tokenize};
+use meshrow_schema::lexer;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, PortalSuspended,
 };
 
-use super::{Outcome, Session, unhurried};
+use super::{Outcome, Session, tokens_of, unhurried};
 use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, is_binary, result_changed};
@@ -42,9 +42,12 @@ struct Statement {
     prepared: Arc<Prepared>,
     /// The client has asked for its types, and relies on them.
     announced: bool,
+    /// How one of its portals was last described. A client that stops asking relies on that.
+    told: Option<Arc<[Field]>>,
 }
 
 struct Portal {
+    statement: String,
     prepared: Arc<Prepared>,
     values: Vec<Value>,
     layout: Layout,
@@ -123,7 +126,9 @@ impl Session {
         }
         let source = Arc::new(Source { text: parse.query, types: parse.type_oids });
         let prepared = self.prepare(&source).await?;
-        self.extended.statements.insert(name, Statement { source, prepared, announced: false });
+        self.extended
+            .statements
+            .insert(name, Statement { source, prepared, announced: false, told: None });
         self.link.wire.send(ParseComplete::new())
     }
 
@@ -134,7 +139,7 @@ impl Session {
         }
         let (schema, Source { text, types }) = (self.schema().await?, &**source);
         let prepared = Arc::new(unhurried(text, || {
-            let tokens = tokenize(text);
+            let tokens = tokens_of(text)?;
             let mut statements = lexer::statements(&tokens);
             let statement = statements.next().unwrap_or_default();
             if statements.next().is_some() {
@@ -179,8 +184,9 @@ impl Session {
     }
 
     async fn bind(&mut self, bind: Bind) -> Result<()> {
-        let statement = self.current_statement(&bind.statement_name.unwrap_or_default()).await?;
-        let (prepared, announced) = (statement.prepared.clone(), statement.announced);
+        let statement = bind.statement_name.unwrap_or_default();
+        let current = self.current_statement(&statement).await?;
+        let (prepared, announced) = (current.prepared.clone(), current.announced);
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             fail!(PROTOCOL_VIOLATION, "the statement takes {wanted} parameters, and got {given}");
@@ -200,7 +206,8 @@ impl Session {
             fail!(TOO_LARGE, "a session is limited to {MAX_PORTALS} open portals");
         }
         let layout = Layout { expected: prepared.fields.clone(), announced, formats: results };
-        let portal = Portal { prepared, values, layout, owes_description: false, outcome: None };
+        let portal =
+            Portal { statement, prepared, values, layout, owes_description: false, outcome: None };
         self.extended.portals.insert(name, portal);
         self.link.wire.send(BindComplete::new())
     }
@@ -248,9 +255,12 @@ impl Session {
             Some(outcome) => outcome,
             None => {
                 let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
-                // A client that did not ask this time has the types from an earlier time.
-                let announced = portal.layout.announced || !portal.owes_description;
-                let layout = Layout { announced, ..portal.layout.clone() };
+                let mut layout = portal.layout.clone();
+                if !layout.announced && !portal.owes_description {
+                    let statement = self.extended.statements.get(&portal.statement);
+                    layout.expected = statement.and_then(|it| it.told.clone()).or(layout.expected);
+                    layout.announced = true;
+                }
                 let values = std::mem::take(&mut portal.values);
                 let outcome = self.execute(&portal.prepared, values, layout, last).await?;
                 if last {
@@ -261,6 +271,12 @@ impl Session {
         };
         if std::mem::take(&mut portal.owes_description) {
             self.send_description(&outcome.rows.fields, &portal.layout.formats)?;
+            if let Some(statement) = self.extended.statements.get_mut(&portal.statement)
+                && !portal.statement.is_empty()
+                && statement.told.as_deref() != Some(&outcome.rows.fields)
+            {
+                statement.told = Some(outcome.rows.fields.as_slice().into());
+            }
         }
         let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
         if !self.link.deliver(outcome, limit.unwrap_or(u64::MAX)).await? {

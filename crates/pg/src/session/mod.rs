@@ -20,14 +20,17 @@ use tokio::task::block_in_place;
 use self::extended::Extended;
 use self::transaction::Transaction;
 use crate::Server;
-use crate::error::{Error, Result, state};
+use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, Rows};
 use crate::schema::{QUICK_SQL_BYTES, Schema};
 use crate::settings::Settings;
-use crate::sql::Command;
+use crate::sql::{Command, lift_constants};
 use crate::startup::{Admitted, Seat};
 use crate::wire::Wire;
+
+/// Its tokens take ten times as much memory.
+const MAX_TEXT_BYTES: usize = 16 << 20;
 
 pub(crate) struct Session {
     server: Arc<Server>,
@@ -226,7 +229,7 @@ impl Session {
 
     /// Runs the statements of one `Query` message. Outside `BEGIN`, they are one transaction.
     async fn query(&mut self, text: &str) -> Result<()> {
-        let tokens = unhurried(text, || tokenize(text));
+        let tokens = unhurried(text, || tokens_of(text))?;
         let statements: Vec<_> = lexer::statements(&tokens).collect();
         if statements.is_empty() {
             return self.link.answer(Outcome::default()).await;
@@ -245,13 +248,18 @@ impl Session {
                 }
             }
             self.check_not_failed(&prepared.command)?;
+            let mut values = Vec::new();
             if self.needs_description(&prepared.command) {
                 prepared = unhurried(text, || prepared.describe(statement, &[], &schema))?;
+            } else if prepared.command == (Command::Read { locking: false })
+                && let Some(lifted) = lift_constants(text, statement)
+            {
+                (prepared.sql, values) = lifted;
             }
             at += 1;
             let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
             let last = at == statements.len();
-            let outcome = self.execute(&prepared, Vec::new(), layout, last).await?;
+            let outcome = self.execute(&prepared, values, layout, last).await?;
             if last {
                 // Success is not reported before the commit, which can fail.
                 self.end_implicit_transaction().await?;
@@ -319,6 +327,17 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn tokens_of(text: &str) -> Result<Vec<Token<'_>>> {
+    if text.len() > MAX_TEXT_BYTES {
+        fail!(
+            TOO_LARGE,
+            "a query string is limited to {} MiB: use parameters",
+            MAX_TEXT_BYTES >> 20
+        );
+    }
+    Ok(tokenize(text))
 }
 
 fn is_write(tokens: &[Token], schema: &Schema) -> bool {

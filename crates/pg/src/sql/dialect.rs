@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use meshrow_schema::lexer::{Kind, Token, closing, starts_with};
+use meshrow_api::Value;
+use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
+use super::footprint::clause;
 use crate::types::{Type, parse_bool};
 
 /// Words after which a parenthesis opens a group, and not a function's arguments.
@@ -40,6 +42,35 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
     let mut rewrite = Rewrite::new(source, tokens);
     rewrite.common(sqlite_cast);
     rewrite.render()
+}
+
+/// A `SELECT` with parameters for the constants in `WHERE a = 1 AND b = 'x'`, and their values.
+/// Point reads then share one compiled statement. Nothing, if there are no such constants.
+pub(crate) fn lift_constants(source: &str, tokens: &[Token]) -> Option<(String, Vec<Value>)> {
+    let is_special = |token: &Token| token.kind == Kind::Parameter || token.is("::");
+    if !tokens[0].is("SELECT") || tokens.iter().any(is_special) {
+        return None;
+    }
+    let enders = ["GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT"];
+    let condition = clause(tokens, "WHERE", &enders)?;
+    let first =
+        tokens.partition_point(|token| Some(token.offset) < condition.first().map(|it| it.offset));
+    let (mut rewrite, mut values) = (Rewrite::new(source, tokens), Vec::new());
+    for (at, token) in outermost(condition).skip(2) {
+        let ends_term = condition.get(at + 1).is_none_or(|next| next.is("AND"));
+        let value = match token.kind {
+            _ if !ends_term || !condition[at - 1].is("=") => continue,
+            Kind::String if token.text.matches('\'').count() == 2 => Some(token.unquoted().into()),
+            Kind::Number => token.text.parse::<i64>().ok().map(Value::from),
+            _ => None,
+        };
+        if let Some(value) = value {
+            rewrite.replace(first + at..first + at + 1, " ? ");
+            values.push(value);
+        }
+    }
+    rewrite.common(sqlite_cast);
+    (!values.is_empty()).then(|| (rewrite.render(), values))
 }
 
 /// A `SELECT` without its `FOR UPDATE` or `FOR SHARE` clause.
@@ -222,6 +253,17 @@ mod tests {
     use meshrow_schema::lexer::tokenize;
 
     use super::*;
+
+    #[test]
+    fn only_constants_that_end_a_term_of_the_condition_are_lifted() {
+        let lift = |sql| lift_constants(sql, &tokenize(sql));
+        let sql = "SELECT a = 1 FROM t WHERE a = 2 AND b = 3 + 4 AND c ='x'ORDER BY a = 5";
+        let lifted = "SELECT a = 1 FROM t WHERE a =  ?  AND b = 3 + 4 AND c = ? ORDER BY a = 5";
+        assert_eq!(lift(sql), Some((lifted.into(), vec![2.into(), "x".into()])));
+        for sql in ["SELECT 1 WHERE a = 'open", "SELECT 1 WHERE a = 1.0", "SELECT 1 WHERE"] {
+            assert_eq!(lift(sql), None);
+        }
+    }
 
     #[test]
     fn what_drivers_add_is_translated_and_the_rest_is_left_alone() {

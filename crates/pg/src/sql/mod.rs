@@ -6,6 +6,6 @@ mod footprint;
 mod infer;
 
 pub(crate) use command::{Argument, Command, Modes};
-pub(crate) use dialect::{Rewrite, translate, without_locking};
+pub(crate) use dialect::{Rewrite, lift_constants, translate, without_locking};
 pub(crate) use footprint::Footprint;
 pub(crate) use infer::{Typer, result_list};

@@ -276,3 +276,29 @@ fn a_chain_whose_donor_dies_starts_again_from_another() {
         assert!(net.copies(|from, _| from == 1 - donor) < 1.1, "seed {seed}");
     }
 }
+
+#[test]
+fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
+    for seed in 0..4 {
+        let mut net = Net::new(&[0, 0, 0, 1, 1], 1, SECOND, seed);
+        let (stranger, mut rng) = (net.nodes.len() - 1, fastrand::Rng::with_seed(seed));
+        net.nodes[stranger].dead = true;
+        for at in (0..10 * SECOND).step_by(5 * MILLI as usize) {
+            net.run_until(at);
+            let image = net.nodes[0].transfer.own.as_ref().map_or(0, |own| own.id);
+            let number = rng.u64(..) >> rng.u32(..64);
+            let (far, relay, insist, region) = (rng.bool(), rng.bool(), rng.bool(), "9".into());
+            let resume = rng.bool().then_some((image, number));
+            let message = match rng.u8(..6) {
+                0 => Message::Ask(Ask { region, far, relay, insist, avoid: None, resume }),
+                1 => Message::Fetch { image, have: number, rewind: rng.bool() },
+                2 => Message::Chunk { image, index: number, data: "good".into() },
+                3 => Message::Elsewhere { near: vec![address(1)], far: vec![address(2)] },
+                4 => Message::Leave(image),
+                _ => Message::No,
+            };
+            net.plan(0, rng.usize(..stranger), Happening::Message(stranger, message));
+        }
+        net.finish();
+    }
+}

@@ -41,11 +41,12 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
-    // The cache is small on purpose. A miss only copies from the kernel's, and SQLite scans all of
-    // its own at each commit that has split a page.
+    // The cache is small on purpose, though changed pages may swell it. A miss only copies from the
+    // kernel's, and SQLite scans all of its own at each commit that has split a page.
     conn.execute_batch(
         "PRAGMA journal_size_limit = 67108864;
-         PRAGMA cache_size = -4096;
+         PRAGMA cache_size = -512;
+         PRAGMA cache_spill = -32768;
          PRAGMA foreign_keys = OFF;",
     )?;
     // A restored backup may be in another mode. The page size counts only for a new file.

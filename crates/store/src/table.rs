@@ -72,13 +72,25 @@ impl Table {
 
     fn compile(&mut self, conn: &Connection, op: Op, columns: Vec<ColumnId>) -> Result<usize> {
         let sql = statement(&self.layout, op, &columns);
-        let prepared = sql.map(|sql| Prepared::new(conn, &sql)).transpose()?;
+        let prepared = sql.map(|sql| prepare_unchecked(conn, &sql)).transpose()?;
         if self.shapes.len() == CACHED_SHAPES {
             self.shapes.swap_remove(fastrand::usize(..CACHED_SHAPES));
         }
         self.shapes.push(Shape { op, columns, prepared });
         Ok(self.shapes.len() - 1)
     }
+}
+
+/// Leaves out `CHECK` constraints. The origin has run them, and one with an `IN` list builds a
+/// temporary table for every row.
+///
+/// The pragma acts when it is compiled. Running it as well would expire every statement, this one
+/// included. Should SQLite compile this one again, it only gets its checks back.
+fn prepare_unchecked(conn: &Connection, sql: &str) -> Result<Prepared> {
+    Prepared::new(conn, "PRAGMA ignore_check_constraints = ON")?;
+    let prepared = Prepared::new(conn, sql);
+    Prepared::new(conn, "PRAGMA ignore_check_constraints = OFF")?;
+    prepared
 }
 
 fn by_key(layout: &Layout) -> String {

@@ -22,7 +22,7 @@ use crate::traffic::{START, Txn};
 #[derive(Parser)]
 struct Args {
     file: PathBuf,
-    /// Create the file and stop.
+    /// Create the file, which takes as much memory, and stop.
     #[arg(long)]
     load: bool,
     #[arg(long, default_value_t = 4_000_000)]
@@ -59,7 +59,7 @@ fn main() -> Result<()> {
     meshrow_store::configure();
     let args = Args::parse();
     let (data, started) = (traffic::dataset(args.rows), Instant::now());
-    let mut db = Database::open(&args.file)?;
+    let mut db = if args.load { Database::open_scratch } else { Database::open }(&args.file)?;
     println!("opened in {:.2?}", started.elapsed());
     if args.load { load(&mut db, &data) } else { run(&mut db, &data, &args) }?;
     let size = "SELECT page_count * page_size / 1e6, freelist_count * page_size / 1e6 \
@@ -74,21 +74,21 @@ fn main() -> Result<()> {
 
 fn load(db: &mut Database, data: &Dataset) -> Result<()> {
     let schema = meshrow_schema::plan(db.catalog(), &[meshrow_workload::SCHEMA])?;
-    let meter = Meter::start();
+    db.connection().execute_batch("PRAGMA cache_size = -16000000")?;
     db.begin()?;
     db.apply_schema(&schema.encode())?;
-    for (rows, time) in traffic::load(data).zip(1..) {
-        db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
-        if time % 4 == 0 {
-            while time % 200 == 0 && db.prune_step(time, 1000)? {}
-            db.commit()?;
-            db.begin()?;
-        }
-    }
-    while db.prune_step(SECOND, 1000)? {}
+    let (made, txns) = std::sync::mpsc::sync_channel(64);
+    std::thread::scope(|scope| {
+        scope.spawn(move || traffic::load(data).try_for_each(|rows| made.send(rows)));
+        txns.into_iter().zip(1..).try_for_each(|(rows, time)| {
+            db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
+            db.prune_step(time, usize::MAX).map(drop)
+        })
+    })?;
     db.commit()?;
-    println!("load: {}", meter.report(data.rows()));
-    Ok(())
+    db.begin()?;
+    db.prune_step(SECOND, usize::MAX)?;
+    Ok(db.commit()?)
 }
 
 fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {

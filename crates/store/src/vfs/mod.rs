@@ -3,9 +3,18 @@
 //! - Pages are read from a map that lasts. SQLite's own is thrown away by every reader after every
 //!   commit, stops at 2 GB, and does not cover the write-ahead log.
 //! - A commit's frames reach the log in one write, not two each.
+//! - What a savepoint needs for its rollback stays in memory, up to a bound.
 #![allow(unsafe_code)]
 
+/// Calls one of the default layer's methods. It has them all.
+macro_rules! real {
+    ($state:expr, $method:ident($($argument:expr),*)) => {
+        $state.real.$method.map_or(rusqlite::ffi::SQLITE_IOERR, |method| method($($argument),*))
+    };
+}
+
 mod pending;
+mod savepoints;
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
@@ -60,13 +69,6 @@ struct State {
     pending: Pending,
 }
 
-/// Calls one of the default layer's methods. It has them all.
-macro_rules! real {
-    ($state:expr, $method:ident($($argument:expr),*)) => {
-        $state.real.$method.map_or(ffi::SQLITE_IOERR, |method| method($($argument),*))
-    };
-}
-
 /// # Safety
 /// `file` must be one that `open` wrapped. SQLite uses a file on one thread at a time.
 unsafe fn state<'a>(file: *mut sqlite3_file) -> &'a mut State {
@@ -87,6 +89,9 @@ unsafe extern "C" fn open(
         let open = (*vfs).xOpen;
         let code =
             open.map_or(ffi::SQLITE_CANTOPEN, |open| open(vfs, name, file, flags, out_flags));
+        if code == SQLITE_OK && flags & ffi::SQLITE_OPEN_SUBJOURNAL != 0 {
+            savepoints::wrap(file);
+        }
         if code != SQLITE_OK || flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) == 0 {
             return code;
         }

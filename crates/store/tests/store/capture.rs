@@ -181,3 +181,24 @@ fn a_transaction_larger_than_the_spool_s_memory_replicates() {
     let digest = |node: &crate::node::Node| meshrow_store::digest(node.db.connection()).unwrap();
     assert_eq!((digest(&b).tables["t"].rows, digest(&b)), (30_000, digest(&a)));
 }
+
+#[test]
+fn a_failed_transaction_that_changed_forty_megabytes_is_undone() {
+    let [mut a] = fleet(T);
+    a.write(
+        1,
+        &[&format!("{ENDLESS} INSERT INTO t (k, a) SELECT i, randomblob(4000) FROM n LIMIT 10000")],
+    );
+    let before = meshrow_store::digest(a.db.connection()).unwrap();
+    let sql = statements(&["UPDATE t SET a = randomblob(4000)", "UPDATE t SET b = NULL"]);
+    assert_eq!(a.run(2, &sql, Limits::default()).unwrap_err().code, Code::Constraint);
+    assert_eq!(meshrow_store::digest(a.db.connection()).unwrap(), before);
+}
+
+#[test]
+fn clients_are_still_checked_after_a_peer_s_rows_were_not() {
+    let [mut a, mut b] = fleet("CREATE TABLE t (k PRIMARY KEY, a CHECK (a IN (1, 2, 3)))");
+    b.apply(&[&a.write(1, &["INSERT INTO t VALUES (1, 1)", "UPDATE t SET a = 2"])]);
+    let refused = b.run(2, &statements(&["UPDATE t SET a = 4"]), Limits::default());
+    assert_eq!(refused.unwrap_err().code, Code::Constraint);
+}

@@ -41,6 +41,15 @@ impl Params {
 }
 
 impl Statement {
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        let params: usize = match &self.params {
+            Params::Positional(values) => values.iter().map(Value::size).sum(),
+            Params::Named(values) => values.values().map(Value::size).sum(),
+        };
+        size_of::<Self>() + self.sql.len() + params
+    }
+
     pub fn new(sql: impl Into<String>, params: impl IntoIterator<Item = Value>) -> Self {
         Self { sql: sql.into(), params: Params::Positional(params.into_iter().collect()) }
     }

@@ -43,6 +43,16 @@ impl Value {
         }
     }
 
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) => text.len(),
+                Self::Blob(blob) => blob.len(),
+                _ => 0,
+            }
+    }
+
     pub fn as_i64(&self) -> Option<i64> {
         if let Self::Integer(integer) = self { Some(*integer) } else { None }
     }

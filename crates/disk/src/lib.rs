@@ -42,7 +42,6 @@ use meshrow_store::Limits;
 pub use directory::Directory;
 pub use error::Error;
 pub use handle::Disk;
-pub use queue::size as statement_size;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT};
 pub use run::Run;
 pub use snapshot::CatchUp;

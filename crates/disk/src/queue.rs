@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, Params, Statement, Value};
+use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::author::Draft;
 use meshrow_core::ids::OriginId;
 use meshrow_core::txn::Txn;
@@ -91,8 +91,8 @@ impl Queue {
         }
         let now = Instant::now();
         let bytes = match &write.work {
-            Work::Statements(statements, _) => statements.iter().map(size).sum(),
-            Work::Script(script, _) => script.new.iter().map(|it| size(&it.statement)).sum(),
+            Work::Statements(statements, _) => statements.iter().map(Statement::size).sum(),
+            Work::Script(script, _) => script.new.iter().map(|it| it.statement.size()).sum(),
             Work::Rows(_) => 0,
         };
         let full = self.writes.front().is_some_and(|(_, since, _)| {
@@ -152,20 +152,6 @@ impl Queue {
         };
         ApiError::new(Code::NotReady, format!("{why}; nothing was written"))
     }
-}
-
-/// About how much memory a statement takes.
-pub fn size(statement: &Statement) -> usize {
-    let value = |value: &Value| match value {
-        Value::Text(text) => size_of::<Value>() + text.len(),
-        Value::Blob(blob) => size_of::<Value>() + blob.len(),
-        _ => size_of::<Value>(),
-    };
-    let params: usize = match &statement.params {
-        Params::Positional(values) => values.iter().map(value).sum(),
-        Params::Named(values) => values.values().map(value).sum(),
-    };
-    size_of::<Statement>() + statement.sql.len() + params
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! A running node.
 //!
 //! [`run`] starts three groups of threads. The calling thread hosts the protocol engine and the
-//! peer transport, `meshrow_disk` owns the writer, and a small runtime serves clients. Every client
+//! peer transport, `meshrow_disk` owns the writer, and a few more serve clients. Every client
 //! interface goes through one [`Node`] handle, which holds the gate and the limits.
 
 mod access;
@@ -16,11 +16,11 @@ mod node;
 mod run;
 mod secret;
 mod seeds;
+mod threads;
 mod usage;
 
 pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
-pub use meshrow_disk::statement_size;
 pub use node::{Node, ReadOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;

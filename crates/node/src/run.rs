@@ -11,12 +11,13 @@ use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
 use rustix::process::Signal;
 use tokio::net::TcpListener;
-use tokio::runtime::{self, Runtime};
+use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
+use crate::threads::ClientThreads;
 use crate::{Config, Node, http, listen, secret, seeds};
 
 /// How long a stopping node keeps its peer links, so that its last writes leave it.
@@ -56,22 +57,18 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     config: Config,
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
-    let clients = runtime::Builder::new_multi_thread()
-        .worker_threads(config.client_threads)
-        .thread_name("clients")
-        .enable_all()
-        .build()?;
+    let clients = Arc::new(ClientThreads::start(config.client_threads)?);
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = engine.block_on(live(config, &clients, postgres));
-    // Neither a slow query nor a DNS lookup is worth waiting for.
-    clients.shutdown_background();
+    clients.stop();
+    // A DNS lookup is not worth waiting for.
     engine.shutdown_background();
     outcome
 }
 
 async fn live<F: Future<Output = ()> + Send + 'static>(
     config: Config,
-    clients: &Runtime,
+    clients: &Arc<ClientThreads>,
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
     let interrupted = interruption()?;
@@ -92,10 +89,10 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         links,
     })
     .await?;
-    let listener = listen::for_clients(config.http, clients.handle())
+    let listener = listen::for_clients(config.http, &clients.first)
         .with_context(|| format!("cannot listen for HTTP on {}", config.http))?;
     let pg_listener = config.pg.map(|address| {
-        listen::for_clients(address, clients.handle())
+        listen::for_clients(address, &clients.first)
             .with_context(|| format!("cannot listen for PostgreSQL clients on {address}"))
     });
     let pg_listener = pg_listener.transpose()?;
@@ -109,11 +106,12 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
 
     let (link, inputs) = Link::channel();
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
-    let node = Node::new(config.clone(), disk.clone(), link.clone(), transport.clone());
+    let node =
+        Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
-    let serving = clients.spawn(http::serve(listener, node.clone()));
+    let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
-    let pg = pg.inspect_err(|_| disk.stop())?.map(|task| clients.spawn(task));
+    let pg = pg.inspect_err(|_| disk.stop())?.map(|task| clients.first.spawn(task));
     let shutdown = async {
         interrupted.await;
         node.change_gate(Gate::stop);

@@ -51,7 +51,10 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
                 () = server.node.stopping() => break,
                 Some(_) = sessions.join_next() => {}
                 accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) => drop(sessions.spawn(attend(server.clone(), socket))),
+                    Ok((socket, _)) => {
+                        let own = server.clone();
+                        sessions.spawn(server.node.attend(socket, |socket| attend(own, socket)));
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a PostgreSQL client");
                         tokio::time::sleep(ACCEPT_PAUSE).await;

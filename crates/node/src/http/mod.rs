@@ -51,15 +51,14 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (node, router, watcher) = (node.clone(), router.clone(), connections.watcher());
-        match tls.clone() {
-            None => tokio::spawn(attend(stream, node, router, watcher)),
-            Some(tls) => tokio::spawn(async move {
-                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-                    attend(stream, node, router, watcher).await;
-                }
-            }),
-        };
+        let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
+        let watcher = connections.watcher();
+        node.attend(stream, move |stream| async move {
+            let Some(tls) = tls else { return attend(stream, own, router, watcher).await };
+            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+                attend(stream, own, router, watcher).await;
+            }
+        });
     }
     drop(listener);
     if timeout(DRAIN_TIME, connections.shutdown()).await.is_err() {

@@ -4,8 +4,10 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use meshrow_api::ApiError;
+use meshrow_api::{ApiError, Value, WriteReply};
 use serde::Serialize;
+
+use crate::node::{aside_if, is_large};
 
 pub(super) const NDJSON: &str = "application/x-ndjson";
 
@@ -51,7 +53,7 @@ pub(super) fn failure(error: &ApiError, body: &impl Serialize) -> Response {
 }
 
 /// A write's reply. Corrosion's clients look for a failure's message in `results`.
-pub(super) fn of_write(outcome: Result<impl Serialize, ApiError>) -> Response {
+pub(super) fn of_write(outcome: Result<WriteReply, ApiError>) -> Response {
     #[derive(Serialize)]
     struct Failed<'a> {
         #[serde(flatten)]
@@ -60,7 +62,12 @@ pub(super) fn of_write(outcome: Result<impl Serialize, ApiError>) -> Response {
         time: f64,
     }
     match outcome {
-        Ok(reply) => json(&reply),
+        Ok(reply) => {
+            let cells =
+                reply.results.iter().flat_map(|result| result.rows.iter().flatten().flatten());
+            let sizes = reply.results.iter().map(size_of_val).chain(cells.map(Value::size));
+            aside_if(is_large(sizes), move || json(&reply))
+        }
         Err(error) => {
             let results = [serde_json::json!({ "error": error.error })];
             failure(&error, &Failed { error: &error, results, time: 0.0 })

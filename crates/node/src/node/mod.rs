@@ -21,17 +21,21 @@ use meshrow_live::Live;
 use meshrow_net::Transport;
 use meshrow_store::Readers;
 use parking_lot::RwLock;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 pub use self::read::ReadOptions;
 pub use self::write::WriteOptions;
 use crate::config::Config;
 use crate::gate::Gate;
 use crate::host::Link;
+use crate::threads::ClientThreads;
 
 /// The longest that any request may ask to run or wait.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
+const LARGE_BYTES: usize = 64 << 10;
 /// How long a fork is reported after its other side was last heard.
 const FORK_MEMORY: Duration = Duration::from_secs(30);
 
@@ -48,6 +52,7 @@ struct Shared {
     live: Live,
     engine: Link,
     transport: Transport,
+    threads: Arc<ClientThreads>,
     reads: read::Reads,
     writes: write::Writes,
     /// This node proposes one decree at a time, so that its own do not race each other.
@@ -59,7 +64,13 @@ struct Shared {
 }
 
 impl Node {
-    pub(crate) fn new(config: Config, disk: Disk, engine: Link, transport: Transport) -> Self {
+    pub(crate) fn new(
+        config: Config,
+        disk: Disk,
+        engine: Link,
+        transport: Transport,
+        threads: Arc<ClientThreads>,
+    ) -> Self {
         Self(Arc::new(Shared {
             config,
             started: Instant::now(),
@@ -69,6 +80,7 @@ impl Node {
             disk,
             engine,
             transport,
+            threads,
             reads: read::Reads::default(),
             writes: write::Writes::default(),
             proposing: tokio::sync::Mutex::default(),
@@ -80,6 +92,15 @@ impl Node {
 
     pub fn config(&self) -> &Config {
         &self.0.config
+    }
+
+    /// Serves a client's connection on one of the threads that are kept for that.
+    pub fn attend<F: Future<Output = ()> + Send>(
+        &self,
+        stream: TcpStream,
+        serve: impl FnOnce(TcpStream) -> F + Send + 'static,
+    ) -> JoinHandle<()> {
+        self.0.threads.attend(stream, serve)
     }
 
     /// The node's state, or the reason that it does not answer.
@@ -190,4 +211,14 @@ fn internal(error: impl std::fmt::Display) -> ApiError {
 /// The time that a request gets: what it asked for, within [`MAX_TIMEOUT`].
 fn allowed(asked: Option<Duration>, default: Duration) -> Duration {
     asked.unwrap_or(default).min(MAX_TIMEOUT)
+}
+
+/// Whether these sizes, in bytes, add up to more than a thread should handle while other clients wait.
+pub(crate) fn is_large(mut sizes: impl Iterator<Item = usize>) -> bool {
+    sizes.try_fold(LARGE_BYTES, usize::checked_sub).is_none()
+}
+
+/// Runs `work`, and if it is `slow` lets another thread serve this one's clients meanwhile.
+pub(crate) fn aside_if<T>(slow: bool, work: impl FnOnce() -> T) -> T {
+    if slow { tokio::task::block_in_place(work) } else { work() }
 }

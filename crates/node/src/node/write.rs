@@ -10,7 +10,7 @@ use meshrow_disk::Written;
 use meshrow_store::Script;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{Node, allowed};
+use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
 
 const CONFIRM_TIME: Duration = Duration::from_secs(10);
@@ -59,7 +59,11 @@ impl Node {
     ) -> Result<WriteReply, ApiError> {
         check(&statements, &options)?;
         let key = options.idempotency_key.clone();
-        self.save(&options, |run_time| self.0.disk.write_within(statements, key, run_time)).await
+        // A key's fingerprint covers every byte of the statements.
+        let slow = key.is_some() && is_large(statements.iter().map(Statement::size));
+        let submit =
+            |run_time| aside_if(slow, || self.0.disk.write_within(statements, key, run_time));
+        self.save(&options, submit).await
     }
 
     /// Like [`write`](Self::write), for a script that ends in a commit. It takes no idempotency key.

@@ -140,7 +140,7 @@ impl Transaction {
     }
 
     pub fn remember(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
-        self.bytes += meshrow_node::statement_size(&line.statement);
+        self.bytes += line.statement.size();
         if self.bytes > MAX_BYTES {
             fail!(TOO_LARGE, "a transaction's statements are limited to {} MiB", MAX_BYTES >> 20);
         }

@@ -100,8 +100,8 @@ fn commands_to_try(nodes: &[Node], dir: &Path) -> String {
         "In another terminal, write on one node and read on another:\n\n  \
          {program} exec --url {write} \"CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT)\"\n  \
          {program} exec --url {write} \"INSERT INTO notes VALUES ('a', 'hello')\"\n  \
-         {program} query --url {read} \"SELECT * FROM notes\"\n  \
-         psql {pg} -c \"SELECT * FROM notes\"\n\n\
+         {program} query --url {read} \"SELECT * FROM notes\"\n\n\
+         PostgreSQL clients such as psql reach {name} at {pg}\n\n\
          Then break things:\n\n"
     );
     let mut verbs = vec![format!("kill {name}"), format!("start {name}"), "list".into()];

@@ -245,7 +245,19 @@ impl Judge<'_> {
     fn uses(&self, expressions: &[Tokens]) -> Result<Uses, Error> {
         let list: Vec<_> = expressions.iter().map(|it| format!("({})", render(it))).collect();
         let query = format!("SELECT {} FROM {}", list.join(", "), quote(&self.table.name));
-        self.conn.uses(&query)
+        let uses = self.conn.uses(&query)?;
+        // 0x100000 is SQLITE_SUBTYPE. A value that is being written still has its subtype, and the
+        // same value from a peer or from the file has none.
+        let sniffs = "SELECT 1 FROM pragma_function_list WHERE name = ?1 AND flags & 0x100000";
+        for function in &uses.functions {
+            if self.conn.prepare(sniffs)?.exists([function])? {
+                refuse!(
+                    "{function}() treats text that came from a JSON function differently from the \
+                     same text once stored, so nodes would disagree. Build the JSON in a view"
+                );
+            }
+        }
+        Ok(uses)
     }
 
     /// Whether all the values read come from one write, whose origin saw them together: they

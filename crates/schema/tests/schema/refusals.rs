@@ -153,3 +153,18 @@ fn mangled_ddl_never_panics_and_applies_if_accepted() {
         node.run("ROLLBACK");
     }
 }
+
+#[test]
+fn functions_that_see_where_a_value_came_from_are_refused() {
+    // With `json('[1]')` for `a`, the origin would compute `[[1]]` and its peers `["[1]"]`.
+    assert_refused(&[
+        ("CREATE TABLE x (id PRIMARY KEY, a, g AS (json_array(a)) STORED)", "json_array()"),
+        ("CREATE TABLE x (id PRIMARY KEY, a, g AS (jsonb_object('a', a)))", "jsonb_object()"),
+        ("CREATE TABLE x (id PRIMARY KEY, a CHECK (json_quote(a) = a))", "json_quote()"),
+        ("CREATE TABLE x (id PRIMARY KEY, a CHECK (subtype(a)))", "subtype()"),
+        (
+            "CREATE TABLE x (id PRIMARY KEY, a); CREATE INDEX i ON x (json_set('{}', '$.a', a))",
+            "json_set()",
+        ),
+    ]);
+}

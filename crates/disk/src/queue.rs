@@ -19,6 +19,10 @@ use crate::{Error, Written};
 const MAX_WRITES: usize = 8192;
 const MAX_WRITE_BYTES: usize = 64 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// A write that takes this long leaves more of peers' work than the engine hands over at once.
+const LONG_WRITE: Duration = Duration::from_millis(500);
+/// After one, clients wait until replication has left the writer idle for this part of its time.
+const GRACE_DIVISOR: u32 = 8;
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 
@@ -70,11 +74,28 @@ pub struct Queue {
     /// How much more of the writer's time, in seconds, clients have had than replication while
     /// both had work.
     client_lead: f64,
+    /// How much longer the writer may idle before replication counts as having caught up.
+    grace: Duration,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
         self.writes.len() + self.replication.len()
+    }
+
+    /// Whether [`pop`](Self::pop) has a job to give.
+    pub fn has_job(&self) -> bool {
+        !self.replication.is_empty() || !self.writes.is_empty() && self.grace().is_none()
+    }
+
+    /// How long clients still wait if no replication comes.
+    pub fn grace(&self) -> Option<Duration> {
+        Some(self.grace).filter(|grace| !grace.is_zero() && self.client_lead > 0.0)
+    }
+
+    /// Counts time in which the writer had nothing to do.
+    pub fn idled(&mut self, time: Duration) {
+        self.grace = self.grace.saturating_sub(time);
     }
 
     pub fn is_running(&self, origin: OriginId) -> bool {
@@ -111,6 +132,10 @@ impl Queue {
 
     /// The next job of the side that has had less time.
     pub fn pop(&mut self) -> Option<Job> {
+        if self.grace().is_some() {
+            return self.replication.pop_front();
+        }
+        self.grace = Duration::ZERO;
         if self.replication.is_empty() {
             self.client_lead = self.client_lead.min(0.0);
         }
@@ -128,6 +153,9 @@ impl Queue {
     /// Counts the time that the last job took.
     pub fn charge(&mut self, was_client: bool, spent: Duration) {
         self.client_lead += if was_client { 1.0 } else { -1.0 } * spent.as_secs_f64();
+        if was_client && spent >= LONG_WRITE && !self.replication.is_empty() {
+            self.grace = spent / GRACE_DIVISOR;
+        }
     }
 
     /// Stops taking work, and refuses all that is waiting.
@@ -189,6 +217,28 @@ mod tests {
                 assert!(spent[0].abs_diff(spent[1]) <= 501, "{spent:?}");
             }
         }
+    }
+
+    #[test]
+    fn after_a_long_write_replication_keeps_its_turn_across_the_engine_s_pauses() {
+        let (mut queue, second) = (running(), Duration::from_secs(1));
+        let id = TxnId { origin: OriginId(2), version: 1 };
+        let peers = || Job::Apply(Txn::of_rows(id, 1, vec![], "".into()));
+        (0..2).for_each(|_| queue.push_write(write("")).unwrap());
+        assert!(matches!(queue.pop(), Some(Job::Write(_))));
+        queue.push_replication(peers());
+        queue.charge(true, 30 * second);
+        // The engine hands over more only when it hears of a commit.
+        for _ in 0..10 {
+            assert!(matches!(queue.pop(), Some(Job::Apply(_))));
+            queue.charge(false, second);
+            assert!(queue.pop().is_none() && !queue.has_job());
+            queue.idled(second / 10);
+            queue.push_replication(peers());
+        }
+        queue.pop();
+        queue.idled(queue.grace().unwrap());
+        assert!(queue.has_job() && matches!(queue.pop(), Some(Job::Write(_))));
     }
 
     #[test]

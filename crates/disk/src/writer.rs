@@ -75,14 +75,16 @@ impl<'a> Writer<'a> {
     fn wait(&self) -> Result<bool, Error> {
         let chore = self.save_at.into_iter().chain(self.next_pruning()).min();
         let mut queue = self.shared.queue.lock();
-        let is_idle = queue.len() == 0 && queue.tasks.is_empty() && queue.failure.is_none();
+        let is_idle = !queue.has_job() && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
-            match chore {
+            let since = Instant::now();
+            match chore.into_iter().chain(queue.grace().map(|grace| since + grace)).min() {
                 Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
                 None => self.shared.wake.wait(&mut queue),
             }
+            queue.idled(since.elapsed());
         }
-        queue.failure.take().map_or(Ok(queue.len() > 0), Err)
+        queue.failure.take().map_or(Ok(queue.has_job()), Err)
     }
 
     fn next_pruning(&self) -> Option<Instant> {

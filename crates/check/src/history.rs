@@ -60,6 +60,8 @@ pub enum Failure {
     Unreachable,
     /// The connection broke or the client gave up.
     NoReply(String),
+    /// The reply is not one that the request could have, so it says nothing of the outcome.
+    Malformed(String),
     Error {
         code: String,
         message: String,
@@ -72,13 +74,14 @@ impl Failure {
         match self {
             Failure::Unreachable => "unreachable",
             Failure::NoReply(_) => "no_reply",
+            Failure::Malformed(_) => "malformed",
             Failure::Error { code, .. } => code,
         }
     }
 
     /// The manual: only these can leave a write behind.
     pub fn may_have_committed(&self) -> bool {
-        matches!(self.code(), "no_reply" | "unconfirmed" | "unknown_outcome")
+        matches!(self.code(), "no_reply" | "malformed" | "unconfirmed" | "unknown_outcome")
     }
 }
 

@@ -140,7 +140,6 @@ fn parse(text: &str) -> Result<Value, Failure> {
     serde_json::from_str(text).map_err(malformed)
 }
 
-/// A reply that cannot be understood says nothing of the outcome.
 pub fn malformed(why: impl std::fmt::Display) -> Failure {
-    Failure::NoReply(format!("malformed reply: {why}"))
+    Failure::Malformed(why.to_string())
 }

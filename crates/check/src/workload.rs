@@ -88,7 +88,10 @@ impl Workload {
         let (p, Plan { stream, id, key, .. }) = (&self.prefix, plan);
         let mut statements = vec![
             json!([format!("INSERT INTO {p}opened VALUES (?, ?)"), [stream, id]]),
-            json!([format!("SELECT a, b FROM {p}contest WHERE k = ?"), [key]]),
+            json!([
+                format!("SELECT ifnull(a, 0), ifnull(b, 0) FROM {p}contest WHERE k = ?"),
+                [key]
+            ]),
             json!(format!(
                 "DELETE FROM {p}once WHERE id IN \
                  (SELECT id FROM {p}once ORDER BY id DESC LIMIT 3 OFFSET {ONCE_ROWS}) RETURNING id"
@@ -169,7 +172,7 @@ impl Workload {
                SELECT (SELECT min(id) FROM {p}large WHERE id > n) FROM l WHERE n IS NOT NULL) \
              SELECT json_object('opened', {opened}, 'closed', {closed}, \
              'count', (SELECT count(*) FROM {p}opened WHERE stream = {counted}), \
-             'contest', json((SELECT json_group_array(json_array(k, a, b)) FROM {p}contest \
+             'contest', json((SELECT json_group_array(json_array(k, ifnull(a, 0), ifnull(b, 0))) FROM {p}contest \
                WHERE k BETWEEN {first} AND {last})), \
              'once', json((SELECT json_group_array(id) FROM {p}once)), \
              'large', json((SELECT json_group_array(json_array(n, \

@@ -5,6 +5,9 @@
 //! down throughout does not lower the bar, and one that was itself catching up moves it back to that peer's
 //! start. The nemesis starts a disk that was rolled back in place only with peers in reach, as the manual asks.
 //!
+//! An intact node answers alone only after 4 s. One that answers sooner has heard from a peer, and has the
+//! same bar.
+//!
 //! A vote from a stale disk cannot be seen from outside. Its harm, two schemas, is the ninth check's.
 
 use super::Finding;
@@ -15,17 +18,20 @@ use crate::{
 
 /// A peer that gave no answer this near to the catch-up was down.
 const NEAR: Time = 2 * SECOND;
+const ALONE: Time = 4 * SECOND;
 
 struct Arrival<'a> {
     node: NodeId,
     began: Time,
+    intact: bool,
     first: &'a View,
 }
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let arrivals = arrivals(model);
-    let mut tested = 0;
-    for arrival in &arrivals {
+    let (mut stale, mut intact) = (0, 0);
+    let restarts = restarts(model);
+    for arrival in arrivals.iter().chain(&restarts) {
         let overlapping = arrivals.iter().filter(|other| other.first.done >= arrival.began);
         let began = overlapping.map(|other| other.began).min().unwrap_or(arrival.began);
         let peers = peers(model, arrival, began);
@@ -33,7 +39,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         let common = |txn: &&_| peers.iter().all(|peer| peer.holds(txn));
         let listed = peers.iter().flat_map(|peer| peer.listed());
         let bar: Vec<_> = listed.filter_map(|id| model.txn(id)).filter(common).collect();
-        tested += usize::from(!bar.is_empty());
+        *(if arrival.intact { &mut intact } else { &mut stale }) += usize::from(!bar.is_empty());
 
         let first = arrival.first;
         let changes = peers.iter().map(|peer| peer.schema().changes.len()).min().unwrap_or(0);
@@ -41,7 +47,9 @@ pub fn check(model: &Model, finding: &mut Finding) {
         let lacking = bar.iter().find(|txn| !first.holds(txn)).map(|txn| model.describe(txn.id));
         if let Some(what) = lacking.or(old_schema.map(|id| format!("schema change {id}"))) {
             let first = first.describe(model);
-            finding.violation(format_args!("{first}, its first on a new or old disk, lacks {what}, which all its peers had shown"));
+            finding.violation(format_args!(
+                "{first}, its first since it started, lacks {what}, which all its peers had shown"
+            ));
         }
     }
     // An empty database answers too, by saying that the run's tables do not exist.
@@ -51,7 +59,8 @@ pub fn check(model: &Model, finding: &mut Finding) {
         let (node, at) = (&model.names[read.node], crate::model::seconds(read.sent));
         finding.violation(format_args!("{node} answered at {at} without the tables: {failure:?}"));
     }
-    finding.needs(tested, "first answers from an old or empty disk");
+    finding.needs(stale, "first answers from an old or empty disk");
+    finding.note(intact, "from an intact one");
 }
 
 fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
@@ -62,6 +71,7 @@ fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
         let losses = model.timeline.losses[node].iter().map(|loss| (loss.from, loss.to));
         for (began, reborn) in joins.chain(losses) {
             arrivals.extend(views.iter().find(|view| view.sent > reborn).map(|first| Arrival {
+                intact: false,
                 node,
                 began,
                 first,
@@ -69,6 +79,25 @@ fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
         }
     }
     arrivals
+}
+
+fn restarts(model: &Model) -> Vec<Arrival<'_>> {
+    let starts = model.timeline.faults.iter().filter(|fault| fault.kind == FaultKind::Start);
+    let mut restarts = Vec::new();
+    for (node, began) in
+        starts.flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.began)))
+    {
+        let (before, after) =
+            model.views[node].split_at(model.views[node].partition_point(|view| view.sent < began));
+        if let (Some(last), Some(first)) = (before.last(), after.first())
+            && last.life.is_some()
+            && last.life == first.life
+            && first.done < began + ALONE
+        {
+            restarts.push(Arrival { node, began, intact: true, first });
+        }
+    }
+    restarts
 }
 
 /// The last answer before `began` of each other node that was up while this one caught up.

@@ -5,7 +5,8 @@
 //! only if its first row does. A large transaction's rows are inserted together and deleted together, so all
 //! of those probed are there or none, and none only if a transaction that could delete them is held.
 //!
-//! At a live query's boundary, each middle row must be joined to its last row.
+//! At a live query's boundary, each middle row must be joined to its last row. A reply that cannot be
+//! understood is not a whole result, and would hide from every other check, so it counts here.
 
 use std::collections::HashSet;
 
@@ -29,6 +30,17 @@ pub fn check(model: &Model, finding: &mut Finding) {
                 model.describe(id)
             ));
         }
+    }
+    let writes = model.txns().flat_map(|txn| &txn.attempts);
+    let writes =
+        writes.filter_map(|write| Some((write.node, write.sent, write.reply.as_ref().err()?)));
+    let reads = model.failed_reads.iter().map(|(read, why)| (read.node, read.sent, why));
+    for (node, sent, why) in reads.chain(writes).filter(|(.., why)| why.code() == "malformed") {
+        finding.violation(format_args!(
+            "{} replied {why:?} at {}",
+            model.names[node],
+            seconds(sent)
+        ));
     }
     for boundary in &model.boundaries {
         for &(id, _) in boundary.added.iter().filter(|(_, whole)| !whole) {

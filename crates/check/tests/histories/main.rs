@@ -316,3 +316,24 @@ fn a_new_disk_must_answer_with_all_that_every_peer_had() {
         assert_eq!(script.end(&[id]), broken);
     }
 }
+
+#[test]
+fn an_intact_node_may_answer_from_its_own_state_only_after_four_seconds() {
+    for (wait, broken) in [(SECOND, &[NoStaleAnswers][..]), (4 * SECOND, &NONE)] {
+        let mut script = Script::new();
+        let id = script.write(0);
+        script.read(0, &[id]);
+        script.read(2, &[]);
+        script.restart(2, None);
+        script.now += wait;
+        script.read(2, &[]);
+        assert_eq!(script.end(&[id]), broken);
+    }
+}
+
+#[test]
+fn a_reply_that_makes_no_sense_is_not_passed_over() {
+    let mut script = Script::new();
+    script.ask(0, None, Err(Failure::Malformed("a result has no end".into())));
+    assert_eq!(script.end(&[]), [Whole]);
+}

@@ -1,0 +1,50 @@
+# Agreeing on decrees
+
+## The problem
+
+Schema changes, voters, retirements and seals need one order. They are rare (a seal every 3 to 45 s at most), any member may ask for one, and a voter's disk may be rolled back without its knowing.
+
+## Options
+
+These were compared by reasoning, not built side by side.
+
+| Option | For | Against |
+|---|---|---|
+| Raft among the voters | Well known; one round trip a decree. | Heartbeats and elections while idle, and a second log beside the one that gossip already spreads. It trusts disks. |
+| Merging schemas without agreement | Never refuses. | Two renames of one column, or a drop against an index, have no merge that users would expect. Retirements and seals need an order anyway. |
+| Single-decree Paxos for the next number | No leader and no idle traffic. A voter keeps one small record. The ledger is the log. | Three round trips a decree, and proposers can duel. |
+
+We chose the third. One question ("promise this ballot, accept this value if there is one, tell me your vote") and one answer serve all its phases, recovery and force.
+
+## Surviving a rolled-back voter
+
+The starting design says that a restarted voter first recovers its votes from enough others to overlap any majority it was in. Writing out histories showed that reading their votes is not enough.
+
+1. **A lost acceptance.** A accepts, replies and is rolled back. It reads B and C before the proposer's message reaches B. B then accepts, so the value is chosen, yet A and C know nothing of it. So recovery asks twice: the second pass has a higher ballot promised, and the old majority can then never be completed.
+2. **A lost promise.** A promises, is rolled back, and recovers before anyone else has promised. Its old promise still counts at the proposer. So a proposer asks its promisers again, and counts one only if it is still in the same run. That is the third round trip.
+3. **"I became a voter during this run, so I have lost nothing" is false.** A disk rolled back to before it was seated sees the seating decree a second time. Only a member that has never started skips recovery.
+4. **A sole voter has no other voter to ask.** It asks any one other member. In a fleet of two that is complete protection against a decree that the other holds.
+
+The price is availability: with three voters, one down and one restarted, no decree passes until the third returns or an operator uses force. The votes survive one rolled-back voter at a time, not two.
+
+## Truthful refusals
+
+"No majority" tells a client that nothing changed, so it is given only if the value never went out for acceptance. Otherwise the reply is "undecided". A proposer often learns the result from a transaction that another node published, so the ledger keeps digests of the last 256 decrees.
+
+## Force
+
+Force surveys every member for 3 s, since one that is not a voter may hold the newest decree. It refuses if a majority answers, finishes any value that a survivor accepted, and then passes its own decree with all survivors as the quorum. If no voter is left, the lowest member stands in, so two operators who force at once still meet.
+
+Force used while the majority is only cut off forks the decrees. We weighed three responses:
+
+| Response | Result |
+|---|---|
+| None (the first version) | Each side skipped the other's decree as a duplicate. Schemas diverged and nothing said so. |
+| The forced side wins by itself | One forgotten disk that was once forced could, on booting, strand a month of the whole fleet's writes. Letting the unforced side win has the same flaw the other way round. |
+| Detect it, keep the sides apart, and let the operator retire one | Chosen. Decrees form a digest chain that summaries carry. It adds no new way to lose data, since retirement already means "start again from a snapshot". |
+
+## Wrong guesses, all found by the simulator or the checker
+
+- **Proposers in a minority retried with ever higher ballots.** That looked harmless, but it outbid every forced attempt: one run reached round 153, and 5 seeds in 3,000 never got out. A proposer now bids higher only when a majority answers.
+- **The council trusted failure detection when it changed voters.** Just after force it seated the dead voters again. It now hands over only to voters of whom most have just answered.
+- **A retired voter's seat was left for upkeep to refill.** A quick rolling replacement of five nodes wore the council down to two. The replacement now takes the seat in the same decree.

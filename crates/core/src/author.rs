@@ -80,6 +80,9 @@ impl Author {
             }
             Control::Join { member, .. } if ledger.member(*member).is_some() => return None,
             Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
+            Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {
+                return None;
+            }
             Control::Decree { decree, .. } => {
                 deps.push(ledger.decree_stamp());
                 if let Decree::Seal(seal) = decree {

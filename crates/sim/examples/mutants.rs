@@ -40,7 +40,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let names: Vec<_> = env::args().skip(2).collect();
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let copy = root.join("target/mutants");
-    fs::create_dir_all(&copy)?;
+    fs::create_dir_all(copy.join("crates"))?;
+    fs::remove_dir_all(copy.join("crates"))?;
     Command::new("cp")
         .current_dir(&root)
         .args(["-R", "Cargo.toml", "Cargo.lock", "crates"])

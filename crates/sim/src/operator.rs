@@ -68,7 +68,7 @@ impl World {
         Ok(())
     }
 
-    /// Repeats a request until it passes. Force is used only when voters are gone for good.
+    /// Repeats a request until it passes. Force is used only where the manual says so.
     fn insist(
         &mut self,
         what: &str,
@@ -82,7 +82,7 @@ impl World {
             match &last {
                 Some(Ok(_)) => return Ok(()),
                 Some(Err(Refusal::Stale)) if what == "a retirement" => return Ok(()),
-                Some(Err(Refusal::NoMajority { silent, .. })) if self.are_gone(silent) => {
+                Some(Err(refusal)) if self.calls_for_force(refusal) => {
                     let request = self.force(host);
                     if let Some(Ok(_)) = self.reply_to(request)? {
                         self.count("decree: forced");
@@ -95,9 +95,12 @@ impl World {
         self.run(0)
     }
 
-    fn are_gone(&self, members: &[MemberId]) -> bool {
+    fn calls_for_force(&self, refusal: &Refusal) -> bool {
+        let Refusal::NoMajority { silent, .. } = refusal else {
+            return *refusal == Refusal::Blocked;
+        };
         self.absent_member().is_some()
-            && self.living().into_iter().all(|host| !members.contains(&self.disk(host).member))
+            && self.living().into_iter().all(|host| !silent.contains(&self.disk(host).member))
     }
 
     /// Waits for the reply. There is none if the node was not answering, or started afresh.

@@ -112,7 +112,7 @@ impl Attempt {
         out: &mut Outbox,
     ) -> Progress {
         let progress = match self.phase {
-            Phase::Survey => self.survey(now, out),
+            Phase::Survey => self.survey(now, ledger, out),
             _ => self.vote(now, own, ledger, out),
         };
         if matches!(progress, Progress::Waiting | Progress::Offered(_)) {
@@ -123,10 +123,13 @@ impl Attempt {
 
     /// Once the survey is over, all surviving voters are the quorum. With none left, the lowest
     /// member stands in, so that two operators who force at once still meet somewhere.
-    fn survey(&mut self, now: Micros, out: &mut Outbox) -> Progress {
+    fn survey(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) -> Progress {
         let canvass = &self.canvass;
         let voters = canvass.answers.iter().filter(|(id, _)| self.acceptors.contains(id));
-        if voters.filter(|(_, answer)| answer.recovered).count() >= self.quorum {
+        let accepted = canvass.latest_accepted();
+        let blocked =
+            accepted.is_some_and(|(_, value)| !ledger.can_publish(canvass.question.slot, &value));
+        if !blocked && voters.filter(|(_, answer)| answer.recovered).count() >= self.quorum {
             return Progress::MajorityAnswers;
         }
         if now < canvass.started + SURVEY {
@@ -180,8 +183,8 @@ impl Attempt {
             return Progress::Waiting;
         }
         let found = self.canvass.latest_accepted().map(|(_, value)| value);
-        // A seal whose contents went down with the missing voters could never be applied.
-        let found = found.filter(|value| !self.forced || ledger.is_due(slot, value));
+        // Nobody has applied this seal, and it could block the slot for ever.
+        let found = found.filter(|value| !self.forced || ledger.can_publish(slot, value));
         let Some(value) = found.or_else(|| own.cloned()) else { return Progress::NothingToDo };
         self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), self.acceptors.clone());
         self.phase = Phase::Accept;

@@ -21,6 +21,10 @@ pub struct Vote {
 }
 
 impl Vote {
+    pub fn accepted(&self) -> Option<&Decree> {
+        self.accepted.as_ref().map(|(_, decree)| decree)
+    }
+
     /// Takes over `other` if it was accepted under a later ballot than ours.
     pub(super) fn adopt(&mut self, other: Option<&(Ballot, Decree)>) {
         let ballot = |accepted: Option<&(Ballot, Decree)>| accepted.map(|(ballot, _)| *ballot);

@@ -73,6 +73,10 @@ pub enum Refusal {
     Stale,
     #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
     MajorityAnswers,
+    #[error(
+        "nothing changed: the voters agreed on a seal that this node cannot apply, because a rolled-back disk has spread older writes since; if every node says so, retire that disk's member with force"
+    )]
+    Blocked,
     #[error("the voters were asked but no decision arrived in time; it may still take effect")]
     Undecided,
 }
@@ -101,6 +105,8 @@ pub struct Council {
     /// The highest ballot that we know of in this slot.
     highest: Ballot,
     failures: u32,
+    /// The slot is decided, and this node cannot publish the decree.
+    blocked: bool,
     /// No attempt starts before this.
     rest_until: Micros,
     /// When to finish the value that our voter accepted.
@@ -123,6 +129,7 @@ impl Council {
             attempt: None,
             highest: Ballot::default(),
             failures: 0,
+            blocked: false,
             rest_until: 0,
             finish_at: None,
             heard: BTreeMap::new(),
@@ -233,7 +240,7 @@ impl Council {
         if slot == decided {
             return;
         }
-        (self.slot, self.attempt, self.finish_at) = (slot, None, None);
+        (self.slot, self.attempt, self.finish_at, self.blocked) = (slot, None, None, false);
         (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
         self.end_requests(|request| match ledger.was_decreed(decided, &request.decree) {
             _ if !std::mem::take(&mut request.offered) => None,
@@ -247,7 +254,7 @@ impl Council {
         if self.requests.is_empty() {
             return;
         }
-        let heard = self.heard.clone();
+        let (heard, blocked) = (self.heard.clone(), self.blocked);
         // An answer from before the request says nothing of why it failed.
         let timed_out = |since: Micros| {
             let which = |state| -> Vec<_> {
@@ -255,7 +262,7 @@ impl Council {
                 voters.iter().copied().filter(|id| said(id) == state).collect()
             };
             if which(Some(true)).len() >= majority(voters.len()) {
-                Refusal::Busy
+                if blocked { Refusal::Blocked } else { Refusal::Busy }
             } else {
                 Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
             }
@@ -330,7 +337,7 @@ impl Council {
         let restored =
             self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
         let justified = self.requests.front().is_some_and(|request| request.justified);
-        self.attempt = Some(if forcing && !(justified && restored) {
+        self.attempt = Some(if forcing && (self.blocked || !(justified && restored)) {
             let members = ledger.members().map(|(id, _)| id).collect();
             Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
         } else {
@@ -357,6 +364,7 @@ impl Council {
                     // Force has given up on whatever only the missing members know.
                     self.voter.trust_all();
                 }
+                self.blocked = !ledger.can_publish(self.slot, &decree);
                 self.out.push(Output::Publish { number: self.slot, decree });
                 self.rest_until = now + ORPHAN;
             }

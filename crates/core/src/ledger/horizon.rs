@@ -122,7 +122,7 @@ impl Ledger {
     }
 
     /// Whether this node holds something that a seal leaves out.
-    fn exceeds(&self, seal: &Seal) -> bool {
+    pub(super) fn exceeds(&self, seal: &Seal) -> bool {
         self.origins.iter().any(|(&origin, held)| {
             let find = |stamps: &[Stamp]| stamps.iter().find(|s| s.origin == origin).copied();
             let unborn = self.prune_point() < held.started

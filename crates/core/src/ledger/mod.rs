@@ -281,6 +281,12 @@ impl Ledger {
                 && !matches!(decree, Decree::Seal(seal) if !self.has_reached(seal))
     }
 
+    /// Whether this node may be the one to publish a decree. It may not publish a seal that would
+    /// close it out: if every node did so, none would be left to give the others a snapshot.
+    pub fn can_publish(&self, number: u64, decree: &Decree) -> bool {
+        self.is_due(number, decree) && !matches!(decree, Decree::Seal(seal) if self.exceeds(seal))
+    }
+
     /// Records a transaction that [`Ledger::check`] found ready. Returns the decree that it
     /// brings into force, if any: the caller must carry out a schema change.
     pub fn apply<'t>(&mut self, txn: &'t Txn) -> Option<&'t Decree> {

@@ -116,7 +116,7 @@ impl Node {
                     .with_ledger(|ledger| no_majority(ledger, silent, recovering)));
             }
             Refusal::Busy => Code::Overloaded,
-            Refusal::Stale | Refusal::MajorityAnswers => Code::Conflict,
+            Refusal::Stale | Refusal::MajorityAnswers | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };
         Err(ApiError::new(code, refusal))

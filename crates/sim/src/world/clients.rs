@@ -200,6 +200,7 @@ impl World {
             Ok(_) => "reply: decided",
             Err(Refusal::NoMajority { .. }) => "reply: no majority",
             Err(Refusal::Busy) => "reply: busy",
+            Err(Refusal::Blocked) => "reply: blocked by a seal",
             Err(Refusal::Stale) => "reply: stale",
             Err(Refusal::MajorityAnswers) => "reply: force refused",
             Err(Refusal::Undecided) => "reply: undecided",

@@ -1,6 +1,6 @@
 //! What can be done to a machine.
 
-use meshrow_core::ids::{MILLI, MemberId};
+use meshrow_core::ids::{MILLI, MemberId, OriginId};
 
 use super::{Happening, World, trace};
 use crate::disk::Disk;
@@ -13,6 +13,8 @@ pub enum Trip {
     /// The write is acknowledged and not yet sent.
     CrashAfterWrite,
     CrashAfterVote,
+    /// The vote is for a seal that closes this origin.
+    CrashAfterAcceptingEndOf(OriginId),
     /// A join, start or decree is on this disk alone.
     CrashAfterBookkeeping,
     DestroyAfterStrict,

@@ -51,9 +51,14 @@ impl World {
         self.machines[host].unsynced = skips_sync.then(|| self.disk(host).clone());
         let Batch { committed, votes, writes } = self.execute(host, jobs);
         let own = self.run_mut(host).origin;
+        let vote = self.disk(host).vote.as_ref().filter(|_| votes > 0);
+        let accepted = vote.and_then(Vote::accepted).cloned();
         let trips = |trip: &mut Trip| match trip {
             Trip::CrashAfterWrite => !writes.is_empty(),
             Trip::CrashAfterVote => votes > 0,
+            Trip::CrashAfterAcceptingEndOf(origin) => {
+                matches!(&accepted, Some(Decree::Seal(seal)) if seal.ends.iter().any(|end| end.origin == *origin))
+            }
             Trip::CrashAfterBookkeeping => committed.iter().any(|txn| {
                 txn.id().origin == own && !matches!(txn.control(), None | Some(Control::Report(_)))
             }),

@@ -1,9 +1,10 @@
 //! Frames and snapshots that arrive long after they were true.
 
+use meshrow_core::council::Refusal;
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::{Restore, World};
+use meshrow_sim::world::{Restore, Trip, World};
 
 use crate::stage::{Outcome, Stage, play};
 
@@ -77,6 +78,29 @@ fn a_snapshot_from_before_a_pruned_delete_is_refused() {
         world.converge()?;
         assert_eq!(world.holders(7), []);
         assert_eq!(world.holders(19), [0, 1, 2]);
+        Ok(())
+    });
+}
+
+/// The sole voter accepts a seal and crashes. Before it is published, both nodes take a write
+/// that the seal leaves out, from a disk that came back and started alone.
+#[test]
+fn a_seal_that_would_close_out_every_node_is_not_published() {
+    play(2, |world| {
+        let backup = world.disk(1).clone();
+        let cut = world.isolate(&[1]);
+        let unsent = world.commit(1, Upsert(1, 7))?;
+        let original = world.restore(1, backup, Restore::Undetected).unwrap();
+        world.network.heal(cut);
+        world.start(1)?;
+        world.machines[0].trip = Some(Trip::CrashAfterAcceptingEndOf(unsent.origin));
+        world.until("crashed", |world| world.state(0).is_none())?;
+        world.restore(1, original, Restore::Undetected);
+        world.start(1)?;
+        world.converge()?;
+        assert_eq!(world.holders(7), [0, 1]);
+        let request = world.change_schema(0);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Blocked)));
         Ok(())
     });
 }

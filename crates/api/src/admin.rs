@@ -76,6 +76,8 @@ pub struct Status {
     pub backlog: u64,
     /// Stranded transactions kept on this node.
     pub stranded: u64,
+    /// Live queries that this node follows.
+    pub subscriptions: u64,
     /// The snapshot that this node is getting.
     pub snapshot: Option<Snapshot>,
     /// What needs an operator, though the node may go on answering.

@@ -7,6 +7,9 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 
 const BACKLOG: u32 = 4096;
+/// A client that takes nothing of what waits for it for this long is cut off, which frees its reply.
+#[cfg(target_os = "linux")]
+const STALL_MILLIS: u32 = 15 * 60 * 1000;
 
 /// Listens on `runtime`. Accepted connections inherit the options set here.
 pub(crate) fn for_clients(address: SocketAddr, runtime: &Handle) -> io::Result<TcpListener> {
@@ -15,6 +18,8 @@ pub(crate) fn for_clients(address: SocketAddr, runtime: &Handle) -> io::Result<T
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     socket.set_keepalive(true)?;
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_MILLIS)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

@@ -92,9 +92,9 @@ impl Readers {
         &self.0.dir
     }
 
-    /// An empty spool that overflows beside the database.
+    /// An empty spool for a reply, which overflows beside the database.
     pub fn spool(&self) -> Spool {
-        Spool::new(self.0.dir.clone())
+        Spool::for_reply(self.0.dir.clone())
     }
 
     fn borrow<T>(&self, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {

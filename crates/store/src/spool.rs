@@ -4,10 +4,48 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 
 const MEMORY_BYTES: usize = 1 << 20;
+
+/// The disk that all replies may take while they wait for their clients, so that clients who do not
+/// read cannot fill it and stop the node's writes.
+static REPLY_ROOM: AtomicUsize = AtomicUsize::new(8 << 30);
+
+/// Bytes taken from an allowance, until this is dropped.
+struct Claim {
+    room: &'static AtomicUsize,
+    bytes: usize,
+}
+
+impl Claim {
+    fn grow(&mut self, bytes: usize) -> io::Result<()> {
+        self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).map_err(|_| {
+            io::Error::new(io::ErrorKind::QuotaExceeded, "too many large replies are still unread")
+        })?;
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.room.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+struct Finished {
+    map: memmap2::Mmap,
+    _claim: Option<Claim>,
+}
+
+impl AsRef<[u8]> for Finished {
+    fn as_ref(&self) -> &[u8] {
+        &self.map
+    }
+}
 
 /// Collects bytes in memory, and past 1 MiB in a nameless file that goes when they do.
 pub struct Spool {
@@ -15,12 +53,18 @@ pub struct Spool {
     buffer: Vec<u8>,
     file: Option<File>,
     spilled: usize,
+    claim: Option<Claim>,
 }
 
 impl Spool {
     /// Any file is made in `dir`.
     pub fn new(dir: impl Into<Arc<Path>>) -> Self {
-        Self { dir: dir.into(), buffer: Vec::new(), file: None, spilled: 0 }
+        Self { dir: dir.into(), buffer: Vec::new(), file: None, spilled: 0, claim: None }
+    }
+
+    /// A spool whose file counts against the room for replies.
+    pub(crate) fn for_reply(dir: Arc<Path>) -> Self {
+        Self { claim: Some(Claim { room: &REPLY_ROOM, bytes: 0 }), ..Self::new(dir) }
     }
 
     pub fn len(&self) -> usize {
@@ -38,6 +82,9 @@ impl Spool {
     }
 
     fn spill(&mut self) -> io::Result<()> {
+        if let Some(claim) = &mut self.claim {
+            claim.grow(self.buffer.len())?;
+        }
         let file = match &mut self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.dir)?),
@@ -54,7 +101,8 @@ impl Spool {
         let Some(file) = &mut self.file else { return Ok(self.buffer.into()) };
         file.write_all(&self.buffer)?;
         // SAFETY: the file has no name and this was its only writer, so it never changes again.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&*file) }?))
+        let map = unsafe { memmap2::Mmap::map(&*file) }?;
+        Ok(Bytes::from_owner(Finished { map, _claim: self.claim }))
     }
 }
 
@@ -66,5 +114,26 @@ impl Write for Spool {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_holds_its_room_until_its_bytes_are_dropped() {
+        static ROOM: AtomicUsize = AtomicUsize::new(3 * MEMORY_BYTES);
+        let dir = tempfile::tempdir().unwrap();
+        let reply = |bytes| {
+            let mut spool =
+                Spool { claim: Some(Claim { room: &ROOM, bytes: 0 }), ..Spool::new(dir.path()) };
+            spool.write_all(&vec![0; bytes]).and_then(|()| spool.finish())
+        };
+        let unread = reply(2 * MEMORY_BYTES).unwrap();
+        assert_eq!(reply(2 * MEMORY_BYTES).unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+        assert_eq!(reply(100).unwrap().len(), 100);
+        drop(unread);
+        assert_eq!(reply(3 * MEMORY_BYTES).unwrap().len(), 3 * MEMORY_BYTES);
     }
 }

@@ -41,6 +41,7 @@ fn a_subscription_has_corrosions_shapes_and_resumes_until_its_node_restarts() {
     assert_eq!(events.next().unwrap(), json!({"row": [1, [1, "a"]]}));
     let start = events.next().unwrap()["eoq"]["change_id"].as_u64().unwrap();
 
+    assert_eq!(node.status()["subscriptions"], 2);
     writer.write("UPDATE items SET value = 'b'").ok();
     assert_eq!(events.next().unwrap(), json!({"change": ["update", 1, [1, "b"], start + 1]}));
     assert_eq!(updates.next().unwrap(), json!({"notify": ["update", [1]]}));

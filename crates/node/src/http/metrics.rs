@@ -23,7 +23,7 @@ pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Res
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 14] {
+fn gauges(status: &Status) -> [Metric; 15] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
     let ready = matches!(status.state, State::Ready | State::Alone);
@@ -37,6 +37,7 @@ fn gauges(status: &Status) -> [Metric; 14] {
         ("pruning_holders", "Members that pruning waits for", status.pruning_held_by.len() as f64),
         ("prune_point_seconds", "The prune point, as Unix time", status.prune_point as f64 / 1e6),
         ("stranded_transactions", "Writes that only this node has", status.stranded as f64),
+        ("subscriptions", "Live queries being followed", status.subscriptions as f64),
         ("catch_up_done_bytes", "Received of the snapshot on its way", snapshot.done_bytes as f64),
         ("catch_up_total_bytes", "Size of the snapshot on its way", snapshot.total_bytes as f64),
         ("decree", "The number of the last decree applied", status.decree as f64),

@@ -30,6 +30,7 @@ impl Node {
             uptime_seconds: self.0.started.elapsed().as_secs_f64(),
             markers: disk.markers,
             stranded: disk.stranded,
+            subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(Into::into),
             warnings: (self.fork_warning().into_iter())
                 .chain(disk.divergence)

@@ -254,7 +254,8 @@ impl Database {
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
         self.capture.detach(&self.conn)?;
-        let catalog = meshrow_schema::apply(&self.conn, change)?;
+        let catalog =
+            file::with_room_to_sort(&self.conn, || meshrow_schema::apply(&self.conn, change))??;
         self.adopt(catalog)
     }
 

@@ -48,5 +48,8 @@ pub(crate) fn put_cell(out: &mut Vec<u8>, value: ValueRef<'_>) {
     let (kind, bits, bytes) = value.identity();
     out.push(kind);
     out.extend_from_slice(&(bits | bytes.len() as u64).to_le_bytes());
-    out.extend_from_slice(bytes);
+    // Copying from an empty slice's made-up address is slow on some processors.
+    if !bytes.is_empty() {
+        out.extend_from_slice(bytes);
+    }
 }

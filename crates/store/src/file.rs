@@ -15,6 +15,10 @@ const FORMAT: u32 = 2;
 /// is copied several times. Both favour small pages, until ordinary rows no longer fit.
 const PAGE_BYTES: u32 = 2048;
 
+/// The cache is small on purpose, though changed pages may swell it. A miss only copies from the
+/// kernel's, and SQLite scans all of its own at each commit that has split a page.
+const SMALL_CACHE: &str = "PRAGMA cache_size = -512; PRAGMA threads = 0";
+
 pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) const PUT_META: &str = "INSERT OR REPLACE INTO _meshrow_meta VALUES (?, ?)";
@@ -41,11 +45,9 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
-    // The cache is small on purpose, though changed pages may swell it. A miss only copies from the
-    // kernel's, and SQLite scans all of its own at each commit that has split a page.
+    conn.execute_batch(SMALL_CACHE)?;
     conn.execute_batch(
         "PRAGMA journal_size_limit = 67108864;
-         PRAGMA cache_size = -512;
          PRAGMA cache_spill = -32768;
          PRAGMA foreign_keys = OFF;",
     )?;
@@ -66,6 +68,15 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     }
     set_stock(&conn, false)?;
     Ok(conn)
+}
+
+/// For building an index, during which the node applies nothing. Each of the sorter's threads takes
+/// as much memory as the cache may.
+pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) -> Result<T> {
+    conn.execute_batch("PRAGMA cache_size = -16384; PRAGMA threads = 3")?;
+    let result = work();
+    conn.execute_batch(SMALL_CACHE)?;
+    Ok(result)
 }
 
 /// A connection that neither syncs nor checkpoints by itself: [`durable`] does both.

@@ -23,7 +23,7 @@ pub struct Life {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RowVersions {
     pub life: Life,
-    /// Columns assigned after `life.since`.
+    /// Columns assigned after `life.since`, in order of id.
     pub assigned: Vec<(ColumnId, Stamp)>,
     /// While the row is dead, the values of `assigned`: an insert that falls between the delete
     /// and those updates may still arrive.
@@ -118,9 +118,9 @@ impl RowVersions {
         self.life.since = self.life.since.max(older.life.since);
         for (column, stamp) in older.assigned {
             if stamp > self.life.since && !self.assigned.iter().any(|(own, _)| *own == column) {
-                self.assigned.push((column, stamp));
+                set(&mut self.assigned, column, stamp);
                 let hidden = older.hidden.iter().filter(|cell| cell.0 == column && !self.life.live);
-                self.hidden.extend(hidden.cloned());
+                hidden.for_each(|(_, value)| set(&mut self.hidden, column, value.clone()));
             }
         }
         self
@@ -185,9 +185,9 @@ impl RowVersions {
 }
 
 fn set<T>(entries: &mut Vec<(ColumnId, T)>, column: ColumnId, value: T) {
-    match entries.iter_mut().find(|entry| entry.0 == column) {
-        Some(entry) => entry.1 = value,
-        None => entries.push((column, value)),
+    match entries.binary_search_by_key(&column, |entry| entry.0) {
+        Ok(at) => entries[at].1 = value,
+        Err(at) => entries.insert(at, (column, value)),
     }
 }
 

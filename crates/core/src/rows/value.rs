@@ -66,7 +66,13 @@ impl<'a> ValueRef<'a> {
 
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
-        self.as_ref().identity() == other.as_ref().identity()
+        match (self, other) {
+            (Self::Null, Self::Null) => true,
+            (Self::Integer(a), Self::Integer(b)) => a == b,
+            (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
+            (Self::Text(a), Self::Text(b)) | (Self::Blob(a), Self::Blob(b)) => a == b,
+            _ => false,
+        }
     }
 }
 

@@ -50,6 +50,9 @@ struct Args {
     /// First make this many markers, and never prune.
     #[arg(long, default_value_t = 0)]
     markers: u64,
+    /// Time this schema change afterwards.
+    #[arg(long)]
+    ddl: Vec<String>,
     /// End as a crash would, leaving the next run to recover.
     #[arg(long)]
     crash: bool,
@@ -62,6 +65,13 @@ fn main() -> Result<()> {
     let mut db = if args.load { Database::open_scratch } else { Database::open }(&args.file)?;
     println!("opened in {:.2?}", started.elapsed());
     if args.load { load(&mut db, &data) } else { run(&mut db, &data, &args) }?;
+    for ddl in &args.ddl {
+        let (change, started) = (meshrow_schema::plan(db.catalog(), &[ddl])?, Instant::now());
+        db.begin()?;
+        db.apply_schema(&change.encode())?;
+        db.commit()?;
+        println!("{ddl}: {:.2?}", started.elapsed());
+    }
     let size = "SELECT page_count * page_size / 1e6, freelist_count * page_size / 1e6 \
                 FROM pragma_page_count, pragma_page_size, pragma_freelist_count";
     let (file, free): (f64, f64) = db.connection().query_row(size, [], |row| row.try_into())?;

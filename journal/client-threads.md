@@ -11,7 +11,7 @@ hold up anyone else meanwhile. The node cannot tell which kind it has from the t
 | Option | Verdict |
 |---|---|
 | Every query on a blocking thread | Two wake-ups for each read. Not built on its own: it remains the path of slow and unseen queries. |
-| Every query inline, restarted on a thread after 1 ms | SQLite looks at the clock only between instructions, and `count(*)` of a large table is one instruction. Each such query would stall its neighbours. |
+| Every query inline, restarted on a thread after 1 ms | Not built. SQLite looks at the clock only between instructions, and `count(*)` of a large table is one instruction. Each such query would stall its neighbours. |
 | **Inline only if its shape has been quick** | Chosen. The shape is the text without its literals. A slow run sends the next four to a thread. |
 
 Reads have no effects, so restarting one is safe. A query that was quick and turns slow costs its neighbours 1 ms, once.

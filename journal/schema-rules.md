@@ -32,3 +32,8 @@ created with its table.
 It builds expressions from a grammar and applies those accepted to a table of awkward values. It found two
 holes in the first allow-list: `json_valid` itself raises when its flags are out of range, and in
 `x || -b -> 'a'` the sign hid that the arrow's left side is the whole concatenation.
+
+## A wrong guess about keys
+We first took a key's columns as one value that never changes, and allowed a `CHECK` across them. But equal
+keys can differ in their bytes: an update may turn `a` into `A` under `NOCASE`, and that merges column by column.
+Only integer and case-sensitive text key columns now count as fixed.

@@ -273,10 +273,19 @@ impl Judge<'_> {
             };
             match syntax.column(&name).and_then(|definition| clauses(definition, "AS").pop()) {
                 Some(expression) => pending.extend(self.uses(&[expression])?.columns),
-                None => drop(sources.insert(Some(column.id).filter(|&id| !self.table.is_key(id)))),
+                None => drop(sources.insert((!self.never_changes(column)).then_some(column.id))),
             }
         }
         Ok(sources.len() <= 1)
+    }
+
+    /// Whether a column is in the key, and equal keys have equal bytes there. Otherwise an update
+    /// can turn `a` into `A`, or 1 into 1.0, and that merges like any other column's.
+    fn never_changes(&self, column: &Column) -> bool {
+        let declared = column.declared_type.to_ascii_uppercase();
+        let exact = ["INT", "CHAR", "CLOB", "TEXT"].iter().any(|kind| declared.contains(kind))
+            || self.table.strict && declared == "BLOB";
+        exact && self.table.key.iter().any(|it| it.column == column.id && it.collation == "BINARY")
     }
 }
 

@@ -16,7 +16,7 @@ fn ordinary_tables_are_accepted_and_lose_their_rowid() {
         "CREATE TABLE t (id TEXT PRIMARY KEY, a ANY) STRICT",
         "CREATE TABLE t (id TEXT PRIMARY KEY) WITHOUT ROWID, STRICT",
         "CREATE TABLE t (id PRIMARY KEY ON CONFLICT ABORT, at DEFAULT CURRENT_TIMESTAMP)",
-        "CREATE TABLE t (a, b, CONSTRAINT k PRIMARY KEY (b, a), CHECK (a <> b))",
+        "CREATE TABLE t (a TEXT, b INT, CONSTRAINT k PRIMARY KEY (b, a), CHECK (a <> b))",
         "CREATE TABLE t (id TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16)))), n DECIMAL(9,2))",
         "CREATE TABLE t (id PRIMARY KEY, a CHECK (abs(a) < 9 AND date(a) IS NULL AND a LIKE a))",
         "CREATE TABLE t (id PRIMARY KEY, m, v NOT NULL AS (abs(json_extract(m, '$.v'))) STORED)",

@@ -30,6 +30,10 @@ fn what_a_merge_cannot_keep_is_refused_with_the_reason() {
         ("CREATE TABLE x (id PRIMARY KEY, a REFERENCES t)", "foreign key"),
         ("CREATE TABLE x (id PRIMARY KEY, FOREIGN KEY (id) REFERENCES t)", "foreign key"),
         ("CREATE TABLE x (id PRIMARY KEY, a, b, CHECK (a < b))", "several columns"),
+        (
+            "CREATE TABLE x (a TEXT, b TEXT COLLATE nocase, PRIMARY KEY (a, b), CHECK (a <> b))",
+            "several",
+        ),
         ("CREATE TABLE x (id PRIMARY KEY, a, b CHECK (b > id))", "several columns"),
         ("CREATE TABLE x (id PRIMARY KEY, a, b, c AS (a + b), CHECK (c))", "several columns"),
         ("CREATE TABLE x (id PRIMARY KEY, a CHECK (a < random()))", "different answer"),

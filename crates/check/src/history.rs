@@ -247,6 +247,8 @@ pub enum FaultKind {
     DestroyAfterStrict,
     FleetRestart,
     LargeTransaction,
+    /// One of three voters was lost while another restarted, which takes `--force`.
+    Force,
 }
 
 /// It took effect at some time from `began` to `done`.

@@ -1,14 +1,9 @@
 //! Faults that last: a node loses its disk, or the newer part of it, or its membership.
 
-use std::{
-    sync::mpsc,
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::{sync::mpsc, thread::sleep, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use meshrow_fleet::Verb;
-use serde_json::json;
 
 use super::{Nemesis, disks::Image};
 use crate::history::{FaultKind, NodeId};
@@ -130,46 +125,5 @@ impl Nemesis<'_> {
             Duration::ZERO
         };
         self.start(&[node], wait)
-    }
-
-    fn retire(&mut self, node: NodeId) -> Result<()> {
-        let Some(member) = self.node(node).status.lock().unwrap().member.clone() else {
-            return Ok(());
-        };
-        self.note(FaultKind::Retire, &[node], self.recorder.log.now(), member.clone());
-        if !self.ask_to_retire(&member)? {
-            self.retiring.push(member);
-        }
-        Ok(())
-    }
-
-    /// True once the member is certainly gone.
-    fn ask_to_retire(&mut self, member: &str) -> Result<bool> {
-        let Some(other) = self.running()?.into_iter().find(|node| !self.victims.contains(node))
-        else {
-            return Ok(false);
-        };
-        let (other, path) = (self.node(other), format!("/v1/members/{member}/retire"));
-        let reply = self.runtime.block_on(self.recorder.http.post(
-            &other.target.url,
-            &path,
-            &json!({}),
-            None,
-        ));
-        Ok(reply.err().is_none_or(|failure| failure.code() == "not_found"))
-    }
-
-    /// Retirements that faults got in the way of must go through once the fleet is whole.
-    pub(super) fn finish_retirements(&mut self) -> Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while let Some(member) = self.retiring.pop() {
-            while !self.ask_to_retire(&member)? {
-                if Instant::now() > deadline {
-                    bail!("a healed fleet did not retire member {member} in a minute");
-                }
-                sleep(Duration::from_millis(300));
-            }
-        }
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! until the nodes agree; then the load goes on in calm until the fleet prunes. Faults are dealt from shuffled
 //! decks, so a long enough run reaches them all. The seed fixes the choices, and not the timing.
 
+mod decrees;
 pub(crate) mod disks;
 mod faults;
 mod losses;
@@ -27,9 +28,6 @@ use crate::{
     history::{Event, Fault, FaultKind, NodeId},
     record::{Load, Node, Recorder, Target},
 };
-
-/// How long a calm stretch waits for the prune point to pass its start.
-const CALM: Duration = Duration::from_secs(25);
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Schedule {
@@ -128,8 +126,8 @@ impl Nemesis<'_> {
                 // More faults could now destroy a strict write's last copy, and would bury the evidence.
                 return Ok(());
             }
+            self.calm()?;
             self.victims.clear();
-            self.calm();
             self.away.clear();
             if Instant::now() > end {
                 return self.restore_all();
@@ -163,19 +161,6 @@ impl Nemesis<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Lets the load run on a healthy fleet until the prune point has moved twice, which takes it into the calm.
-    fn calm(&self) {
-        let point =
-            || self.present().iter().map(|node| node.status.lock().unwrap().prune_point).max();
-        let (deadline, mut last, mut moves) = (Instant::now() + CALM, point(), 0);
-        while moves < 2 && Instant::now() < deadline {
-            sleep(Duration::from_millis(200));
-            let now = point();
-            moves += usize::from(now > last);
-            last = last.max(now);
-        }
     }
 
     fn restore_all(&mut self) -> Result<()> {

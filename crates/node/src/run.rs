@@ -151,7 +151,7 @@ fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
 
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
     let options = meshrow_disk::Options {
-        clock: Arc::new(move || clock.wall()),
+        clock: Arc::new(clock.for_stamps()),
         transfer: config.snapshot_budget,
         ..Default::default()
     };

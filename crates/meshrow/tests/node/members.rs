@@ -114,3 +114,19 @@ fn force_used_while_the_majority_was_only_cut_off_is_reported_as_a_fork() {
         assert!(node.status()["warnings"].to_string().contains("other decrees"));
     }
 }
+
+#[test]
+fn a_clock_that_jumps_a_year_ahead_stays_out_of_stamps() {
+    let fleet = TestFleet::up(4, 1);
+    let node = fleet.n(1);
+    let stamp = |id: u32| {
+        let token = node.write(&format!("INSERT INTO items VALUES ({id}, 0)")).token();
+        u64::from_str_radix(token.split_once('-').unwrap().1, 16).unwrap()
+    };
+    let (before, day) = (stamp(0), 86_400_000_000);
+    fleet.skew("n1", 365 * 86_400_000).unwrap();
+    for id in 1..100 {
+        assert!(stamp(id) < before + day, "write {id} is stamped in the future");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+}

@@ -22,6 +22,10 @@ impl Http {
     pub fn new(patience: Duration) -> Http {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        // A machine that loses power closes nothing, so only a probe ends a stream from it. A node
+        // that is up and has stalled its stream still answers probes, and so is still caught.
+        connector.set_keepalive(Some(Duration::from_secs(2)));
+        connector.set_keepalive_interval(Some(Duration::from_secs(2)));
         connector.set_connect_timeout(Some(Duration::from_secs(2)));
         Http { client: Client::builder(TokioExecutor::new()).build(connector), patience }
     }

@@ -47,7 +47,7 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     }
     conn.execute_batch(SMALL_CACHE)?;
     conn.execute_batch(
-        "PRAGMA journal_size_limit = 67108864;
+        "PRAGMA journal_size_limit = 134217728;
          PRAGMA cache_spill = -32768;
          PRAGMA foreign_keys = OFF;",
     )?;

@@ -35,10 +35,12 @@ use crate::{Error, Result};
 /// Frames in the log at which copying starts. Each lookup of a page searches one hash table for
 /// every 4,096 frames.
 const START_FRAMES: u32 = 6000;
-/// Frames that the writer is willing to copy.
-const TAIL_FRAMES: u32 = 200;
-/// After this many passes the thread is not gaining, so the writer takes what is left.
-const MAX_PASSES: u32 = 4;
+/// Frames that the writer is willing to copy, for each pass that the thread has made.
+const TAIL_FRAMES: u32 = 300;
+const MAX_TAIL_FRAMES: u32 = 1200;
+/// When commits are so large that the thread never comes that close, the writer takes what is left
+/// once the log has grown by this much more.
+const SLACK_FRAMES: u32 = 50_000;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 pub(crate) struct Checkpointer {
@@ -48,6 +50,7 @@ pub(crate) struct Checkpointer {
     frames: Arc<AtomicU32>,
     start_at: u32,
     passes: u32,
+    last_copied: Option<u32>,
     running: bool,
     held_since: Option<Instant>,
     reported: bool,
@@ -77,6 +80,7 @@ impl Checkpointer {
             frames,
             start_at: START_FRAMES,
             passes: 0,
+            last_copied: None,
             running: false,
             held_since: None,
             reported: false,
@@ -108,7 +112,12 @@ impl Checkpointer {
                 Ok(copied) => copied,
             };
             self.running = false;
-            if frames.saturating_sub(copied?) <= TAIL_FRAMES || self.passes >= MAX_PASSES {
+            let (copied, tail) = (copied?, MAX_TAIL_FRAMES.min(TAIL_FRAMES * self.passes));
+            let blocked = self.last_copied.replace(copied) == Some(copied);
+            if blocked
+                || frames.saturating_sub(copied) <= tail
+                || frames > self.start_at + SLACK_FRAMES
+            {
                 return self.finish(frames);
             }
         } else if frames < self.start_at {
@@ -124,7 +133,7 @@ impl Checkpointer {
     }
 
     fn finish(&mut self, frames: u32) -> Result<()> {
-        self.passes = 0;
+        (self.passes, self.last_copied) = (0, None);
         if self.keeper.lock().finish()? {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();

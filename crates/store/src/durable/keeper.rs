@@ -37,6 +37,9 @@ pub(super) struct Keeper {
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log.
     frames: HashMap<u32, u32>,
+    /// The fewest pages that a commit of this generation has shrunk the database to. A checkpoint
+    /// may cut the file there, and with it the versions that patches of later pages would build on.
+    shrunk_to: u32,
     flush: Option<JoinHandle<io::Result<()>>>,
     hurry: Arc<AtomicBool>,
     /// After a failure the journal may end in a torn record, so nothing more is tried.
@@ -71,6 +74,7 @@ impl Keeper {
             folder,
             inherited_bytes,
             frames: HashMap::default(),
+            shrunk_to: u32::MAX,
             flush: None,
             hurry: Arc::default(),
             failure: None,
@@ -139,6 +143,7 @@ impl Keeper {
         if fresh {
             self.mark = Mark { generation: wal.generation(), frames: 0, ..self.mark };
             self.frames.clear();
+            self.shrunk_to = u32::MAX;
         }
         if fresh || end > self.mark.frames {
             self.write_patches(&wal, end, first)?;
@@ -153,7 +158,12 @@ impl Keeper {
         for number in self.mark.frames..end {
             let frame = frame(number)?;
             changed.push((frame.page, number, frame.bytes));
-            self.mark = Mark { frames: end, pages: frame.commits, ..self.mark };
+            if frame.commits > 0 {
+                if frame.commits < self.mark.pages {
+                    self.shrunk_to = self.shrunk_to.min(frame.commits);
+                }
+                self.mark = Mark { frames: end, pages: frame.commits, ..self.mark };
+            }
         }
         changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
         self.journal.start_record(self.mark);
@@ -161,7 +171,7 @@ impl Keeper {
         for versions in changed.chunk_by(|a, b| a.0 == b.0) {
             let Some((&(page, number, new), between)) = versions.split_last() else { continue };
             let old = match self.frames.insert(page, number) {
-                _ if whole => None,
+                _ if whole || page > self.shrunk_to => None,
                 Some(earlier) => Some(frame(earlier)?.bytes),
                 None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
             };

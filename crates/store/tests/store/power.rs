@@ -198,3 +198,40 @@ fn a_clean_stop_leaves_one_ordinary_file() {
     let conn = Connection::open(dir.path().join("data.db")).unwrap();
     assert_eq!(meshrow_store::read_meta(&conn, "kept").unwrap(), Some(b"1".into()));
 }
+
+#[test]
+fn pages_that_a_snapshot_cut_off_are_mended_after_they_are_written_again() {
+    const FILL: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
+        INSERT INTO t SELECT i, 2, printf('%.400c', 'x') FROM n LIMIT 40000";
+    let [mut node, small] = fleet("CREATE TABLE t (k PRIMARY KEY, a, b)");
+    let (path, dir) = (node.path(), &node.path().with_file_name(""));
+    let length = || path.metadata().unwrap().len();
+    node.write(1, &[FILL]);
+    node.reopen();
+    let full = length();
+    node.write(2, &["UPDATE t SET a = 3"]);
+    node.db.replace_with(&small.db).unwrap();
+
+    // This read lets the file be cut, but keeps its log from starting over.
+    let reader = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    reader.execute_batch("BEGIN; PRAGMA schema_version").unwrap();
+    while node.db.wal_held_for().is_none() {
+        node.batch(|_| ());
+    }
+    let short = length();
+    assert!(short < full / 10);
+    node.write(3, &[FILL]);
+    drop(reader);
+    while node.db.wal_held_for().is_some() {
+        node.batch(|_| ());
+    }
+    node.write(4, &["DELETE FROM t WHERE k = 1"]);
+
+    let expected = contents(node.db.connection());
+    let (numbers, mut disk) = (journals(dir), image(dir));
+    assert_eq!(numbers, [1], "the file has not been synced");
+    disk[0].truncate(short as usize);
+    let cut = after_cut(dir, &numbers, &disk).unwrap();
+    let db = Database::open(&cut.path().join(UNSYNCED[0])).unwrap();
+    assert_eq!(contents(db.connection()), expected);
+}

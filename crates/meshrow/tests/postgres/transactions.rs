@@ -273,3 +273,14 @@ async fn concurrent_transactions_stay_whole_and_saved_while_nodes_are_killed() {
         assert!(ids.iter().all(|id| present.split(',').any(|it| it == id)), "{node}");
     }
 }
+
+#[tokio::test]
+async fn a_serializable_read_still_counts_after_its_savepoint_is_rolled_back() {
+    let (cluster, client) = Cluster::start(1).await;
+    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a").await;
+    assert_eq!(text(&client, "SELECT balance FROM accounts WHERE id = 1").await, "100");
+    send(&client, "DELETE FROM accounts; ROLLBACK TO a").await;
+    send(&cluster.connect("n0").await, "UPDATE accounts SET balance = 0 WHERE id = 1").await;
+    let update = "UPDATE accounts SET balance = 101 WHERE id = 1; COMMIT";
+    assert_eq!(state(client.batch_execute(update).await), "40001");
+}

@@ -61,7 +61,8 @@ struct Drafted {
 struct Savepoint {
     name: String,
     seen: usize,
-    bytes: usize,
+    /// How long `seen` was at the first change after it.
+    unchanged: Option<usize>,
     ddl: usize,
     settings: Settings,
     settings_after: Settings,
@@ -151,6 +152,7 @@ impl Transaction {
     /// Notes a write that is about to be remembered.
     pub fn note_write(&mut self, write: &Prepared, touched: Option<Vec<u64>>) {
         self.first_write.get_or_insert(self.seen.len());
+        self.note_change();
         self.moment_keeper.abort_all();
         let (traces, footprint) = (&mut self.traces, write.footprint);
         traces.unlisted |= touched.is_none();
@@ -161,6 +163,11 @@ impl Transaction {
         if !matches!(footprint, Footprint::Insert(_)) && !write.is_delete() {
             traces.computed.extend(write.writes.clone());
         }
+    }
+
+    fn note_change(&mut self) {
+        let fresh = self.savepoints.iter_mut().rev().take_while(|it| it.unchanged.is_none());
+        fresh.for_each(|savepoint| savepoint.unchanged = Some(self.seen.len()));
     }
 
     /// Whether it is worth rehearsing a write by itself, to keep a long transaction from costing
@@ -220,6 +227,7 @@ impl Transaction {
             Some(drafted) => (drafted.base, Some(drafted.draft)),
             None => (live.clone(), None),
         };
+        self.note_change();
         self.ddl.push(sql.to_owned());
         let added = self.redraft(base.clone(), draft);
         if added.is_err() {
@@ -251,7 +259,7 @@ impl Transaction {
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
             seen: self.seen.len(),
-            bytes: self.bytes,
+            unchanged: None,
             ddl: self.ddl.len(),
             settings: settings.clone(),
             settings_after: self.settings_after.clone(),
@@ -268,12 +276,17 @@ impl Transaction {
     pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let at = self.find(name)?;
         self.savepoints.truncate(at + 1);
-        let savepoint = &self.savepoints[at];
+        let savepoint = &mut self.savepoints[at];
         let (settings, ddl) = (savepoint.settings.clone(), savepoint.ddl);
         self.settings_after = savepoint.settings_after.clone();
-        self.seen.truncate(savepoint.seen);
+        // A rollback does not make the client forget what it read. Reads that came after a change
+        // cannot be repeated without it.
+        let reads = savepoint.unchanged.take().unwrap_or(self.seen.len());
+        let kept = if self.isolation == Isolation::Serializable { reads } else { savepoint.seen };
+        let dropped = self.seen.drain(kept..);
+        self.bytes -= dropped.map(|(line, _)| line.statement.size()).sum::<usize>();
         self.first_write = self.first_write.filter(|&first| first < savepoint.seen);
-        (self.bytes, self.failed) = (savepoint.bytes, false);
+        self.failed = false;
         if let Some(drafted) = self.draft.take_if(|_| ddl < self.ddl.len()) {
             self.ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;

@@ -60,6 +60,16 @@ pub struct Column {
     pub generated: Option<Generated>,
 }
 
+/// What SQLite converts a value to, if it can, before it stores it in a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Affinity {
+    /// An integer if it is whole, and otherwise a real.
+    Numeric,
+    Real,
+    Text,
+    None,
+}
+
 /// How SQLite keeps a generated column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -194,6 +204,23 @@ impl Table {
     /// Whether the column with this id is part of the primary key.
     pub fn is_key(&self, column: u32) -> bool {
         self.key.iter().any(|part| part.column == column)
+    }
+
+    /// By SQLite's rules, which look for these letters in the declared type, in this order.
+    pub fn affinity(&self, column: &Column) -> Affinity {
+        let declared = column.declared_type.to_ascii_uppercase();
+        let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
+        if has(&["INT"]) {
+            Affinity::Numeric
+        } else if has(&["CHAR", "CLOB", "TEXT"]) {
+            Affinity::Text
+        } else if has(&["BLOB"]) || declared.is_empty() || self.strict && declared == "ANY" {
+            Affinity::None
+        } else if has(&["REAL", "FLOA", "DOUB"]) {
+            Affinity::Real
+        } else {
+            Affinity::Numeric
+        }
     }
 
     /// The key's columns, in key order.

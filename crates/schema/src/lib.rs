@@ -16,7 +16,7 @@ mod rules;
 mod scratch;
 mod syntax;
 
-pub use catalog::{Catalog, Column, Generated, Index, KeyPart, Table, View};
+pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply};
 pub use diff::{Diff, DiffStep, diff};
 pub use error::Error;

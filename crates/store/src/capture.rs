@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
-use meshrow_schema::quote;
+use meshrow_schema::{Affinity, quote};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
@@ -173,6 +173,7 @@ impl Recorder {
         }
         let old_key = self.values.split_off(new);
         let row = std::mem::take(&mut self.values);
+        check_stable(layout, &row)?;
         match op {
             Op::Insert => match self.replaced.take() {
                 Some(old_key) => self.update(layout, old_key, row, true),
@@ -230,6 +231,24 @@ impl Recorder {
         };
         let message = format!("the transaction changes more than {limit}: split it up");
         Err(Error::client(Code::TooLarge, message))
+    }
+}
+
+/// SQLite makes the real -2^63 of some texts, and the least integer of that real. It is the one
+/// value that a column would convert again on a peer.
+fn check_stable(layout: &Layout, row: &[Value]) -> Result<()> {
+    let least = Value::Real(i64::MIN as f64);
+    let mut cells = layout.columns.iter().zip(row);
+    match cells.find(|(column, value)| column.affinity == Affinity::Numeric && **value == least) {
+        Some((column, _)) => Err(Error::client(
+            Code::Constraint,
+            format!(
+                "{}.{} got text for a number at the lower edge of the integers, which nodes would \
+                 store differently: pass it as a number",
+                layout.name, column.name
+            ),
+        )),
+        None => Ok(()),
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_schema::Affinity;
 
 use crate::key::{self, Collation};
 use crate::{Error, Result};
@@ -19,6 +20,7 @@ pub(crate) struct Column {
     pub id: ColumnId,
     pub name: String,
     pub in_key: bool,
+    pub affinity: Affinity,
 }
 
 pub(crate) struct KeyPart {
@@ -34,8 +36,12 @@ impl Layout {
 
     pub fn of(table: &meshrow_schema::Table) -> Result<Self> {
         let stored = table.columns.iter().filter(|column| column.generated.is_none());
-        let columns =
-            stored.map(|c| Column { id: c.id, name: c.name.clone(), in_key: table.is_key(c.id) });
+        let columns = stored.map(|c| Column {
+            id: c.id,
+            name: c.name.clone(),
+            in_key: table.is_key(c.id),
+            affinity: table.affinity(c),
+        });
         let (name, columns) = (table.name.clone(), columns.collect());
         let mut layout = Self { id: table.id, name, columns, key: Vec::new() };
         let part = |part: &meshrow_schema::KeyPart| {

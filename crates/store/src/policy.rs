@@ -1,6 +1,7 @@
 //! What clients' SQL may do.
 
 use meshrow_schema::is_reserved;
+use meshrow_schema::lexer::tokenize;
 use rusqlite::hooks::{AuthAction, AuthContext};
 
 const SCHEMA_CHANGE: &str = "schema changes need the fleet's agreement: \
@@ -41,8 +42,7 @@ pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
         Read { table_name, .. }
         | Insert { table_name }
         | Update { table_name, .. }
-        | Delete { table_name } => (is_reserved(table_name) || among(LOCAL_TABLES, table_name))
-            .then(|| format!("{table_name} is internal to the node: SQL cannot reach it")),
+        | Delete { table_name } => table_refusal(table_name),
         Function { function_name: name } => (is_reserved(name)
             || among(&["load_extension", "fts3_tokenizer"], name))
         .then(|| format!("{name}() is not allowed: SQL cannot load or call native code")),
@@ -54,6 +54,23 @@ pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
         Analyze { .. } => Some(STATISTICS.into()),
         _ => Some(SCHEMA_CHANGE.into()),
     }
+}
+
+fn table_refusal(name: &str) -> Option<String> {
+    (is_reserved(name) || among(LOCAL_TABLES, name))
+        .then(|| format!("{name} is internal to the node: SQL cannot reach it"))
+}
+
+/// SQLite does not ask about the columns that a join matches by name, so a table that is read
+/// only that way is looked for in the text.
+pub(crate) fn join_refusal(sql: &str) -> Option<String> {
+    const BY_NAME: [&str; 2] = ["USING", "NATURAL"];
+    let has = |word: &&str| {
+        sql.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    };
+    let tokens = BY_NAME.iter().any(has).then(|| tokenize(sql))?;
+    tokens.iter().find(|token| token.is_any(&BY_NAME))?;
+    tokens.iter().find_map(|token| table_refusal(&token.unquoted()))
 }
 
 /// Why a statement is refused for its first word. SQLite does not ask about `VACUUM`, nor about

@@ -193,6 +193,9 @@ impl Visit<'_> {
         if let Some(reason) = policy::keyword_refusal(sql, self.sandbox.writing) {
             return Err(Error::client(Code::Forbidden, reason));
         }
+        if let Some(reason) = policy::join_refusal(sql) {
+            return Err(Error::client(Code::Forbidden, reason));
+        }
         self.sandbox.watch.lock().facts = Facts::default();
         let (prepared, tail) = Prepared::first(self.conn, policy::skip_trivia(sql))?;
         if !policy::skip_trivia(tail).is_empty() {

@@ -2,7 +2,7 @@
 
 use meshrow_core::rows::Value;
 use meshrow_schema::lexer::{Kind, Token, items};
-use meshrow_schema::{Column, Table};
+use meshrow_schema::{Affinity, Column, Table};
 use rusqlite::Connection;
 
 use super::select::{Select, Tokens, conjuncts};
@@ -26,14 +26,6 @@ pub enum Operand<'a> {
     /// Any one of these.
     Values(Vec<Value>),
     Column(Place<'a>),
-}
-
-/// What SQLite converts a value to before it compares it with a column.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Affinity {
-    Number,
-    Text,
-    None,
 }
 
 /// Finds the equalities whose two sides are compared without conversion, under one collation.
@@ -127,7 +119,7 @@ impl<'a> Finder<'_, 'a> {
         let table = |place: &Place| self.select.sources[place.source].table;
         let own = affinity(table(place), place.column);
         match operand {
-            Operand::Values(values) => values.iter().all(|value| own.keeps(value)),
+            Operand::Values(values) => values.iter().all(|value| keeps(own, value)),
             Operand::Column(other) => {
                 let collation = |place: &Place| {
                     let (table, column) = (table(place).name.as_str(), place.column.name.as_str());
@@ -142,31 +134,22 @@ impl<'a> Finder<'_, 'a> {
     }
 }
 
-/// By SQLite's rules, which look for these letters in the declared type, in this order.
+/// What SQLite converts a value to before it compares it with a column.
 fn affinity(table: &Table, column: &Column) -> Affinity {
-    let declared = column.declared_type.to_ascii_uppercase();
-    let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
-    if has(&["INT"]) {
-        Affinity::Number
-    } else if has(&["CHAR", "CLOB", "TEXT"]) {
-        Affinity::Text
-    } else if has(&["BLOB"]) || declared.is_empty() || table.strict && declared == "ANY" {
-        Affinity::None
-    } else {
-        Affinity::Number
+    match table.affinity(column) {
+        Affinity::Real => Affinity::Numeric,
+        other => other,
     }
 }
 
-impl Affinity {
-    fn keeps(self, value: &Value) -> bool {
-        match (self, value) {
-            (Self::Text, Value::Integer(_) | Value::Real(_)) => false,
-            // Text with any other letter in it is not a number.
-            (Self::Number, Value::Text(text)) => {
-                let mut before_nul = text.iter().take_while(|byte| **byte != 0);
-                before_nul.any(|byte| byte.is_ascii_alphabetic() && !b"eE".contains(byte))
-            }
-            _ => true,
+fn keeps(affinity: Affinity, value: &Value) -> bool {
+    match (affinity, value) {
+        (Affinity::Text, Value::Integer(_) | Value::Real(_)) => false,
+        // Text with any other letter in it is not a number.
+        (Affinity::Numeric, Value::Text(text)) => {
+            let mut before_nul = text.iter().take_while(|byte| **byte != 0);
+            before_nul.any(|byte| byte.is_ascii_alphabetic() && !b"eE".contains(byte))
         }
+        _ => true,
     }
 }

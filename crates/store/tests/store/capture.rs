@@ -202,3 +202,30 @@ fn clients_are_still_checked_after_a_peer_s_rows_were_not() {
     let refused = b.run(2, &statements(&["UPDATE t SET a = 4"]), Limits::default());
     assert_eq!(refused.unwrap_err().code, Code::Constraint);
 }
+
+#[test]
+fn the_one_number_that_peers_would_store_differently_is_refused() {
+    let [mut a, mut b] = fleet("CREATE TABLE t (k PRIMARY KEY, n INT, r REAL, x)");
+    a.write(1, &["INSERT INTO t (k) VALUES (0)"]);
+    for sql in [
+        "INSERT INTO t (k, n) VALUES (1, '-9223372036854775809')",
+        "UPDATE t SET n = '-9223372036854775808.0'",
+    ] {
+        let refused = a.run(2, &statements(&[sql]), Limits::default()).unwrap_err();
+        assert_eq!(refused.code, Code::Constraint, "{sql}");
+    }
+    let least = "-9223372036854775808.0";
+    let insert = format!("INSERT INTO t VALUES (1, {least}, '{least}', {least})");
+    b.apply(&[&a.write(3, &[&insert, "DELETE FROM t WHERE k = 0"])]);
+    assert_eq!(a.rows("t"), b.rows("t"));
+}
+
+#[test]
+fn a_join_by_column_names_does_not_reach_internal_tables() {
+    let [mut a] = fleet(T);
+    for join in ["RIGHT JOIN _meshrow_meta USING (key)", "NATURAL JOIN '_MESHROW_meta'"] {
+        let sql = format!("SELECT key FROM (SELECT 1 key) {join}");
+        let refused = a.run(1, &statements(&[&sql]), Limits::default()).unwrap_err();
+        assert_eq!(refused.code, Code::Forbidden, "{sql}");
+    }
+}

@@ -33,7 +33,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
     let restarts = restarts(model);
     for arrival in arrivals.iter().chain(&restarts) {
         let overlapping = arrivals.iter().filter(|other| other.first.done >= arrival.began);
-        let began = overlapping.map(|other| other.began).min().unwrap_or(arrival.began);
+        let began = overlapping.map(|other| other.began).fold(arrival.began, Time::min);
         let peers = peers(model, arrival, began);
         let Some(any) = peers.first() else { continue };
         let common = |txn: &&_| peers.iter().all(|peer| peer.holds(txn));

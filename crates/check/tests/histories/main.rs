@@ -337,3 +337,16 @@ fn a_reply_that_makes_no_sense_is_not_passed_over() {
     script.ask(0, None, Err(Failure::Malformed("a result has no end".into())));
     assert_eq!(script.end(&[]), [Whole]);
 }
+
+#[test]
+fn a_later_arrival_does_not_raise_an_earlier_ones_bar() {
+    let mut script = Script::new();
+    script.read(2, &[]);
+    script.restart(2, None);
+    script.read(2, &[]);
+    let id = script.write(0);
+    script.read(0, &[id]);
+    script.restart(1, Some(FaultKind::Wipe));
+    script.read(1, &[id]);
+    assert_eq!(script.end(&[id]), NONE);
+}

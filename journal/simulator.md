@@ -9,13 +9,13 @@ Pruning, retirement and restored disks interact in ways that we could not reason
 ## Choices
 
 - **Real protocol, model host.** With SQLite and files inside, every run would pay for them and could depend on threads. With tables in memory a run of about 105 simulated seconds takes 0.15 to 0.3 s of one core.
-- **Witness rows, not a shadow ledger.** The checks read what a node holds from its tables. Two of the bugs below were a ledger that claimed what its tables lacked, which a check built on the ledger would have missed.
-- **Each seed has only some kinds of fault.** With all of them on, some member is nearly always absent and nothing is ever sealed. Every fourth seed has only crashes, partitions and old disks, because the two worst bugs were there.
+- **Witness rows, not a shadow ledger.** The checks read what a node holds from its tables, so a ledger that is wrong cannot vouch for itself.
+- **Each seed has only some kinds of fault.** A seal needs every member, so it is rare while all of them strike. Every fourth seed has only crashes, partitions and old disks, because the two worst bugs were there.
 - **A delayed copy was the wrong model of a snapshot.** It passed 4,000 seeds. With the real transfer protocol in its place, 4 seeds in 2,000 deadlocked.
 
 ## What it found
 
-The first 200 seeds failed 9 times. The rate is how often a bug showed in the sweep that found it.
+The first 200 seeds failed 9 times, 3 of them through a wrong check. The rate is how often a bug showed in the sweep that found it.
 
 | Bug | Effect | Rate | Fix |
 |---|---|---|---|
@@ -35,7 +35,7 @@ The first 200 seeds failed 9 times. The rate is how often a bug showed in the sw
 | A copied disk or new joiner between the sides of a fork | It waited for ever, or joined the side being dropped | 1 in 6,000; fixed history | It shuns the other side, and takes the snapshot of whoever retired it |
 | Three faults in the council | Force never passed, or was needed without cause | | See [decrees](decrees.md) |
 
-Every bug that made rows diverge needed a disk rolled back unseen.
+Both bugs that could make rows diverge showed with a disk rolled back unseen.
 
 ## Where the checks were wrong
 

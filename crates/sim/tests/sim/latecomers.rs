@@ -104,3 +104,25 @@ fn a_seal_that_would_close_out_every_node_is_not_published() {
         Ok(())
     });
 }
+
+#[test]
+fn a_write_that_a_seal_left_out_is_not_merged_into_a_snapshot() {
+    play(4, |world| {
+        let backup = world.disk(3).clone();
+        let cut = world.isolate(&[3]);
+        let unsent = world.commit(3, Upsert(1, 7))?;
+        let original = world.restore(3, backup, Restore::Undetected).unwrap();
+        world.network.heal(cut);
+        world.start(3)?;
+        world.until("closed", |world| world.disk(0).ledger.is_closed(unsent.origin))?;
+        // No log has the seal any more, so only a snapshot can tell the disk of it.
+        world.settings.log_limit = 3;
+        world.commit(0, Upsert(1, 8))?;
+        world.prune(0)?;
+        world.restore(3, original, Restore::Undetected);
+        world.converge()?;
+        assert_eq!(world.holders(7), []);
+        assert!(world.disk(3).stranded.contains(&unsent));
+        Ok(())
+    });
+}

@@ -23,6 +23,7 @@ pub struct Fleet {
     pub now: Micros,
     /// Whether frames from one node to another vanish.
     pub cut: Box<dyn Fn(usize, usize) -> bool>,
+    pub local_delay: Micros,
     /// When each write was made.
     pub writes: Vec<Micros>,
     flying: BTreeMap<(Micros, u64), (usize, usize, Message)>,
@@ -47,7 +48,15 @@ impl Fleet {
 
     pub fn with_regions(regions: impl IntoIterator<Item = usize>) -> Self {
         let (cut, flying) = (Box::new(|_, _| false), BTreeMap::new());
-        let mut fleet = Self { nodes: vec![], now: 0, cut, writes: vec![], flying, sent: 0 };
+        let mut fleet = Self {
+            nodes: vec![],
+            now: 0,
+            cut,
+            local_delay: MILLI,
+            writes: vec![],
+            flying,
+            sent: 0,
+        };
         for region in regions {
             fleet.add(region);
         }
@@ -91,7 +100,7 @@ impl Fleet {
         self.flush(node);
     }
 
-    /// Runs in steps of a millisecond, which is also the delay inside a region.
+    /// Runs in steps of a millisecond.
     pub fn run(&mut self, span: Micros) {
         for _ in 0..span / MILLI {
             self.now += MILLI;
@@ -137,7 +146,7 @@ impl Fleet {
             let to = index(to);
             if to < self.nodes.len() && !(self.cut)(from, to) {
                 let local = self.nodes[from].region == self.nodes[to].region;
-                let due = self.now + if local { MILLI } else { WAN_DELAY };
+                let due = self.now + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
                 self.flying.insert((due, self.sent), (from, to, message));
             }

@@ -146,3 +146,17 @@ fn relays_take_turns() {
     }
     assert!(served.len() >= 15, "{served:?}");
 }
+
+#[test]
+fn a_region_whose_nodes_are_far_apart_stops_sending_twice() {
+    let mut fleet = Fleet::new(6, 1);
+    fleet.local_delay = 250 * MILLI;
+    drive(&mut fleet, 15 * SECOND, |_| true);
+    fleet.run(4 * SECOND);
+    let first = fleet.writes.len();
+    fleet.nodes.iter_mut().for_each(|node| node.copies = 0);
+    drive(&mut fleet, 5 * SECOND, |_| true);
+    assert!(worst_lag(&mut fleet, first, |_| true) <= 550 * MILLI);
+    let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
+    assert!(copies <= 7 * (fleet.writes.len() - first), "{copies} copies");
+}

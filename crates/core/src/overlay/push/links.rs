@@ -134,11 +134,15 @@ impl<T> Links<T> {
 
     pub fn on_receipt(&mut self, now: Micros, from: SocketAddr, receipt: Receipt) {
         let Some(link) = self.links.get_mut(&from) else { return };
-        (link.doubted, link.confirmed) = (false, Some(now));
+        let doubted = std::mem::take(&mut link.doubted);
+        link.confirmed = Some(now);
         if let Some(place) = link.unconfirmed.iter().position(|s| s.number == receipt.number) {
             let sent = link.unconfirmed[place].at + Micros::from(receipt.kept) * MILLI;
             link.round_trip = Some(smooth(link.round_trip, now.saturating_sub(sent)));
             link.unconfirmed.drain(..=place);
+        } else if doubted {
+            // It came too late to be timed. A peer that is always this slow must get longer.
+            link.round_trip = link.round_trip.map(|old| SECOND.min(2 * old + GRID)).or(Some(FAR));
         }
     }
 

@@ -132,6 +132,9 @@ impl Sender<'_> {
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(self.shared.timeouts.stall))?;
         options.set_tcp_notsent_lowat(KERNEL_BACKLOG)?;
+        // The usual algorithms slow to some 70 KB/s at 1% loss across the world, and BBR does not.
+        // A kernel that does not offer it keeps its default.
+        let _ = options.set_tcp_congestion(b"bbr");
         let stream = timeout(self.shared.timeouts.connect, socket.connect(self.route.to)).await??;
         // Dialling a closed local port in the ephemeral range can connect the socket to itself.
         if stream.local_addr()? == self.route.to {

@@ -1,0 +1,103 @@
+# What the code assumes, and whether it holds
+
+A review of `store`, `disk`, `log`, `pg` and `live`, by a model that wrote none of them. It read the code against
+SQLite 3.55.0's source, and ran small fleets. "Read" means reasoned from the source only, and "run" means also tried.
+
+## Bugs
+
+| | What happened | Cause | State |
+|---|---|---|---|
+| 1 | With `g AS (json_array(x)) STORED`, writing `json('[1]')` gave `[[1]]` at the origin and `["[1]"]` on peers. A `CHECK` with `json_quote` passed at the origin and stopped both peers for good. | A value being written keeps its JSON subtype. A stored or shipped one has none. | Fixed: functions flagged `SQLITE_SUBTYPE` are refused in tables and indexes. |
+| 2 | Clients that repeated an endless statement starved replication. | Its share of the writer was forgiven whenever its queue ran empty, which happens after each 4 MiB that the engine hands over. | Fixed; see below. |
+| 3 | After a snapshot shrank `data.db` and it grew again, a power cut left a file that was called damaged. It needs a reader to keep the WAL from starting over. | Patches built on page versions that the checkpoint had cut off. | Fixed: pages past the cut are journalled whole. |
+| 4 | The text `'-9223372036854775809'` in an `INT` column was a real at the origin and an integer on peers. | Affinity is not idempotent for -2^63: text becomes that real, and that real becomes an integer. | Refused, except as under Open. |
+| 5 | `SERIALIZABLE` lost an update when the read was inside a savepoint that was rolled back. | The rollback dropped the read's check. | Fixed, except as under Open. |
+| 6 | In a transaction, `JOIN b USING (k)` and `count(*) FROM B` missed its own writes to `b`. | The authorizer is not asked about columns matched by name, and reports a counted table as it was spelt. | Fixed: tables are found by name. |
+| 7 | `JOIN _meshrow_meta USING (key)` read an internal table. | The same. | Fixed for statements. |
+
+Each fix has a test.
+
+### Open
+
+- **-2^63 in a table with generated columns.** SQLite applies affinity, computes those columns, and applies it again. The
+  row then holds an honest least integer, so capture cannot tell, but `typeof(x)` was stored as `real` at the origin and
+  `integer` on peers. Plain SQLite fails its own `integrity_check` if such a column is indexed. One random run that had this
+  value ended with a node setting its file aside, and none did without it. A `BEFORE` trigger was tried, and does not see the
+  real either. Refusing the least integer would hurt more users than it saves.
+- **One function call cannot be interrupted.** `instr` on 1.5 MB of one letter held the writer for 14 s under `timeout=1`.
+- **Values of tens of megabytes pass the memory target**; see below.
+- **`SERIALIZABLE` does not check a read** that came after a write in the same rolled-back savepoint. The manual says so.
+- **Mending follows the majority** (read). If two nodes copy a flipped bit by snapshot, they can outvote a right row.
+- **An unreadable sector ends the process** with `SIGBUS` (read), since pages are mapped.
+- **SQLite's temporary files go to the system's folder** (read). If a write fills that, it counts as a failed disk.
+
+## SQLite
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| No checkpoint passes an open read, and a read that uses no WAL blocks all copying | `walCheckpoint` | Holds |
+| The WAL starts over only when all of it is copied, so every generation is journalled first | `walRestartLog` | Holds |
+| A partial checkpoint leaves each page at a version that the journal covers | `walCheckpoint` | Holds |
+| A page once in the file stays there | `walCheckpoint` truncates | **False**: bug 3 |
+| `wal_checkpoint(NOOP)` counts frames and copies none | `SQLITE_CHECKPOINT_NOOP` | Holds |
+| A frame's page is written before its header | `walWriteOneFrame` | Holds, and the buffer takes either order |
+| The file layer writes under 128 KiB at a time | `seekAndWriteFd` | Holds |
+| A full disk is reported, and the WAL stays usable | Run: 12 fillings of a real file system under writes | Holds: none of 935 acknowledged transactions lost, no refused one appeared, reads went on, writes resumed within 1.7 s |
+| Another program may keep the file open through kills and snapshots | Run | Holds |
+| A value read back and written again is the same value | `applyAffinity`; run on 49 values in 5 column types | **False** for one: bug 4 |
+| A deterministic function depends on its arguments' values alone | `sqlite3_value_subtype` | **False**: bug 1 |
+| An index entry is rewritten when its value changes to an equal one, such as 1 to 1.0 | `OP_IdxDelete` skips only identical records | Holds |
+| Triggers see every change under `OR REPLACE`, `IGNORE`, `FAIL`, `ROLLBACK`, upserts, `UPDATE FROM` and key changes | Run | Holds |
+| The authorizer hears of every table that is read | Run | **False**: bugs 6 and 7 |
+| The progress handler bounds a statement's time | Run | Only between instructions |
+
+Crash points were read, not run, apart from bug 3: a WAL that is behind, ahead of or absent from the journals; a torn record;
+a cut during a repair or a journal's turn; and another program checkpointing first. Nothing else was found there, nor in the
+`unsafe` blocks, the queue of recent versions, log recovery, snapshot merging, stranded writes, idempotency keys or live
+queries' plans.
+
+## PostgreSQL's protocol and other crates
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| After an error, messages are skipped up to `Sync`, which rolls back the implicit transaction | PostgreSQL's "Message Flow", as quoted on its lists; run | Holds |
+| An empty statement, a suspended portal and a write with a row limit get the usual replies | Run with raw messages | Holds |
+| `pgwire` 0.45 returns errors for short or overlong messages | Run | Holds. Any negative parameter length reads as NULL |
+| A `snow` message has at most 65,535 bytes with its tag | `snow::TransportState` | Holds |
+| Mapped files are not shortened while in use (`memmap2`) | Read | Holds for this process |
+
+`tokio`, `hyper`, `rustls`, `postcard` and `zstd` were not checked.
+
+## Random SQL on three nodes
+
+Each run drew tables with odd affinities, collations, keys, defaults, checks, generated columns and expression indexes.
+All nodes wrote to them while schema changes raced the writes, with partitions, and in most runs snapshots. After each round
+the tables and the indexes' contents were compared. Two of nine runs failed, both with -2^63 among their values. Five runs
+without it, two of them with `kill -9`, were clean over 224,000 committed transactions, 1,800 schema changes and 28
+snapshots. They also ran `integrity_check`, and mending never touched a row.
+
+## Large transactions
+
+Three nodes on tmpfs, on 32 cores at a load of about 100, so the times are long. These are the peaks of `RssAnon`, sampled
+every 20 ms, for one transaction after another on one fleet.
+
+| Transaction | Acknowledged | Everywhere | Origin | Worst receiver |
+|---|---|---|---|---|
+| Insert 1M rows of 250 bytes, with an index | 9 s | 34 s | 121 MB | 111 MB |
+| Change 1M keys (2M row changes) | 23 s | 58 s | 169 MB | 145 MB |
+| Insert 2M small rows | 23 s | 46 s | 176 MB | 160 MB |
+| Insert 4 values of 60 MB | 7 s | 25 s | **519 MB** | **351 MB** |
+
+Memory is bounded by the largest row, of which an origin holds about six copies and a receiver three. It was back to 180 MB
+after 15 s. On an earlier build the first transaction took 27 s, close to the limit of 30.
+
+## A runaway writer
+
+Three clients repeat an endless statement on one node for 150 s, while another node writes 6,000 rows a second.
+
+| | Worst lag on the first node |
+|---|---|
+| Before | 122 s, and growing |
+| Replication keeps its turn until it has left the writer idle for an eighth of the write's time | 30.1 s and 30.0 s in two runs, catching up between statements |
+
+A share of time alone cannot do better than the 30 s that one transaction may run, since SQLite has one writer.

@@ -44,7 +44,7 @@ Each fix has a test.
 | The file layer writes under 128 KiB at a time | `seekAndWriteFd` | Holds |
 | A full disk is reported, and the WAL stays usable | Run: 12 fillings of a real file system under writes | Holds: none of 935 acknowledged transactions lost, no refused one appeared, reads went on, writes resumed within 1.7 s |
 | Another program may keep the file open through kills and snapshots | Run | Holds |
-| A value read back and written again is the same value | `applyAffinity`; run on 49 values in 5 column types | **False** for one: bug 4 |
+| A value read back and written again is the same value | `applyAffinity`; run on 48 other values in 5 column types | **False** for one: bug 4 |
 | A deterministic function depends on its arguments' values alone | `sqlite3_value_subtype` | **False**: bug 1 |
 | An index entry is rewritten when its value changes to an equal one, such as 1 to 1.0 | `OP_IdxDelete` skips only identical records | Holds |
 | Triggers see every change under `OR REPLACE`, `IGNORE`, `FAIL`, `ROLLBACK`, upserts, `UPDATE FROM` and key changes | Run | Holds |

@@ -1,0 +1,94 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the node's own code and shares its authors' beliefs. We wanted a second opinion on real processes, from
+a checker written against the manual alone. Its checks were committed before the node's code was read; it was read
+afterwards to plant bugs, and the later additions below came after that. [The manual](../docs/checking.md) says how to run it.
+
+## Options
+
+These were compared by reasoning, not by measurement.
+
+1. **A general transactional checker over registers or lists.** Meshrow promises no isolation between nodes, so most cycles
+   that one finds are allowed, and the conflict rule would go untested.
+2. **Compare final contents only.** It is cheap, and blind to promises 3, 4, 5, 10 and 11, which are about moments.
+3. **A workload in which one query shows which transactions a node holds.** With stamps from tokens, the manual's replay
+   rule then gives every contested row of every read one right value, with no search.
+
+We chose 3. What made it work:
+
+- **A stream ends at its first doubt.** All but its last transaction are then one origin's, so its newest three ids stand
+  for the whole set. A count of one stream in each read guards that shortcut.
+- **A life, not a node, is the scope of a promise.** It ends only at a fault that the history records or the operator names.
+  A node that becomes a new member by itself gets no excuse.
+- **Contested keys move on every half second**, so a write in doubt clouds few. The last big run skipped 45 of 1.26M comparisons.
+- **Every check counts its own cases**, and a run with none fails.
+
+## What it found
+
+No run lost an acknowledged write that the manual protects, or gave a wrong row.
+
+| Finding | Outcome |
+|---|---|
+| Replacing the members of a five-node fleet one at a time shrank the voters to two, and the 36th replacement stopped decrees for good | Fixed: a retired voter's seat goes to its heir |
+| A retired node was `ready` with `stranded: 0` while it held 900 stranded transactions | Fixed: it counts before it answers |
+| A connected node whose clock jumped a year stamped a write with it 240 ms later, and every node's stamps stayed a year ahead | Fixed for a connected node. A cut-off one can still do it, and the manual now says what follows |
+| With three voters, losing one while another restarts needs `--force`. In a run from four nodes that took 4 of 9 lost members | Open, and in the manual. Some of the refusals said `overloaded` where `no_majority` is right |
+| A local write waits while its node applies a peer's large transaction: once for 5.14 s behind 20,000 rows, on 32 cores at a load average near 160 | Open. It failed the 5 s limit of `local`, which we left as it is |
+| A retired node with 1M stranded row changes took 65 s to return at a load average near 110, and 8 s at one near 40 | Open. The first is past the 30 s of `converges` |
+
+## Results
+
+All on one 32-core machine that other work kept at a load average of 40 to 160, with data in memory, so times are upper
+bounds and a kill is not a power cut.
+
+| Run | Result |
+|---|---|
+| 50 nodes and 6 joins, 619 s, seed 401460135, at 8466086 | Failed `local` once, as above. The other ten were kept. Identical within 4.4 s at each of 13 pauses |
+| The same seed at 13e683c: 50 nodes and 7 joins, 650 s | All kept. 104,609 transactions, 104,950 answers, every kind of fault at least 5 times. Identical within 2.5 s at each of 15 pauses |
+| From 4 and from 9 nodes, about 420 s each, all faults | All kept |
+| 4 and 9 nodes, about 450 s each, with 3 schema changes a second | All kept |
+| 1M rows deleted, the absent node stopped and retired | Markers went 13 s after the retirement. No row returned |
+| Stopped and not retired | Markers stayed for the 30 s watched, and went 13 s after it caught up. No row returned |
+| Cut off and updating, not retired | Caught up in 3.7 s. No row returned |
+| Cut off, updating and retired | No row returned, even after its 953 stranded writes were replayed |
+| 10M keys through 100,000 live rows, at about 6,500 a second, with the first file format | A directory peaked at 169 to 170 MiB in every tenth after the first, with at most 17 MiB in `data.db` |
+| 200 members replaced in a fleet of five | Lists returned to five. Idle frames went from 65 to 77 bytes; another new fleet had 58 |
+
+### Planted bugs
+
+[The patch](../experiments/planted-bugs/README.md) has thirteen, each run on five real processes. Each was caught by its own check.
+
+| Bug | Violations of its own check | Also caught by |
+|---|---|---|
+| `saved` | 10 | forward, ordered |
+| `strict` | 7 | |
+| `strict-one-copy` | 210 | |
+| `whole` | 24 | same-winner, stays-deleted |
+| `forward` | 1,107 | |
+| `ordered` | 95 | same-winner |
+| `converges` | 2 | five others, since it also reverses the checker's own query |
+| `converges-no-repair` | 1 | saved, strict, one-schema |
+| `same-winner` | 323 | converges |
+| `stays-deleted` | 11,637 | whole, converges, same-winner |
+| `one-schema` | 5,964 | saved, strict, converges |
+| `local` | 1 (the median) | |
+| `no-stale-answers` | 1 | |
+
+## Where the checker was wrong
+
+- **It hid a planted bug.** A revived row had a NULL cell, the answer did not parse, and the recorder filed it as a broken
+  connection. A reply that makes no sense is now a violation.
+- **Its first runs retired nobody**, because the request had a parameter that the route refuses.
+- **It expected more than the manual gives**: a retirement with one of three voters lost and another restarted. It now uses
+  force on exactly that refusal, and in exchange fails any calm fleet that does not prune.
+- **It raised false alarms on intact restarts**, by taking the bar from a later node's start, and so asked an answer to hold
+  a write made after it. The same histories pass with the bar at the node's own start.
+- **It sat on dead sockets after real power cuts**, which close nothing, and so reported live queries as stuck. TCP
+  keepalive ends those. A node that is up answers the probes, so a stalled stream is still caught.
+
+## What it does not see
+
+Writes over the PostgreSQL wire, `other_region`, full or failing disks, and whether a peer had *synced* a strict write when
+it confirmed. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
+use meshrow_api::Digest;
 use meshrow_workload::Table;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,10 +61,27 @@ async fn differences(fleet: &Arc<Fleet>) -> Result<Problems> {
 async fn digest_differences(fleet: &Fleet) -> Result<Problems> {
     let digest = async |member: &Member| {
         let reply = async { member.http.insist(Route::Digest, Bytes::new()).await?.ok() };
-        reply.await.with_context(|| format!("no digest from {}", member.host.name))
+        let reply = reply.await.with_context(|| format!("no digest from {}", member.host.name))?;
+        anyhow::Ok(serde_json::from_slice::<Digest>(&reply)?)
     };
     let digests = try_join_all(fleet.members.iter().map(digest)).await?;
-    Ok(odd_ones_out(fleet, "the digest", digests).into_iter().collect())
+    let mut problems = Problems::default();
+    problems.extend(odd_ones_out(
+        fleet,
+        "the schema",
+        digests.iter().map(|it| &it.schema).collect(),
+    ));
+    // The same tables as a scan covers: other clients may still be writing to theirs.
+    for (table, _) in scans(fleet.system) {
+        let hash = |digest: &Digest| Some(digest.tables.get(table)?.hash.clone());
+        let hashes = digests.iter().map(hash).collect::<Option<Vec<_>>>();
+        problems.extend(odd_ones_out(
+            fleet,
+            table,
+            hashes.with_context(|| format!("a node lacks {table}"))?,
+        ));
+    }
+    Ok(problems)
 }
 
 /// Names the nodes whose hash is not the most common one.

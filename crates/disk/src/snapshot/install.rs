@@ -172,6 +172,7 @@ fn go_live(
     };
     replica.install(&staged.db, ledger.clone(), recent)?;
     Identity::save(writer.dir, writer.member, replica)?;
+    writer.shared.stats.lock().snapshots_installed += 1;
     writer.publish_state();
     writer.shared.emit(writer.origin, Event::Installed(Box::new(ledger)));
     // Freeing a large file's pages takes a while, and the writer has better things to do.
@@ -202,6 +203,7 @@ fn replace(
     writer.member = MemberId(random_id()?);
     Identity::save(writer.dir, writer.member, replica)?;
     replica.install(&staged.db, staged.donor, recent)?;
+    writer.shared.stats.lock().snapshots_installed += 1;
     writer.restart = true;
     Ok(Ok(()))
 }

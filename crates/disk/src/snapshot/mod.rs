@@ -186,9 +186,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         match outcome {
             Ok(()) => {
                 tracing::info!("installed a snapshot in {:.1?}", self.began.elapsed());
-                let mut stats = self.context.run.shared.stats.lock();
-                (stats.snapshots_installed, stats.snapshot_error) =
-                    (stats.snapshots_installed + 1, None);
+                self.context.run.shared.stats.lock().snapshot_error = None;
             }
             Err(error) => {
                 self.complain("install", &error);

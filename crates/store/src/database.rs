@@ -313,6 +313,7 @@ impl Database {
         if !matches!(self.batch.last(), Some(Step::Unrepeatable)) {
             self.batch.push(Step::Unrepeatable);
         }
+        self.replica.versions.merging = true;
         self.replica.merge(&self.conn, stamp, effect).map_err(Error::blame_storage)
     }
 

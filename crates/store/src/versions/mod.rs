@@ -37,6 +37,9 @@ pub(crate) struct Versions {
     recent: Recent,
     spilled: Spilled,
     pub recent_limit: usize,
+    /// Set for the rest of a batch that merges another file. Its keys come once each and in order,
+    /// so the queue would only hold them in memory on their way to the table.
+    pub merging: bool,
 }
 
 impl Versions {
@@ -48,6 +51,7 @@ impl Versions {
             recent: Recent::open(conn)?,
             spilled: Spilled::open(conn)?,
             recent_limit: RECENT_BYTES,
+            merging: false,
         })
     }
 
@@ -71,6 +75,10 @@ impl Versions {
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
+        if self.merging && !self.open.contains_key(key) && self.recent.get(key).is_none() {
+            self.flushed = true;
+            return self.spilled.add(key, versions);
+        }
         let hidden = versions.hidden.iter().map(|cell| cell.1.as_ref().identity().2.len());
         self.open_bytes += key.len() + size_of_val(&*versions.assigned) + hidden.sum::<usize>();
         self.open.insert(key.to_vec(), versions);
@@ -82,6 +90,9 @@ impl Versions {
 
     /// Writes the open batch's entries into the file. Call it before each commit.
     pub fn flush(&mut self) -> Result<()> {
+        if self.merging {
+            self.spilled.save()?;
+        }
         if self.open.is_empty() {
             return Ok(());
         }
@@ -100,12 +111,12 @@ impl Versions {
     }
 
     pub fn committed(&mut self) {
-        self.flushed = false;
+        (self.flushed, self.merging) = (false, false);
     }
 
     pub fn rolled_back(&mut self, conn: &Connection) -> Result<()> {
         self.open.clear();
-        self.open_bytes = 0;
+        (self.open_bytes, self.merging) = (0, false);
         if self.flushed { self.reload(conn) } else { Ok(()) }
     }
 

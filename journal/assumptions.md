@@ -10,20 +10,20 @@ SQLite 3.55.0's source, and ran small fleets. "Read" means reasoned from the sou
 | 1 | With `g AS (json_array(x)) STORED`, writing `json('[1]')` gave `[[1]]` at the origin and `["[1]"]` on peers. A `CHECK` with `json_quote` passed at the origin and stopped both peers for good. | A value being written keeps its JSON subtype. A stored or shipped one has none. | Fixed: functions flagged `SQLITE_SUBTYPE` are refused in tables and indexes. |
 | 2 | Clients that repeated an endless statement starved replication. | Its share of the writer was forgiven whenever its queue ran empty, which happens after each 4 MiB that the engine hands over. | Fixed; see below. |
 | 3 | After a snapshot shrank `data.db` and it grew again, a power cut left a file that was called damaged. It needs a reader to keep the WAL from starting over. | Patches built on page versions that the checkpoint had cut off. | Fixed: pages past the cut are journalled whole. |
-| 4 | The text `'-9223372036854775809'` in an `INT` column was a real at the origin and an integer on peers. | Affinity is not idempotent for -2^63: text becomes that real, and that real becomes an integer. | Refused, except as under Open. |
+| 4 | The text `'-9223372036854775809'` in an `INT` column was a real at the origin and an integer on peers. | Affinity is not idempotent for -2^63: text becomes that real, and that real becomes an integer. | Refused. |
 | 5 | `SERIALIZABLE` lost an update when the read was inside a savepoint that was rolled back. | The rollback dropped the read's check. | Fixed, except as under Open. |
 | 6 | In a transaction, `JOIN b USING (k)` and `count(*) FROM B` missed its own writes to `b`. | The authorizer is not asked about columns matched by name, and reports a counted table as it was spelt. | Fixed: tables are found by name. |
 | 7 | `JOIN _meshrow_meta USING (key)` read an internal table. | The same. | Fixed for statements. |
 
 Each fix has a test.
 
+Bug 4 had a second form. With generated columns SQLite applies affinity, computes them, and applies it again. The row then
+holds an honest least integer, but `typeof(x)` was stored as `real` at the origin and `integer` on peers, and plain SQLite fails
+its own `integrity_check` if such a column is indexed. A `BEFORE` trigger does not see the real either. So a table with
+generated columns refuses the least integer in its numeric columns: one value refused is better than a divergence.
+
 ### Open
 
-- **-2^63 in a table with generated columns.** SQLite applies affinity, computes those columns, and applies it again. The
-  row then holds an honest least integer, so capture cannot tell, but `typeof(x)` was stored as `real` at the origin and
-  `integer` on peers. Plain SQLite fails its own `integrity_check` if such a column is indexed. One random run that had this
-  value ended with a node setting its file aside, and none did without it. A `BEFORE` trigger was tried, and does not see the
-  real either. Refusing the least integer would hurt more users than it saves.
 - **One function call cannot be interrupted.** `instr` on 1.5 MB of one letter held the writer for 14 s under `timeout=1`.
 - **Values of tens of megabytes pass the memory target**; see below.
 - **`SERIALIZABLE` does not check a read** that came after a write in the same rolled-back savepoint. The manual says so.

@@ -235,21 +235,24 @@ impl Recorder {
 }
 
 /// SQLite makes the real -2^63 of some texts, and the least integer of that real. It is the one
-/// value that a column would convert again on a peer.
+/// value that a column would convert again on a peer. With generated columns SQLite converts it
+/// twice itself, and computes them in between, so there the integer may have been the real.
 fn check_stable(layout: &Layout, row: &[Value]) -> Result<()> {
-    let least = Value::Real(i64::MIN as f64);
-    let mut cells = layout.columns.iter().zip(row);
-    match cells.find(|(column, value)| column.affinity == Affinity::Numeric && **value == least) {
-        Some((column, _)) => Err(Error::client(
-            Code::Constraint,
-            format!(
-                "{}.{} got text for a number at the lower edge of the integers, which nodes would \
-                 store differently: pass it as a number",
-                layout.name, column.name
-            ),
-        )),
-        None => Ok(()),
+    let cells = layout.columns.iter().zip(row);
+    for (column, value) in cells.filter(|(column, _)| column.affinity == Affinity::Numeric) {
+        let advice = match value {
+            Value::Real(real) if *real == i64::MIN as f64 => "pass it as a number, not as text",
+            Value::Integer(i64::MIN) if layout.has_generated => {
+                "a table with generated columns can hold it only in an untyped column"
+            }
+            _ => continue,
+        };
+        let (table, column) = (&layout.name, &column.name);
+        let message =
+            format!("{table}.{column} got -2^63, which nodes could store differently: {advice}");
+        return Err(Error::client(Code::Constraint, message));
     }
+    Ok(())
 }
 
 fn owned(value: ValueRef<'_>) -> Value {

@@ -13,6 +13,7 @@ pub(crate) struct Layout {
     pub name: String,
     /// In order of id. Each node computes generated columns itself, so they are left out.
     pub columns: Vec<Column>,
+    pub has_generated: bool,
     pub key: Vec<KeyPart>,
 }
 
@@ -43,7 +44,8 @@ impl Layout {
             affinity: table.affinity(c),
         });
         let (name, columns) = (table.name.clone(), columns.collect());
-        let mut layout = Self { id: table.id, name, columns, key: Vec::new() };
+        let has_generated = table.columns.iter().any(|column| column.generated.is_some());
+        let mut layout = Self { id: table.id, name, columns, has_generated, key: Vec::new() };
         let part = |part: &meshrow_schema::KeyPart| {
             let collation = Collation::named(&part.collation)?;
             Some(KeyPart { position: layout.position(part.column)?, collation })

@@ -221,6 +221,15 @@ fn the_one_number_that_peers_would_store_differently_is_refused() {
 }
 
 #[test]
+fn a_generated_column_never_sees_the_real_that_becomes_the_least_integer() {
+    let [mut a] = fleet("CREATE TABLE t (k PRIMARY KEY, n INT, kind AS (typeof(n)) STORED)");
+    let insert = ["INSERT INTO t VALUES (1, '-9223372036854775809')"];
+    let refused = a.run(1, &statements(&insert), Limits::default()).unwrap_err();
+    assert_eq!(refused.code, Code::Constraint);
+    assert!(a.rows("t").is_empty());
+}
+
+#[test]
 fn a_join_by_column_names_does_not_reach_internal_tables() {
     let [mut a] = fleet(T);
     for join in ["RIGHT JOIN _meshrow_meta USING (key)", "NATURAL JOIN '_MESHROW_meta'"] {

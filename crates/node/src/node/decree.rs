@@ -97,7 +97,11 @@ impl Node {
     ) -> Result<tokio::sync::MutexGuard<'_, ()>, ApiError> {
         let turn = tokio::time::timeout_at(deadline.into(), self.0.proposing.lock()).await;
         self.admit(Gate::admits_writes)?;
-        turn.map_err(|_| ApiError::new(Code::Overloaded, Refusal::Busy))
+        // Whoever holds the turn is most likely waiting for the same missing majority.
+        turn.map_err(|_| match &*self.0.no_majority.lock() {
+            Some((error, at)) if at.elapsed() < 3 * DECREE_TIME => error.clone(),
+            _ => ApiError::new(Code::Overloaded, Refusal::Busy),
+        })
     }
 
     /// Looks at the engine's ledger, which has only what readers can already see.
@@ -107,13 +111,14 @@ impl Node {
     }
 
     fn decided(&self, outcome: Result<u64, Refusal>) -> Result<(), ApiError> {
+        *self.0.no_majority.lock() = None;
         let Err(refusal) = outcome else { return Ok(()) };
         let code = match &refusal {
             Refusal::NoMajority { silent, recovering } => {
-                return Err(self
-                    .0
-                    .disk
-                    .with_ledger(|ledger| no_majority(ledger, silent, recovering)));
+                let error =
+                    self.0.disk.with_ledger(|ledger| no_majority(ledger, silent, recovering));
+                *self.0.no_majority.lock() = Some((error.clone(), Instant::now()));
+                return Err(error);
             }
             Refusal::Busy => Code::Overloaded,
             Refusal::Stale | Refusal::MajorityAnswers | Refusal::Blocked => Code::Conflict,

@@ -57,6 +57,8 @@ struct Shared {
     writes: write::Writes,
     /// This node proposes one decree at a time, so that its own do not race each other.
     proposing: tokio::sync::Mutex<()>,
+    /// The latest proposal's refusal, if it found no majority.
+    no_majority: parking_lot::Mutex<Option<(ApiError, Instant)>>,
     backing_up: Arc<tokio::sync::Mutex<()>>,
     audits: verify::Audits,
     /// The last peer heard from the other side of a fork, and when.
@@ -84,6 +86,7 @@ impl Node {
             reads: read::Reads::default(),
             writes: write::Writes::default(),
             proposing: tokio::sync::Mutex::default(),
+            no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),
             audits: verify::Audits::default(),
             fork: Default::default(),

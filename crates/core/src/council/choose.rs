@@ -25,7 +25,7 @@ pub struct Candidate<'a> {
     pub presence: Presence,
 }
 
-/// The voters that the fleet should have: an odd number up to [`MAX_VOTERS`], spread over
+/// The voters that the fleet should have: up to [`MAX_VOTERS`], spread over
 /// regions. Given its own result it returns that result, so voters change only for a reason.
 ///
 /// A voter that is gone keeps its seat until another member can take it. Shrinking the council
@@ -36,7 +36,9 @@ pub fn desired_voters(current: &BTreeSet<MemberId>, members: &[Candidate]) -> BT
     if pool.is_empty() {
         return current.clone();
     }
-    let seats = (pool.len().min(MAX_VOTERS) - 1) | 1;
+    // Four voters survive one loss, like three, but can also recover a restarted voter meanwhile.
+    // Two would survive nothing that one does not.
+    let seats = if pool.len() == 2 { 1 } else { pool.len().min(MAX_VOTERS) };
     let mut taken = BTreeMap::<&str, usize>::new();
     let mut voters = BTreeSet::new();
     while voters.len() < seats {
@@ -78,10 +80,10 @@ mod tests {
     }
 
     #[test]
-    fn the_count_is_odd_and_at_most_seven() {
+    fn up_to_seven_members_all_vote_except_in_a_pair() {
         let counts: Vec<_> =
             (1..=9).map(|n| desired_voters(&ids(&[0]), &fleet(n, 1)).len()).collect();
-        assert_eq!(counts, [1, 1, 3, 3, 5, 5, 7, 7, 7]);
+        assert_eq!(counts, [1, 1, 3, 4, 5, 6, 7, 7, 7]);
     }
 
     #[test]
@@ -92,13 +94,13 @@ mod tests {
 
     #[test]
     fn a_voter_keeps_its_seat_while_away_and_loses_it_when_gone_or_retired() {
-        let (current, mut members) = (ids(&[1, 2, 3]), fleet(4, 1));
+        let (current, mut members) = (ids(&[1, 2, 3, 4, 5, 6, 7]), fleet(8, 1));
         members[2].presence = Presence::Away;
         assert_eq!(desired_voters(&current, &members), current);
         members[2].presence = Presence::Gone;
-        assert_eq!(desired_voters(&current, &members), ids(&[0, 1, 3]));
+        assert_eq!(desired_voters(&current, &members), ids(&[0, 1, 3, 4, 5, 6, 7]));
         members.remove(2);
-        assert_eq!(desired_voters(&current, &members), ids(&[0, 1, 3]));
+        assert_eq!(desired_voters(&current, &members), ids(&[0, 1, 3, 4, 5, 6, 7]));
     }
 
     #[test]

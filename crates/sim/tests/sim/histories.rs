@@ -196,3 +196,13 @@ fn a_rolled_back_disk_that_started_alone_fetches_its_lost_writes_before_it_appli
         Ok(())
     });
 }
+
+#[test]
+fn four_members_retire_a_dead_one_without_force_though_another_has_restarted() {
+    play(4, |world| {
+        let dead = world.destroy(0).unwrap().member;
+        world.crash(1);
+        world.start(1)?;
+        world.must_retire(2, dead)
+    });
+}

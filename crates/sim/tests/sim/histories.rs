@@ -57,7 +57,7 @@ fn a_joiner_whose_record_died_with_its_sponsor_loses_no_write() {
 }
 
 #[test]
-fn an_unsent_insert_on_a_disk_whose_backup_stood_in_is_kept_or_stranded() {
+fn an_unsent_insert_on_a_disk_whose_backup_stood_in_is_stranded() {
     for (how, sealed) in BOTH_WAYS.into_iter().flat_map(|how| [(how, false), (how, true)]) {
         play(5, |world| {
             let backup = world.disk(3).clone();
@@ -72,9 +72,9 @@ fn an_unsent_insert_on_a_disk_whose_backup_stood_in_is_kept_or_stranded() {
             }
             world.restore(3, original, Restore::Undetected);
             world.converge()?;
-            let stranded = world.disk(3).stranded.contains(&insert);
-            assert_eq!(stranded, world.holders(7).is_empty());
-            assert!(stranded || !sealed);
+            // Even before the seal, since the backup's reports may already allow one.
+            assert!(world.disk(3).stranded.contains(&insert));
+            assert_eq!(world.holders(7), []);
             assert_eq!(world.holders(8).len(), 5);
             Ok(())
         });

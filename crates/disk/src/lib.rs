@@ -127,6 +127,8 @@ pub struct Stats {
     pub queued: u64,
     /// Why replication has stopped: the writer is stuck, or a peer's transaction cannot be applied.
     pub stuck: Option<String>,
+    /// A read that has been held open on the file for so long that its WAL is growing.
+    pub held_read: Option<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.

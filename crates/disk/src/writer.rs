@@ -14,6 +14,8 @@ use crate::{Directory, Error};
 
 /// The ledger is saved, and the log trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
+/// A snapshot or a digest holds a read open for a few seconds, which is no news.
+const REPORT_HELD_READ: Duration = Duration::from_secs(10);
 /// How many version entries one pruning step looks at.
 const PRUNE_STEP: usize = 1000;
 /// After a pruning step the writer leaves this many times as long to other work.
@@ -135,6 +137,13 @@ impl<'a> Writer<'a> {
         let mut stats = self.shared.stats.lock();
         stats.db_bytes = db_bytes.map_or_else(|_| on_disk(), i64::cast_unsigned);
         stats.log_bytes = self.replica.log.end() - self.replica.log.reader().start();
+        let held = self.replica.db.wal_held_for().filter(|held| *held >= REPORT_HELD_READ);
+        stats.held_read = held.map(|held| {
+            format!(
+                "a read of data.db has been open for over {} s, so data.db-wal is growing",
+                held.as_secs()
+            )
+        });
         stats.markers = self.replica.db.markers();
     }
 }

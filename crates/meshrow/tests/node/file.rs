@@ -81,3 +81,19 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
     assert_eq!(file.ask("SELECT * FROM items WHERE id = 0"), "0|2|last");
     assert_eq!(file.ask("PRAGMA integrity_check"), "ok");
 }
+
+#[test]
+fn a_program_that_holds_a_read_open_is_named_in_status_until_it_lets_go() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    let mut shell = Shell::open(node.status()["db_path"].as_str().unwrap());
+    assert_eq!(shell.ask("BEGIN; SELECT count(*) FROM items"), "1");
+    let is_reported = || {
+        node.write("REPLACE INTO items VALUES (1, randomblob(500000))").ok();
+        node.status()["warnings"].to_string().contains("a read of data.db")
+    };
+    eventually("it is reported", is_reported);
+    assert_eq!(shell.ask("COMMIT; SELECT 1"), "1");
+    eventually("the report goes", || !is_reported());
+}

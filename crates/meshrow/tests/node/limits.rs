@@ -101,6 +101,20 @@ fn slow_queries_and_stalled_clients_hold_up_no_quick_request() {
 }
 
 #[test]
+fn a_client_that_never_reads_its_result_does_not_grow_the_wal() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.write(&format!("{} INSERT INTO items SELECT i, i FROM n", numbers(100_000))).ok();
+    let mut unread = send(&node, "/v1/queries", json!("SELECT *, hex(zeroblob(200)) FROM items"));
+    assert_eq!(status_of(&mut unread), "200");
+    for _ in 0..800 {
+        node.write("REPLACE INTO items VALUES (1, randomblob(500000))").ok();
+    }
+    let wal = format!("{}-wal", node.status()["db_path"].as_str().unwrap());
+    assert!(std::fs::metadata(wal).unwrap().len() < 300_000_000, "400 MB were written");
+}
+
+#[test]
 fn a_node_whose_writer_is_behind_refuses_with_a_retry_hint_and_writes_nothing() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);

@@ -36,6 +36,7 @@ impl Node {
                 .chain(disk.divergence)
                 .chain(disk.snapshot_error)
                 .chain(disk.unsalvaged)
+                .chain(disk.held_read)
                 .collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {

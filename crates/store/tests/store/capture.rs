@@ -238,3 +238,15 @@ fn a_join_by_column_names_does_not_reach_internal_tables() {
         assert_eq!(refused.code, Code::Forbidden, "{sql}");
     }
 }
+
+#[test]
+fn the_least_integer_is_refused_only_where_generated_columns_could_differ() {
+    let [mut a] = fleet(
+        "CREATE TABLE t (k PRIMARY KEY, x INT, g AS (typeof(x)) STORED); CREATE INDEX i ON t (g); \
+         CREATE TABLE u (k PRIMARY KEY, x INT)",
+    );
+    let sql = statements(&["INSERT INTO t VALUES (1, '-9223372036854775809')"]);
+    assert_eq!(a.run(1, &sql, Limits::default()).unwrap_err().code, Code::Constraint);
+    a.write(2, &["INSERT INTO u VALUES (1, -1 << 63)"]);
+    assert_eq!((a.rows("t").len(), a.rows("u").len()), (0, 1));
+}

@@ -14,17 +14,19 @@ use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, QueryOptions, Statement, Update, Value};
 use tokio::time::sleep;
 
-/// Both queries end in the cell that a probe writes.
+/// Probes write a column of their own, since `meshrow bench` checks the values of all the others.
+const ADD_PROBE: &str = "ALTER TABLE health ADD COLUMN probe TEXT";
+/// Both queries end in that column.
 const WHOLE: &str =
-    "SELECT service_id, check_name, status, latency_ms, checked_at, detail FROM health";
+    "SELECT service_id, check_name, status, latency_ms, checked_at, probe FROM health";
 const KEYED: &str = "SELECT r.path_prefix, s.address, s.port, s.weight, h.check_name, h.status, \
-    h.latency_ms, h.detail FROM routes r JOIN services s ON s.id = r.service_id \
+    h.latency_ms, h.probe FROM routes r JOIN services s ON s.id = r.service_id \
     JOIN health h ON h.service_id = s.id WHERE r.hostname = ?";
 /// The hosts that changed last, which are mostly those that change most.
 const BUSY_HOSTS: &str = "SELECT DISTINCT hostname FROM routes JOIN \
     (SELECT service_id, checked_at FROM health ORDER BY checked_at DESC LIMIT 8 * ?1) \
     USING (service_id) ORDER BY checked_at DESC LIMIT ?1";
-const PROBE: &str = "UPDATE health SET detail = ? \
+const PROBE: &str = "UPDATE health SET probe = ? \
     WHERE service_id = (SELECT service_id FROM routes WHERE hostname = ? LIMIT 1)";
 const PROBE_GAP: Duration = Duration::from_millis(20);
 
@@ -88,7 +90,7 @@ async fn probe(node: Client, writer: Client, mark: String, host: Value) -> Resul
 
 fn report(name: &str, mut delays: Vec<Option<Duration>>) {
     let probes = delays.len();
-    // A deploy can replace the row in the commit that marks it.
+    // A mark never shows if a concurrent deploy deleted its row first.
     delays.retain(Option::is_some);
     delays.sort();
     let at = |share: f64| delays[((delays.len() - 1) as f64 * share) as usize].unwrap_or_default();
@@ -112,6 +114,9 @@ async fn main() -> Result<()> {
     };
     let (node, writer, state) = (Client::new(node)?, Client::new(writer)?, RandomState::new());
     let count: i64 = rest.first().map_or(Ok(1000), |count| count.parse())?;
+    if node.query("SELECT probe FROM health LIMIT 0").await.is_err() {
+        node.migrate(&[ADD_PROBE]).await?;
+    }
     let hosts = writer.query(Statement::new(BUSY_HOSTS, [count.into()])).await?.collect().await?;
 
     let started = Instant::now();

@@ -184,6 +184,7 @@ async fn only_what_a_query_may_read_can_be_subscribed_to() {
         ("WITH w AS (SELECT 1) DELETE FROM services", Code::Forbidden),
         ("SELECT 1; DELETE FROM services", Code::BadSql),
         ("SELECT * FROM _meshrow_meta", Code::Forbidden),
+        ("SELECT 1 FROM (SELECT 'markers' AS key) NATURAL JOIN _meshrow_meta", Code::Forbidden),
         ("SELECT * FROM pragma_database_list", Code::Forbidden),
         ("SELECT * FROM nothing", Code::BadSql),
         ("SELECT json('{')", Code::BadSql),

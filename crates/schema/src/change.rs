@@ -13,6 +13,8 @@ pub struct Change {
     /// The [`Catalog::version`] that it was planned for.
     pub base: u64,
     pub(crate) steps: Vec<Step>,
+    /// Tells apart equal changes that two clients ask for at once, of which only one takes effect.
+    pub nonce: u64,
     /// What the user should know about how the DDL will behave. Not part of the encoding.
     #[serde(skip)]
     pub notes: Vec<String>,

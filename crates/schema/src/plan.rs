@@ -69,7 +69,8 @@ pub struct Draft {
 impl Draft {
     pub fn new(catalog: &Catalog) -> Result<Self, Error> {
         let conn = Scratch::new(catalog)?;
-        let change = Change { base: catalog.version, steps: Vec::new(), notes: Vec::new() };
+        let change =
+            Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
         Ok(Self { conn, catalog: catalog.clone(), change, last_old_table: catalog.last_table_id })
     }
 

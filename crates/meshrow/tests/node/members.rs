@@ -130,3 +130,23 @@ fn a_clock_that_jumps_a_year_ahead_stays_out_of_stamps() {
         std::thread::sleep(std::time::Duration::from_millis(50));
     }
 }
+
+#[test]
+fn of_equal_migrations_sent_at_once_exactly_one_succeeds() {
+    let fleet = TestFleet::up(3, 3);
+    await_voters(&fleet, 3);
+    let nodes = fleet.all();
+    for round in 0..3 {
+        let ddl = format!("CREATE TABLE lock{round} (id PRIMARY KEY)");
+        let replies = std::thread::scope(|scope| {
+            let racers: Vec<_> =
+                nodes.iter().map(|node| scope.spawn(|| node.migrate(&ddl))).collect();
+            racers.into_iter().map(|racer| racer.join().unwrap()).collect::<Vec<_>>()
+        });
+        let (won, lost): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.status == 200);
+        assert_eq!(won.len(), 1, "{replies:?}");
+        for reply in lost {
+            reply.refused(400, "bad_sql", "already exists");
+        }
+    }
+}

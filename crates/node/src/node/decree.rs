@@ -46,7 +46,8 @@ impl Node {
         let change = loop {
             // Read in this order, a base can only be older than the catalog, which voters refuse.
             let base = self.with_ledger(Ledger::schema_number).await?;
-            let change = plan(self.catalog().await?, ddl.clone()).await?;
+            let mut change = plan(self.catalog().await?, ddl.clone()).await?;
+            change.nonce = fastrand::u64(..);
             if change.is_empty() {
                 break change;
             }

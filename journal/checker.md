@@ -90,5 +90,5 @@ bounds and a kill is not a power cut.
 
 ## What it does not see
 
-Writes over the PostgreSQL wire, `other_region`, full or failing disks, and whether a peer had *synced* a strict write when
+DDL and savepoints over the PostgreSQL wire, `other_region`, full or failing disks, and whether a peer had *synced* a strict write when
 it confirmed. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.

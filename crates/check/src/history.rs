@@ -97,6 +97,23 @@ pub enum Edit {
     Replace,
     Delete,
     DeleteAndInsert,
+    Nothing,
+}
+
+/// How a transaction is sent. All but the first use the PostgreSQL wire, which has no `Idempotency-Key`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Route {
+    #[default]
+    Http,
+    /// `BEGIN`, each statement and `COMMIT`, one at a time.
+    Block,
+    /// The same at `SERIALIZABLE`.
+    Serializable,
+    /// All the statements in one query string.
+    Batch,
+    /// One prepared statement, outside `BEGIN`.
+    Statement,
 }
 
 /// One attempt at a transaction. A retry has the same `id` and `Idempotency-Key`.
@@ -111,6 +128,14 @@ pub struct Write {
     pub large: bool,
     pub key: u32,
     pub edit: Edit,
+    #[serde(default)]
+    pub route: Route,
+    /// How often it was run again after `40001`, between `sent` and `done`.
+    #[serde(default)]
+    pub reruns: u32,
+    /// The results that came before an `unconfirmed`, where no retry can ask for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<Written>,
     pub reply: Result<Written, Failure>,
 }
 

@@ -12,6 +12,9 @@
 //! | `large` | Rarely: replaces the table by thousands of rows | Wholeness across chunks |
 //! | `closed` | Inserts (stream, id, id) | That the transaction is there to its end |
 //!
+//! One statement cannot write two tables, so a lone one puts both of its rows in `opened`: the last under
+//! stream `-1 - stream`, which reads count as `closed`.
+//!
 //! Each schema change adds a column to `changes`, so that table's columns are the node's order of changes.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -20,7 +23,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
-    history::{ContestRow, Edit, Failure, Id, LARGE_PROBES, NEWEST, Schema, Written},
+    history::{ContestRow, Edit, Failure, Id, LARGE_PROBES, NEWEST, Route, Schema, Written},
     http::malformed,
 };
 
@@ -40,6 +43,7 @@ pub struct Plan {
     pub key: u32,
     pub edit: Edit,
     pub large: bool,
+    pub route: Route,
 }
 
 /// The answer to [`Workload::probe`].
@@ -120,6 +124,29 @@ impl Workload {
         Value::Array(statements)
     }
 
+    /// The same for the PostgreSQL wire: values in place, and the read marked to be checked at the commit.
+    pub fn statements(&self, plan: &Plan) -> Vec<String> {
+        let inline = |statement: &Value| {
+            let mut sql =
+                statement.as_str().or(statement[0].as_str()).unwrap_or_default().to_owned();
+            for (number, value) in (1..).zip(statement[1].as_array().into_iter().flatten()) {
+                let (numbered, value) = (format!("?{number}"), value.to_string());
+                sql = match sql.contains(&numbered) {
+                    true => sql.replace(&numbered, &value),
+                    false => sql.replacen('?', &value, 1),
+                };
+            }
+            if sql.starts_with("SELECT") { sql + " FOR UPDATE" } else { sql }
+        };
+        self.transaction(plan).as_array().into_iter().flatten().map(inline).collect()
+    }
+
+    pub fn lone_statement(&self, plan: &Plan) -> (String, [i64; 3]) {
+        let (stream, id) = (plan.stream as i64, i64::from(plan.id));
+        let sql = format!("INSERT INTO {}opened VALUES ($1, $3), ($2, $3)", self.prefix);
+        (sql, [stream, -1 - stream, id])
+    }
+
     fn edit(&self, plan: &Plan) -> Vec<Value> {
         let table = format!("{}contest", self.prefix);
         let bound = |sql: String| json!([sql, [plan.key, plan.id]]);
@@ -135,6 +162,7 @@ impl Workload {
             Edit::Replace => vec![bound(format!("INSERT OR REPLACE {into}"))],
             Edit::Delete => vec![delete],
             Edit::DeleteAndInsert => vec![delete, bound(format!("INSERT {into}"))],
+            Edit::Nothing => Vec::new(),
         }
     }
 
@@ -154,20 +182,25 @@ impl Workload {
     /// One statement, and so one snapshot, whose single cell is a [`Probe`].
     pub fn probe(&self, (first, last): (u32, u32), counted: usize) -> String {
         let p = &self.prefix;
-        let newest = |table: &str| {
+        let newest = |ids: String| {
             format!(
                 "json((SELECT json_group_array(json((SELECT json_group_array(id) FROM \
-                 (SELECT id FROM {p}{table} WHERE stream = s.n ORDER BY id DESC LIMIT {NEWEST})))) FROM s))"
+                 ({ids} ORDER BY id DESC LIMIT {NEWEST})))) FROM s))"
             )
         };
-        let (opened, closed) = (newest("opened"), newest("closed"));
+        let opened = newest(format!("SELECT id FROM {p}opened WHERE stream = s.n"));
+        let closed = newest(format!(
+            "SELECT id FROM {p}closed WHERE stream = s.n UNION ALL \
+             SELECT id FROM {p}opened WHERE stream = -1 - s.n"
+        ));
         let top = u64::from(self.large_rows.saturating_sub(1));
         let steps = u64::from(LARGE_PROBES) - 1;
         let probes: Vec<_> = (0..=steps).map(|step| (top * step / steps).to_string()).collect();
         let probes = probes.join(", ");
         format!(
             "WITH RECURSIVE s(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s \
-               WHERE n < (SELECT max(stream) FROM {p}opened) OR n < (SELECT max(stream) FROM {p}closed)), \
+               WHERE n < (SELECT max(stream) FROM {p}opened) OR n < (SELECT max(stream) FROM {p}closed) \
+               OR n < (SELECT -1 - min(stream) FROM {p}opened)), \
              l(n) AS (SELECT min(id) FROM {p}large UNION ALL \
                SELECT (SELECT min(id) FROM {p}large WHERE id > n) FROM l WHERE n IS NOT NULL) \
              SELECT json_object('opened', {opened}, 'closed', {closed}, \

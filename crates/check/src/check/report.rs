@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use super::Promise;
 use crate::{
-    history::Failure,
+    history::{Failure, Route},
     model::{Fate, Model},
 };
 
@@ -72,7 +72,18 @@ impl Report {
             .iter()
             .for_each(|fault| count("faults", &format!("{:?}", fault.kind)));
         for txn in model.txns() {
-            count("writes", txn.attempts[0].reply.as_ref().err().map_or("ok", Failure::code));
+            let first = &txn.attempts[0];
+            let outcome = first.reply.as_ref().err().map_or("ok", Failure::code);
+            count("writes", outcome);
+            if first.route != Route::Http {
+                count("writes over PostgreSQL", outcome);
+                (0..first.reruns)
+                    .for_each(|_| count("writes over PostgreSQL", "reruns after 40001"));
+            }
+            if first.reply.is_ok() {
+                let strict = if first.strict { " strict" } else { "" };
+                count("writes acknowledged", &format!("{:?}{strict}", first.route));
+            }
             if txn.attempts.len() > 1 {
                 count(
                     "retried",

@@ -32,7 +32,7 @@ struct Edits<'a> {
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let mut keys: BTreeMap<u32, Edits> = BTreeMap::new();
-    for txn in model.txns().filter(|txn| txn.fate != Fate::Refused) {
+    for txn in model.txns().filter(|txn| txn.fate != Fate::Refused && txn.edit != Edit::Nothing) {
         let edits = keys.entry(txn.key).or_default();
         let Some(results) = &txn.results else {
             edits.unknown.push(txn);
@@ -85,7 +85,8 @@ fn effect(edit: Edit, found: bool) -> Option<Effect> {
         (Edit::SetB, true) => Some(Effect::Update { a: false, b: true }),
         (Edit::SetBoth | Edit::Replace, true) => Some(Effect::Update { a: true, b: true }),
         (Edit::Delete, true) => Some(Effect::Delete),
-        (Edit::InsertIfAbsent, true)
+        (Edit::Nothing, _)
+        | (Edit::InsertIfAbsent, true)
         | (Edit::SetA | Edit::SetB | Edit::SetBoth | Edit::Delete, false) => None,
     }
 }

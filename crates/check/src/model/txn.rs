@@ -88,7 +88,8 @@ impl Txn {
         if one_token {
             self.stamp =
                 Some(Stamp::parse(token).with_context(|| format!("`{token}` is not a token"))?);
-            self.results = runs.iter().find_map(|write| write.reply.clone().ok());
+            self.results =
+                runs.iter().find_map(|write| write.reply.clone().ok().or(write.shown.clone()));
         }
         Ok(())
     }

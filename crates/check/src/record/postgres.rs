@@ -1,21 +1,84 @@
-//! Reads over the PostgreSQL wire, on a connection that is kept for as long as it lasts.
+//! A client of the PostgreSQL wire, on a connection that is kept for as long as it lasts.
 
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage, error::SqlState};
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{Arc, Mutex},
+};
+
+use futures_util::TryStreamExt;
+use tokio::{task::AbortHandle, time::timeout};
+use tokio_postgres::{
+    Client, Error, NoTls, SimpleQueryMessage,
+    error::{Severity, SqlState},
+};
 
 use super::PATIENCE;
-use crate::{history::Failure, http::malformed};
+use crate::{
+    history::{Failure, Id, Route, Written},
+    http::malformed,
+    workload::{Plan, Workload},
+};
+
+/// A block that has met this many conflicts goes as one query string, which others cannot overtake.
+const BLOCK_TRIES: u32 = 3;
+/// A transaction's results all come from its first few statements.
+const STATEMENTS_WITH_RESULTS: usize = 3;
 
 #[derive(Default)]
 pub struct Postgres {
-    client: Option<Client>,
+    session: Option<Session>,
+    /// How often the last write was run again after `40001`.
+    pub reruns: u32,
+    /// Whether a message that can commit is unanswered. Until then a broken connection writes nothing.
+    committing: bool,
+    /// The results of the last run of the last write.
+    messages: Vec<SimpleQueryMessage>,
+}
+
+struct Session {
+    client: Client,
+    /// `meshrow.token`, as the node last sent it unasked.
+    token: Arc<Mutex<Option<String>>>,
+    driver: AbortHandle,
+}
+
+impl Session {
+    async fn open(url: &str) -> Result<Session, Error> {
+        let (client, mut connection) = tokio_postgres::connect(url, NoTls).await?;
+        let token = Arc::new(Mutex::new(None));
+        let latest = token.clone();
+        let driver = tokio::spawn(poll_fn(move |cx| {
+            // Held throughout, so a client that this poll answers reads the new token.
+            let mut latest = latest.lock().unwrap();
+            let poll = Pin::new(&mut connection).poll(cx);
+            *latest = connection.parameter("meshrow.token").map(String::from);
+            poll
+        }));
+        Ok(Session { client, token, driver: driver.abort_handle() })
+    }
+
+    fn token(&self) -> Option<String> {
+        self.token.lock().unwrap().clone()
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
 }
 
 impl Postgres {
     /// The first cell of a query's first row.
     pub async fn cell(&mut self, url: &str, sql: &str) -> Result<String, Failure> {
-        let reply = tokio::time::timeout(PATIENCE, self.query(url, sql)).await;
-        let messages =
-            reply.map_err(|_| Failure::NoReply("the client gave up".into()))?.map_err(failure)?;
+        let query = async {
+            let session = self.session(url).await?;
+            let messages = session.client.simple_query(sql).await?;
+            self.session = Some(session);
+            Ok(messages)
+        };
+        let messages = timeout(PATIENCE, query).await.map_err(gave_up)?.map_err(failure)?;
         let cell = messages.iter().find_map(|message| match message {
             SimpleQueryMessage::Row(row) => row.get(0),
             _ => None,
@@ -23,27 +86,136 @@ impl Postgres {
         cell.map(String::from).ok_or_else(|| malformed("a result has no row"))
     }
 
-    async fn query(
+    /// Runs a transaction, and runs it again after each `40001`. If one of those did write, the next
+    /// collides with it, and the history has a refused write that shows.
+    pub async fn write(
         &mut self,
         url: &str,
-        sql: &str,
-    ) -> Result<Vec<SimpleQueryMessage>, tokio_postgres::Error> {
-        let client = match self.client.take().filter(|client| !client.is_closed()) {
-            Some(client) => client,
-            None => {
-                let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
-                tokio::spawn(connection);
-                client
+        workload: &Workload,
+        plan: &Plan,
+        strict: bool,
+    ) -> Result<Written, Failure> {
+        (self.reruns, self.committing) = (0, false);
+        let reply = timeout(PATIENCE, self.commit(url, workload, plan, strict)).await;
+        match reply.map_err(gave_up).and_then(|reply| reply.map_err(write_failure)) {
+            Err(Failure::NoReply(message)) if !self.committing => {
+                Err(Failure::Error { code: "broke_before_commit".into(), message, token: None })
             }
+            reply => reply.and_then(|token| written(token, &self.messages)),
+        }
+    }
+
+    /// The results of the last write, if it committed unconfirmed after giving them.
+    pub fn shown(&self, plan: &Plan, failure: &Failure) -> Option<Written> {
+        let Failure::Error { token, .. } = failure else { return None };
+        let ends = self
+            .messages
+            .iter()
+            .filter(|message| matches!(message, SimpleQueryMessage::CommandComplete(_)));
+        let given = match plan.route {
+            Route::Http => false,
+            Route::Statement => true,
+            _ => ends.count() >= STATEMENTS_WITH_RESULTS,
         };
-        let messages = client.simple_query(sql).await?;
-        self.client = Some(client);
-        Ok(messages)
+        written(token.clone(), &self.messages).ok().filter(|_| given)
+    }
+
+    /// The commit's token, if the node sent a new one.
+    async fn commit(
+        &mut self,
+        url: &str,
+        workload: &Workload,
+        plan: &Plan,
+        strict: bool,
+    ) -> Result<Option<String>, Error> {
+        let session = self.session(url).await?;
+        let settings = match strict {
+            true => "SET meshrow.strict = on; SET statement_timeout = 3000",
+            false => "SET meshrow.strict = off; SET statement_timeout = 0",
+        };
+        session.client.batch_execute(settings).await?;
+        let earlier = session.token();
+        loop {
+            match self.run(&session.client, workload, plan).await {
+                Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+                    (self.reruns, self.committing) = (self.reruns + 1, false);
+                    session.client.batch_execute("ROLLBACK").await?;
+                }
+                reply => break reply?,
+            }
+        }
+        let token = session.token().filter(|token| Some(token) != earlier.as_ref());
+        self.session = Some(session);
+        Ok(token)
+    }
+
+    async fn run(
+        &mut self,
+        client: &Client,
+        workload: &Workload,
+        plan: &Plan,
+    ) -> Result<(), Error> {
+        self.messages.clear();
+        if plan.route == Route::Statement {
+            let (sql, values) = workload.lone_statement(plan);
+            let statement = client.prepare(&sql).await?;
+            self.committing = true;
+            client.execute_raw(&statement, values).await?;
+        } else if plan.route == Route::Batch || self.reruns >= BLOCK_TRIES {
+            self.committing = true;
+            self.send(client, &workload.statements(plan).join("; ")).await?;
+        } else {
+            let serializable = plan.route == Route::Serializable;
+            let begin = if serializable { "BEGIN ISOLATION LEVEL SERIALIZABLE" } else { "BEGIN" };
+            client.batch_execute(begin).await?;
+            for sql in workload.statements(plan) {
+                self.send(client, &sql).await?;
+            }
+            self.committing = true;
+            client.batch_execute("COMMIT").await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the results that come before an error too.
+    async fn send(&mut self, client: &Client, sql: &str) -> Result<(), Error> {
+        let mut messages = pin!(client.simple_query_raw(sql).await?);
+        while let Some(message) = messages.try_next().await? {
+            self.messages.push(message);
+        }
+        Ok(())
+    }
+
+    /// The caller puts it back after a success, so no error leaves a transaction open.
+    async fn session(&mut self, url: &str) -> Result<Session, Error> {
+        match self.session.take().filter(|session| !session.client.is_closed()) {
+            Some(session) => Ok(session),
+            None => Session::open(url).await,
+        }
     }
 }
 
+/// Only the contested row has two cells, and only the deleted rows have one.
+fn written(token: Option<String>, messages: &[SimpleQueryMessage]) -> Result<Written, Failure> {
+    let token = token.ok_or_else(|| malformed("a commit sent no new token"))?;
+    let mut written = Written { token, found: None, deleted: Vec::new() };
+    for message in messages {
+        let SimpleQueryMessage::Row(row) = message else { continue };
+        let id = |cell| row.get(cell).unwrap_or_default().parse::<Id>().map_err(malformed);
+        match row.len() {
+            2 => written.found = Some((id(0)?, id(1)?)),
+            _ => written.deleted.push(id(0)?),
+        }
+    }
+    Ok(written)
+}
+
+fn gave_up<T>(_: T) -> Failure {
+    Failure::NoReply("the client gave up".into())
+}
+
 /// Gives an error the code that HTTP has for it.
-fn failure(error: tokio_postgres::Error) -> Failure {
+fn failure(error: Error) -> Failure {
     let Some(error) = error.as_db_error() else { return Failure::NoReply(error.to_string()) };
     let code = match error.code() {
         &SqlState::CANNOT_CONNECT_NOW => "not_ready",
@@ -51,4 +223,27 @@ fn failure(error: tokio_postgres::Error) -> Failure {
         other => other.code(),
     };
     Failure::Error { code: code.into(), message: error.message().into(), token: None }
+}
+
+/// The manual: `08007` is written, `40003` and a broken connection perhaps, and nothing else is.
+fn write_failure(error: Error) -> Failure {
+    let Some(reply) = error.as_db_error() else { return failure(error) };
+    let (code, token) = match reply.code().code() {
+        "08007" => match reply.detail().and_then(token_in) {
+            Some(token) => ("unconfirmed", Some(token.into())),
+            None => return malformed(format!("08007 has no token: {reply}")),
+        },
+        "40003" => ("unknown_outcome", None),
+        "53000" => ("overloaded", None),
+        code if code != "57P03" && reply.parsed_severity() == Some(Severity::Fatal) => {
+            return Failure::NoReply(reply.to_string());
+        }
+        _ => return failure(error),
+    };
+    Failure::Error { code: code.into(), message: reply.message().into(), token }
+}
+
+fn token_in(detail: &str) -> Option<&str> {
+    let mut words = detail.split(|c: char| !c.is_ascii_hexdigit() && c != '-');
+    words.find(|word| word.split_once('-').is_some_and(|(a, b)| a.len() > 8 && b.len() > 8))
 }

@@ -110,12 +110,20 @@ fn contents(node: NodeId, texts: &[String], large_rows: u32) -> Result<Contents,
     };
     let probe = Probe::parse(probe.first().and_then(|row| row[0].as_str()).unwrap_or_default())?;
     let id = |cell: &Value| cell.as_u64().map(|id| id as Id);
+    // A lone statement's last row is in `opened`, under a negative stream.
+    let (lone, opened): (Vec<_>, Vec<_>) =
+        opened.iter().partition(|row| row[0].as_i64().is_some_and(|stream| stream < 0));
+    let lone = lone.iter().map(|row| (id(&row[1]).unwrap_or(0), id(&row[1])));
     let mut sizes = BTreeMap::new();
     large.iter().for_each(|row| *sizes.entry(id(&row[0]).unwrap_or(0)).or_insert(0) += 1);
     Ok(Contents {
         node,
         opened: opened.iter().map(|row| id(&row[1]).unwrap_or(0)).collect(),
-        closed: closed.iter().map(|row| (id(&row[1]).unwrap_or(0), id(&row[2]))).collect(),
+        closed: closed
+            .iter()
+            .map(|row| (id(&row[1]).unwrap_or(0), id(&row[2])))
+            .chain(lone)
+            .collect(),
         large: sizes.into_iter().map(|(id, rows)| (id, rows, large_rows)).collect(),
         schema: probe.schema(),
         contest: probe.contest,

@@ -7,9 +7,9 @@ use std::{
 
 use tokio::time::sleep;
 
-use super::{Node, Recorder};
+use super::{Node, Recorder, postgres::Postgres};
 use crate::{
-    history::{Edit, Event, Failure, Write},
+    history::{Edit, Event, Failure, Route, Write, Written},
     workload::{Plan, Workload},
 };
 
@@ -23,6 +23,8 @@ const EDITS: [Edit; 8] = [
     Edit::Delete,
     Edit::DeleteAndInsert,
 ];
+const POSTGRES: [Route; 4] = [Route::Block, Route::Serializable, Route::Batch, Route::Statement];
+const POSTGRES_SHARE: f64 = 0.3;
 const BACK_OFF: Duration = Duration::from_millis(200);
 /// With [`BACK_OFF`], long enough to outlast most restarts.
 const RETRIES: usize = 50;
@@ -50,11 +52,23 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
     let mut rng = recorder.rng(("writer", node.id, client));
     let rate = recorder.load.rate / (recorder.first_size * recorder.writers_per_node()) as f64;
     let mut stream = Stream::new(&recorder);
+    let (mut postgres, mut routes) =
+        (Postgres::default(), recorder.rng(("route", node.id, client)));
     while recorder.pace(rate, &mut rng).await {
-        let plan = plan(&recorder, &node, stream.number, &mut rng);
+        let mut plan = plan(&recorder, &node, stream.number, &mut rng);
+        if node.target.postgres.is_some() && routes.f64() < POSTGRES_SHARE {
+            // A block runs its earlier writes again at each statement, so bulk work goes in one string.
+            plan.route =
+                if plan.large { Route::Batch } else { POSTGRES[routes.usize(..POSTGRES.len())] };
+        }
+        if plan.route == Route::Statement {
+            plan.edit = Edit::Nothing;
+        }
         let awaited = node.on_strict.lock().unwrap().clone();
         let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
-        let Some(first) = attempt(&recorder, &node, &plan, strict).await else { return };
+        let Some(first) = attempt(&recorder, &node, &plan, strict, &mut postgres).await else {
+            return;
+        };
         if let (Some(awaited), Ok(_)) = (awaited, &first.reply) {
             _ = awaited.send(());
         }
@@ -63,7 +77,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
             Ok(written) => {
                 *recorder.latest_token.lock().unwrap() = Some((plan.id, written.token.clone()))
             }
-            Err(failure) if failure.may_have_committed() => {
+            Err(failure) if failure.may_have_committed() && plan.route == Route::Http => {
                 survives &= retry(&recorder, &node, &plan, &mut stream).await;
             }
             Err(_) => sleep(BACK_OFF).await,
@@ -84,6 +98,7 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
         key: rng.u32(first..=last),
         edit: EDITS[rng.usize(..EDITS.len())],
         large: node.wants_large.swap(false, Relaxed) && recorder.load.large_rows > 0,
+        route: Route::Http,
     }
 }
 
@@ -91,7 +106,10 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
 async fn retry(recorder: &Recorder, node: &Node, plan: &Plan, stream: &mut Stream) -> bool {
     let mut survives = true;
     for _ in 0..RETRIES {
-        let Some(write) = attempt(recorder, node, plan, false).await else { break };
+        let Some(write) = attempt(recorder, node, plan, false, &mut Postgres::default()).await
+        else {
+            break;
+        };
         survives &= stream.survives(&write);
         match &write.reply {
             Err(failure) if !matches!(failure.code(), "constraint" | "conflict") => {
@@ -104,20 +122,24 @@ async fn retry(recorder: &Recorder, node: &Node, plan: &Plan, stream: &mut Strea
 }
 
 /// `None` once the run is over.
-async fn attempt(recorder: &Recorder, node: &Node, plan: &Plan, strict: bool) -> Option<Write> {
+async fn attempt(
+    recorder: &Recorder,
+    node: &Node,
+    plan: &Plan,
+    strict: bool,
+    postgres: &mut Postgres,
+) -> Option<Write> {
     let _writing = recorder.gate.read().await;
     if recorder.stopping.load(Relaxed) {
         return None;
     }
-    let path = if strict {
-        "/v1/transactions?strict=true&timeout=3"
-    } else {
-        "/v1/transactions?strict=false"
-    };
-    let body = recorder.workload.transaction(plan);
-    let key = format!("{}{}", recorder.workload.prefix, plan.id);
     let sent = recorder.log.now();
-    let reply = recorder.http.post(&node.target.url, path, &body, Some(&key)).await;
+    let (reply, reruns) = match node.target.postgres.as_ref().filter(|_| plan.route != Route::Http)
+    {
+        Some(url) => (postgres.write(url, &recorder.workload, plan, strict).await, postgres.reruns),
+        None => (post(recorder, node, plan, strict).await, 0),
+    };
+    let shown = reply.as_ref().err().and_then(|failure| postgres.shown(plan, failure));
     let write = Write {
         node: node.id,
         stream: plan.stream,
@@ -128,8 +150,27 @@ async fn attempt(recorder: &Recorder, node: &Node, plan: &Plan, strict: bool) ->
         large: plan.large,
         key: plan.key,
         edit: plan.edit,
-        reply: reply.and_then(|reply| Workload::written(&reply)),
+        route: plan.route,
+        reruns,
+        shown,
+        reply,
     };
     recorder.log.add(Event::Write(write.clone()));
     Some(write)
+}
+
+async fn post(
+    recorder: &Recorder,
+    node: &Node,
+    plan: &Plan,
+    strict: bool,
+) -> Result<Written, Failure> {
+    let path = if strict {
+        "/v1/transactions?strict=true&timeout=3"
+    } else {
+        "/v1/transactions?strict=false"
+    };
+    let body = recorder.workload.transaction(plan);
+    let key = format!("{}{}", recorder.workload.prefix, plan.id);
+    Workload::written(&recorder.http.post(&node.target.url, path, &body, Some(&key)).await?)
 }

@@ -350,3 +350,17 @@ fn a_later_arrival_does_not_raise_an_earlier_ones_bar() {
     script.read(1, &[id]);
     assert_eq!(script.end(&[id]), NONE);
 }
+
+#[test]
+fn a_later_arrival_does_not_excuse_a_stale_restart() {
+    let mut script = Script::new();
+    script.read(2, &[]);
+    let id = script.write(0);
+    script.read(0, &[id]);
+    script.read(1, &[id]);
+    script.restart(2, None);
+    script.read(2, &[]);
+    script.restart(1, Some(FaultKind::Wipe));
+    script.read(1, &[id]);
+    assert_eq!(script.end(&[id]), [NoStaleAnswers]);
+}

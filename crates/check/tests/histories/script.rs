@@ -75,6 +75,9 @@ impl Script {
             large: false,
             key: 0,
             edit: Edit::SetA,
+            route: Default::default(),
+            reruns: 0,
+            shown: None,
             reply,
         };
         change(&mut write);

@@ -13,8 +13,9 @@ use crate::wire::{Message, Pull, Rest};
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
-/// A node applies a log's bytes about this many times slower than it installs a snapshot's.
-const REPLAY_SLOWDOWN: u64 = 14;
+/// How much dearer a byte of log is than a byte of snapshot. At 4M rows this allows about 30 s of
+/// replay, which is longer than a snapshot takes, but holds up no writes.
+const REPLAY_SLOWDOWN: u64 = 20;
 /// What a node replays in the time that it takes to arrange any snapshot.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
 

@@ -47,7 +47,7 @@ Plumtree never came to rest. With hundreds of origins, floods from different sou
 
 ## Decisions inside the design
 
-- **Duties, not roles.** A message says what its receiver must do, and any node does it. So there is nothing to agree on, and a sender can replace a relay on its own evidence within a second. Fleet-wide verdicts take 5 to 10 s, and push ignores them.
+- **Duties, not roles.** A message says what its receiver must do, and any node does it. So there is nothing to agree on, and a sender can replace a relay on its own evidence within a second. Fleet-wide verdicts take seconds, and push ignores them.
 - **One main entry for a region, not one for each pair of regions.** Spreading the entries would even out the load, but each node would hear from 15 unaligned senders and commit for each. A commit costs as much as dozens of rows.
 - **Sharing uplinks.** A bulk edit is about 170 KB, and 59 copies take 270 ms at 300 Mbit/s; 10 MB would take 16 s. A relay that is behind hands pieces to nearby regions' relays. The 10 MB transaction went from 15.4 s (pulled from neighbour to neighbour) to 1.5 s.
 - **20 ms batches in a region.** On 300 processes at 2,000 rows a second, 35 ms saved 9% of a plain node's CPU (32 to 36 µs a row, against 35 to 38) and cost 10 ms at the median; p99 was 168 to 176 ms against 158 to 174. The three runs of each differed in allocator and scheduling class, neither of which made a clear difference.
@@ -62,3 +62,4 @@ Plumtree never came to rest. With hundreds of origins, floods from different sou
 - **Modelled loss flattered us.** With real packets dropped, the test machine's default of BBR hid a limit that most servers would meet. Under Reno, 600 rows a second from each region outran the congestion window and p99 was 1,605 ms; at 100 rows a second it was 253. Connections now ask for BBR, and six of seven runs at the high rate gave 279 to 361 ms. The seventh gave 1,453, and an earlier one under BBR 632, both with the machine at a load over 130; we did not prove that to be the cause. CUBIC, the usual default, could not be selected in the test namespaces.
 - **Naps for relays.** A main relay spends most of its CPU on waking for small frames, so we let its thread sleep 2 ms between polls (`experiments/broadcast/relay-naps.patch`). The busiest node took 92 and 98 µs a row with naps, 91 and 110 without. That machine was saturated, which batches wake-ups by itself, so the idea is unproven rather than refuted.
 - **We expected the network to limit 300 processes.** It is CPU. With the first store they saturated 32 cores at 2,000 rows a second and p99 was 418 to 452 ms; the faster store alone brought it to about 180. The engine threads then used 11 of the 32 cores, mostly on relays, and the writers 13, so wake-ups on relays are the next thing to cut.
+- **300 processes cannot share their machine.** Three more runs at 2,000 rows a second, beside other work (load 324, about half the cores), passed every check with p99 of 764, 3,997 and 9,299 ms.

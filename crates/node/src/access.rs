@@ -150,7 +150,7 @@ impl Access {
 
 fn parse_users(text: &str) -> Result<Vec<User>> {
     let mut users = Vec::<User>::new();
-    for (number, line) in (1..).zip(text.lines().map(str::trim)) {
+    for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r']).map(str::trim)) {
         if line.is_empty() || line.starts_with('#') {
             continue;
         }

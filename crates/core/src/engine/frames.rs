@@ -6,6 +6,7 @@ use super::inbox::MAX_ARREARS_BYTES;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
 use crate::ids::{FleetId, MemberId, Micros, TxnId};
+use crate::ledger::Ledger;
 use crate::wire::{Envelope, Message, Standing, Summary};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -14,6 +15,9 @@ const DONORS_ASKED: usize = 6;
 /// Why a peer on the other side of a fork is ignored.
 pub const FORKED: &str = "it has passed other decrees than this node, because force was used during a partition; on the side to keep, retire the other side's members";
 
+/// Why a peer of another fleet is ignored.
+pub const FOREIGN: &str = "it belongs to another fleet; if `meshrow init` ran on both, start one again with an empty directory";
+
 impl Engine {
     pub(super) fn on_frame(&mut self, now: Now, from: SocketAddr, frame: &[u8]) {
         let Ok(Envelope { fleet, member, message }) = Envelope::decode(frame) else {
@@ -21,7 +25,12 @@ impl Engine {
         };
         if fleet != FleetId::default() && !self.durable.is_empty() && fleet != self.durable.fleet()
         {
-            return self.out.act(Action::Rejected { from, reason: "it belongs to another fleet" });
+            // A bare summary tells the sender the same. It asks for no answer, so it gets none.
+            if matches!(message, Message::Summary { ask: Some(_), .. }) {
+                let summary = Summary::of(&Ledger::default(), Standing::Outsider);
+                self.out.send(from, Message::Summary { summary, ask: None, echo: None });
+            }
+            return self.out.act(Action::Rejected { from, reason: FOREIGN });
         }
         if from == self.card.address {
             return;

@@ -19,7 +19,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-pub use self::frames::FORKED;
+pub use self::frames::{FOREIGN, FORKED};
 use self::gate::Gate;
 use self::inbox::Inbox;
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};

@@ -124,3 +124,19 @@ fn a_full_disk_acknowledges_nothing_keeps_reads_going_and_is_recovered_from() {
     http.write_keyed("k", "", "INSERT INTO items VALUES (2, 'during')").ok();
     assert_eq!(http.rows("SELECT value FROM items"), json!([["before"], ["during"]]));
 }
+
+#[test]
+fn a_node_that_founded_its_own_fleet_by_mistake_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let secret = "--secret=0123456789abcdef";
+    for name in ["a", "b"] {
+        assert!(meshrow("init", &dir.path().join(name), &[secret]).status().unwrap().success());
+    }
+    let first = Process::start(&dir.path().join("a"), &[secret]);
+    let second = Process::start(&dir.path().join("b"), &[secret, "--seed", &first.peer]);
+    for node in [&first, &second] {
+        eventually("it warns", || {
+            node.http.status()["warnings"].to_string().contains("another fleet")
+        });
+    }
+}

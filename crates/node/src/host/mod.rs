@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FORKED, Lane};
+use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::{Events, Transport};
@@ -239,8 +239,8 @@ impl Host {
                     self.node.on_operator_message(from, &payload);
                 }
                 Some(Action::Rejected { from, reason }) => {
-                    if reason == FORKED {
-                        self.node.note_fork(from);
+                    if [FORKED, FOREIGN].contains(&reason) {
+                        self.node.note_estranged(from, reason);
                     }
                     let now = self.clock.now().steady;
                     if now >= self.next_warning {

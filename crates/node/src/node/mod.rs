@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Health};
-use meshrow_core::engine::FORKED;
 use meshrow_disk::Disk;
 use meshrow_live::Live;
 use meshrow_net::Transport;
@@ -36,8 +35,8 @@ use crate::threads::ClientThreads;
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 const LARGE_BYTES: usize = 64 << 10;
-/// How long a fork is reported after its other side was last heard.
-const FORK_MEMORY: Duration = Duration::from_secs(30);
+/// How long a peer of another fleet or fork is reported after it was last heard.
+const ESTRANGED_MEMORY: Duration = Duration::from_secs(30);
 
 /// A running node. Cloning is cheap, and any thread may call it.
 #[derive(Clone)]
@@ -61,8 +60,8 @@ struct Shared {
     no_majority: parking_lot::Mutex<Option<(ApiError, Instant)>>,
     backing_up: Arc<tokio::sync::Mutex<()>>,
     audits: verify::Audits,
-    /// The last peer heard from the other side of a fork, and when.
-    fork: parking_lot::Mutex<Option<(SocketAddr, Instant)>>,
+    /// The warning about the last peer heard from another fleet or fork, and its time.
+    estranged: parking_lot::Mutex<Option<(String, Instant)>>,
 }
 
 impl Node {
@@ -89,7 +88,7 @@ impl Node {
             no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),
             audits: verify::Audits::default(),
-            fork: Default::default(),
+            estranged: Default::default(),
         }))
     }
 
@@ -114,7 +113,7 @@ impl Node {
             None => {
                 // Both sides of a fork go on serving, so it is a reason and not a failure.
                 let health = self.0.gate.borrow().health();
-                Ok(Health { reason: self.fork_warning().or(health.reason), ..health })
+                Ok(Health { reason: self.estranged_warning().or(health.reason), ..health })
             }
         }
     }
@@ -153,13 +152,14 @@ impl Node {
         }
     }
 
-    pub(crate) fn note_fork(&self, peer: SocketAddr) {
-        *self.0.fork.lock() = Some((peer, Instant::now()));
+    pub(crate) fn note_estranged(&self, peer: SocketAddr, reason: &'static str) {
+        *self.0.estranged.lock() =
+            Some((format!("this node ignores the peer {peer}: {reason}"), Instant::now()));
     }
 
-    fn fork_warning(&self) -> Option<String> {
-        let (peer, _) = self.0.fork.lock().filter(|(_, heard)| heard.elapsed() < FORK_MEMORY)?;
-        Some(format!("this node ignores the peer {peer}: {FORKED}"))
+    fn estranged_warning(&self) -> Option<String> {
+        let (warning, heard) = self.0.estranged.lock().clone()?;
+        (heard.elapsed() < ESTRANGED_MEMORY).then_some(warning)
     }
 
     /// Drops the pooled connections, in case recovery put a new file in the old one's place.

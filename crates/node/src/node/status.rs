@@ -32,7 +32,7 @@ impl Node {
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(Into::into),
-            warnings: (self.fork_warning().into_iter())
+            warnings: (self.estranged_warning().into_iter())
                 .chain(disk.divergence)
                 .chain(disk.snapshot_error)
                 .chain(disk.unsalvaged)

@@ -34,7 +34,8 @@ A queue, because versions are short-lived: pruning drops a live row's as well as
 - Past 48 MiB, the oldest blobs spill into a side table. Hot keys have been written again by then, so they never spill.
 - A change that is newer than all that has spilled wins over it anyway, so it skips reading that table.
 
-With 10M markers held back the side table is back in use, at about 4.7 µs a row change (12.9 to 17.6 µs, one run). That is the
+With 10M markers held back the side table is back in use, and the cost misses its target. One run added 4.7 µs a row change (12.9 to
+17.6). Three with a shorter warm-up, which may still have been spilling the test's own markers, added 8.5 to 11.8. That is the
 page that each spilled entry dirties. Sorted runs would write them in sequence, but need compaction, and a local update would
 search every run for its row's insert. We reasoned that through and did not build it.
 

@@ -22,7 +22,8 @@ We chose 3. What made it work:
   for the whole set. A count of one stream in each read guards that shortcut.
 - **A life, not a node, is the scope of a promise.** It ends only at a fault that the history records or the operator names.
   A node that becomes a new member by itself gets no excuse.
-- **Contested keys move on every half second**, so a write in doubt clouds few. The last big run skipped 45 of 1.26M comparisons.
+- **Contested keys move on every half second**, so a write in doubt clouds few. A big run skipped 45 of 1.26M comparisons.
+  The PostgreSQL wire has no key to retry under, so with its writes that became 364 of 1.40M, and 1 to 2% on five nodes.
 - **Every check counts its own cases**, and a run with none fails.
 
 ## What it found
@@ -40,13 +41,15 @@ No run lost an acknowledged write that the manual protects, or gave a wrong row.
 
 ## Results
 
-All on one 32-core machine that other work kept at a load average of 40 to 160, with data in memory, so times are upper
-bounds and a kill is not a power cut.
+All on one 32-core machine that other work kept at a load average of 40 to 160 unless a row says otherwise, with data in
+memory, so times are upper bounds and a kill is not a power cut.
 
 | Run | Result |
 |---|---|
 | 50 nodes and 6 joins, 619 s, seed 401460135, at 8466086 | Failed `local` once, as above. The other ten were kept. Identical within 4.4 s at each of 13 pauses |
 | The same seed at 13e683c: 50 nodes and 7 joins, 650 s | All kept. 104,609 transactions, 104,950 answers, every kind of fault at least 5 times. Identical within 2.5 s at each of 15 pauses |
+| The same seed at 4381f67, run once, with 30% of writes over the PostgreSQL wire: 50 nodes and 8 joins, 617 s, load average 4 to 20 | All kept. 112,913 transactions, 116,365 answers. Identical within 3.4 s at each of 17 pauses. A quiet machine, so it does not clear the slow write above |
+| 4 nodes and 2 joins, 163 s, with 3 schema changes a second and PostgreSQL writes, at 72bfa1e | All kept, without `--force` |
 | From 4 and from 9 nodes, about 420 s each, all faults | All kept |
 | 4 and 9 nodes, about 450 s each, with 3 schema changes a second | All kept |
 | 1M rows deleted, the absent node stopped and retired | Markers went 13 s after the retirement. No row returned |
@@ -84,7 +87,10 @@ bounds and a kill is not a power cut.
 - **It expected more than the manual gives**: a retirement with one of three voters lost and another restarted. It now uses
   force on exactly that refusal, and in exchange fails any calm fleet that does not prune.
 - **It raised false alarms on intact restarts**, by taking the bar from a later node's start, and so asked an answer to hold
-  a write made after it. The same histories pass with the bar at the node's own start.
+  a write made after it. The same histories pass with the bar at the node's own start. An independent review found the fix as
+  strict: an old or empty disk's bar is unchanged, and a stale intact restart is still caught, which a test now shows.
+- **Its PostgreSQL client first waited 15 s on a killed node**, because it kept the dead connection to read the token from.
+  The times in the history gave it away; the verdict did not.
 - **It sat on dead sockets after real power cuts**, which close nothing, and so reported live queries as stuck. TCP
   keepalive ends those. A node that is up answers the probes, so a stalled stream is still caught.
 

@@ -57,6 +57,7 @@ memory, so times are upper bounds and a kill is not a power cut.
 | Cut off and updating, not retired | Caught up in 3.7 s. No row returned |
 | Cut off, updating and retired | No row returned, even after its 953 stranded writes were replayed |
 | 10M keys through 100,000 live rows, at about 6,500 a second, with the first file format | A directory peaked at 169 to 170 MiB in every tenth after the first, with at most 17 MiB in `data.db` |
+| The same with the present format, at 25,000 a second | A directory peaked at 353 to 361 MiB in every tenth after the first, with 18 MiB in `data.db` |
 | 200 members replaced in a fleet of five | Lists returned to five. Idle frames went from 65 to 77 bytes; another new fleet had 58 |
 
 ### Planted bugs

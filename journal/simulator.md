@@ -48,3 +48,12 @@ Both bugs that could make rows diverge showed with a disk rolled back unseen.
 ## Still open
 
 A disk that is rolled back unseen, booted while cut off, and holds an unsent write that another copy of it has reported past, can still cast out the healthy members that take the write just before a seal. They start again from a snapshot, and their own unspread writes are stranded. Closing this needs a decree before any node takes a transaction older than what it has reported as settled.
+
+Seed 507439 reached that history, and the window is now narrower. A running node no longer takes such a write for a start's sake once the reports that it holds allow a seal to close the origin. A node that lacks one of those reports, or is starting, still takes it. The first version also held back starting nodes, and seed 208091 then never converged: the node waited at its gate for the write, and the seal for its vote.
+
+Of 30,000 seeds (10,000 each from 200000, 500000 and 700000) two still fail. Both boot a disk that was rolled back unseen with no peer in reach, after a seal has left out what it holds:
+
+- **505543, stale answers.** An intact node starts beside that disk, and answers without its sealed-off writes.
+- **501618, stranding.** A new node joins with that disk as its only peer, and is cast out with it when the rest of the fleet returns.
+
+In both, the honest node has no way to know, and the check may be asking for more than the manual promises. The checks are unchanged until someone other than the protocol's author has judged that.

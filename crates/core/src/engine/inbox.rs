@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use super::assembly::Assembly;
 use super::outbox::Outbox;
 use super::{Action, Want};
-use crate::control::{Control, Decree};
+use crate::control::{Control, Decree, Seal};
 use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
@@ -45,6 +45,8 @@ pub struct Inbox {
     assembly: Assembly,
     /// Something changed that may let a waiting transaction go.
     stirred: bool,
+    /// Whether the node answers clients.
+    pub running: bool,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,7 @@ impl Inbox {
             arrears_bytes: 0,
             assembly: Assembly::default(),
             stirred: false,
+            running: false,
         }
     }
 
@@ -239,7 +242,8 @@ impl Inbox {
         let mut waiting: Vec<_> =
             self.queues.values().filter(|queue| !queue.is_ended(&self.admitted)).collect();
         while let Some(queue) = waiting.pop() {
-            for dep in queue.txns.values().next().map_or(Vec::new(), |head| self.unmet(head)) {
+            let Some(head) = queue.txns.values().next() else { continue };
+            for dep in self.unmet(head).into_iter().filter(|dep| !self.comes_too_late(head, *dep)) {
                 if !needs.contains_key(&dep.origin) {
                     waiting.extend(self.queues.get(&dep.origin));
                 }
@@ -248,6 +252,17 @@ impl Inbox {
             }
         }
         needs
+    }
+
+    /// Whether `head` is the start of a rolled-back disk, and asks for more of an origin that the
+    /// reports already allow a seal to close. That seal may be on its way, and would cast out
+    /// every node that took more. A starting node takes it anyway, as the seal may need its vote.
+    fn comes_too_late(&self, head: &Txn, dep: Stamp) -> bool {
+        let closes = |seal: Seal| seal.ends.iter().any(|end| end.origin == dep.origin);
+        self.running
+            && matches!(head.control(), Some(Control::Start { .. }))
+            && self.admitted.is_ended(dep.origin)
+            && self.admitted.next_seal().is_some_and(closes)
     }
 
     fn unmet(&self, txn: &Txn) -> Vec<Stamp> {

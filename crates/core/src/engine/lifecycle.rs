@@ -131,6 +131,7 @@ impl Engine {
     pub(super) fn move_to(&mut self, state: State) {
         if state != self.state {
             self.state = state;
+            self.inbox.running = state == State::Ready;
             self.out.act(Action::State(state));
             if matches!(state, State::Ready | State::Outcast) {
                 self.gate = None;

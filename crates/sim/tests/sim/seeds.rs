@@ -45,6 +45,14 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn a_rolled_back_disks_unsent_write_just_before_a_seal_casts_out_no_healthy_member() {
+    // In the second, a starting voter must take the write, or the seal waits for it for ever.
+    for seed in [507_439, 208_091] {
+        scenario::run(seed, None, 0).result.unwrap();
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

@@ -50,6 +50,7 @@ memory, so times are upper bounds and a kill is not a power cut.
 | The same seed at 13e683c: 50 nodes and 7 joins, 650 s | All kept. 104,609 transactions, 104,950 answers, every kind of fault at least 5 times. Identical within 2.5 s at each of 15 pauses |
 | The same seed at 4381f67, run once, with 30% of writes over the PostgreSQL wire: 50 nodes and 8 joins, 617 s, load average 4 to 20 | All kept. 112,913 transactions, 116,365 answers. Identical within 3.4 s at each of 17 pauses. A quiet machine, so it does not clear the slow write above |
 | 4 nodes and 2 joins, 163 s, with 3 schema changes a second and PostgreSQL writes, at 72bfa1e | All kept, without `--force` |
+| The same seed at ba588bd, the last change to the protocol, at a load average near 12 | All kept. Identical within 1.9 s at each of 16 pauses |
 | From 4 and from 9 nodes, about 420 s each, all faults | All kept |
 | 4 and 9 nodes, about 450 s each, with 3 schema changes a second | All kept |
 | 1M rows deleted, the absent node stopped and retired | Markers went 13 s after the retirement. No row returned |

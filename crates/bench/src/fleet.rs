@@ -91,6 +91,24 @@ impl Fleet {
         &self.members[node].host.name
     }
 
+    /// The node of this name, or the nodes of this region.
+    pub fn named(&self, name: &str) -> Result<Vec<usize>> {
+        let hosts = self.members.iter().map(|member| &member.host).enumerate();
+        let found = hosts.filter(|(_, host)| host.name == name || host.region == name);
+        let found: Vec<_> = found.map(|(node, _)| node).collect();
+        ensure!(!found.is_empty(), "no node or region is called `{name}`");
+        Ok(found)
+    }
+
+    pub fn all_named(&self, names: &[String]) -> Result<Vec<usize>> {
+        Ok(names.iter().map(|name| self.named(name)).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// The nodes that no fault has down.
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.members.len()).filter(|&node| self.members[node].uptime().is_some()).collect()
+    }
+
     /// Regions in the order of their first nodes.
     pub fn regions(&self) -> Vec<&str> {
         let mut regions = Vec::new();

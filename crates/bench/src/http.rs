@@ -42,7 +42,7 @@ const PATHS: [&str; 8] = [
     "/v1/queries",
     "/v1/queries?timeout=600",
     "/v1/migrations",
-    "/v1/status",
+    "/v1/status?brief",
     "/v1/health",
     "/v1/digest",
 ];

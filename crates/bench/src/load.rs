@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::fleet::{Fleet, System, unix_micros};
 use crate::http::{Route, json};
 use crate::report::LoadFigures;
-use crate::{Options, progress};
+use crate::{Options, Scenario, progress};
 
 /// The driver's own tables: marks that ride in sampled writes, and a row for the load and each run.
 const DRIVER_TABLES: [&str; 2] = [
@@ -56,14 +56,17 @@ fn all_statements() -> Vec<&'static str> {
 pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) -> Result<Loaded> {
     let sql = "SELECT data_seed, data_rows FROM bench_runs ORDER BY id";
     let runs = fleet.members[0].http.integers(&Statement::new(sql, [])).await;
-    if options.skip_load {
+    let only_reads = options.scenario == Scenario::Reads;
+    if options.skip_load || only_reads {
         let runs = runs.context("--skip-load needs the data of an earlier run")?;
         let [data_seed, rows, ..] = runs[..] else {
             bail!("--skip-load needs the data of an earlier run, and no load has finished here");
         };
         let data = Arc::new(Dataset::new(data_seed as u64, rows as u64, fleet.hosts()));
-        record_run(fleet, &data).await?;
-        wait_for_rows(fleet, &data, options).await?;
+        if !only_reads {
+            record_run(fleet, &data).await?;
+            wait_for_rows(fleet, &data, options).await?;
+        }
         return Ok(Loaded { data, earlier_runs: runs.len() as u64 / 2, figures: None });
     }
     match runs {

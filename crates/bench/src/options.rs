@@ -19,6 +19,8 @@ pub enum Scenario {
     Workload,
     /// Load the data and stop
     Load,
+    /// Only read the data of an earlier load, as a proxy does, while another run writes
+    Reads,
     /// The workload, during which --away nodes come back with empty disks
     Empty,
     /// The workload, during which --away nodes come back after missing --gap row changes
@@ -80,13 +82,22 @@ pub struct Options {
     /// Nodes on which lag is observed, spread over the regions
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
     pub observers: u16,
+    /// Observe these nodes, in place of a draw
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "observers")]
+    pub observe: Vec<String>,
     /// Follow one write in N to the observed nodes, and every bulk edit; 0 follows none
     #[arg(long, value_name = "N", default_value_t = 25)]
     pub sample_every: usize,
     /// A timed fault on a stand-in fleet, such as 10:kill:5%, 10:partition:iad,n4 or 20:heal.
-    /// Actions: kill, start, pause, resume, partition, partition-one-way, heal (repeatable)
+    /// Actions: kill, wipe, start, pause, resume, partition, partition-one-way, heal (repeatable)
     #[arg(long, value_name = "AT:ACTION[:WHO]")]
     pub fault: Vec<Fault>,
+    /// A timed schema change, such as '10:ALTER TABLE routes ADD COLUMN note TEXT' (repeatable)
+    #[arg(long, value_name = "AT:SQL")]
+    pub ddl: Vec<Ddl>,
+    /// End the warm-up at this Unix time. With --url, each --fault is then yours to carry out
+    #[arg(long, value_name = "UNIX_SECS")]
+    pub start_at: Option<u32>,
     /// How many nodes are empty or behind: the fleet's last
     #[arg(long, value_name = "N", default_value_t = 1, help_heading = "Catch-up")]
     pub away: u16,
@@ -116,13 +127,14 @@ impl Options {
         let bursts = self.burst.iter().map(|burst| ("--burst", burst.at + burst.secs));
         let faults = self.fault.iter().map(|fault| ("--fault", fault.at));
         let bulks = self.bulk_at.iter().map(|&at| ("--bulk-at", at));
+        let ddl = self.ddl.iter().map(|ddl| ("--ddl", ddl.at));
         ensure!(
             self.away_gap <= Some(self.gap),
             "--away-gap is a part of --gap, and cannot be more"
         );
-        let catches_up = !matches!(self.scenario, Scenario::Workload | Scenario::Load);
+        let catches_up = !matches!(self.scenario, Scenario::Workload | Scenario::Load | Scenario::Reads);
         let back = catches_up.then_some(("--back-at", self.back_at));
-        for (flag, at) in bursts.chain(faults).chain(bulks).chain(back) {
+        for (flag, at) in bursts.chain(faults).chain(bulks).chain(ddl).chain(back) {
             ensure!(
                 at <= self.duration,
                 "{flag} reaches {at} s, but --duration is {}",
@@ -156,11 +168,27 @@ impl FromStr for Burst {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Ddl {
+    pub at: f64,
+    pub sql: String,
+}
+
+impl FromStr for Ddl {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (at, sql) = text.split_once(':').context("expected AT:SQL")?;
+        Ok(Self { at: seconds(at)?, sql: sql.to_owned() })
+    }
+}
+
 /// What can be done to the nodes of a stand-in fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Action {
     Kill,
+    Wipe,
     Start,
     Pause,
     Resume,
@@ -200,7 +228,7 @@ impl FromStr for Fault {
         let at = seconds(parts.next().unwrap_or_default())?;
         let action = parts.next().and_then(|name| Action::from_str(name, false).ok());
         let action = action.context(
-            "expected kill, start, pause, resume, partition, partition-one-way or heal after the time",
+            "expected kill, wipe, start, pause, resume, partition, partition-one-way or heal after the time",
         )?;
         let who = match parts.next().map(|who| (who, who.strip_suffix('%'))) {
             None => Who::Affected,

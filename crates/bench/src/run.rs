@@ -12,7 +12,7 @@ use crate::catch_up::{Gap, Sides};
 use crate::check::{self, Check};
 use crate::drive::faults::Injector;
 use crate::drive::lag::Watch;
-use crate::drive::{Run, drive};
+use crate::drive::{Run, drive, reads};
 use crate::fleet::Fleet;
 use crate::report::{CatchUp, Figures, Report};
 use crate::target::Target;
@@ -32,7 +32,7 @@ pub fn run(target: Target, options: &Options) -> Result<Report> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
         let fleet = Arc::new(Fleet::connect(target).await?);
-        let faults = Injector::new(fleet.clone(), options.fault.clone())?;
+        let faults = Injector::new(fleet.clone(), options)?;
         let mut terminate = signal(SignalKind::terminate())?;
         let report = tokio::select! {
             report = scenario(&fleet, &faults, options) => report,
@@ -56,6 +56,13 @@ async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> R
                 Figures::default(),
             )
         }
+        Scenario::Reads => {
+            let run =
+                Run::new(fleet.clone(), fleet.all(), loaded.data.clone(), options.clone(), seed.into())?;
+            let run = Arc::new(run);
+            let log = reads::open_loop(run.clone()).await?;
+            (vec![check::reads([&log])], Figures::of_reads(&run, log))
+        }
         _ => {
             // A stream that ran twice on the same data would deploy ids that are taken.
             let stream_seed = loaded.earlier_runs << 32 | u64::from(seed);
@@ -65,7 +72,7 @@ async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> R
                 None => Gap::default(),
             };
             let steady = sides.as_ref().map_or_else(|| fleet.all(), |sides| sides.home.clone());
-            let run = Run::new(fleet.clone(), steady, data, options.clone(), stream_seed);
+            let run = Run::new(fleet.clone(), steady, data, options.clone(), stream_seed)?;
             workload(&Arc::new(run), faults, sides.as_ref(), &gap).await?
         }
     };
@@ -96,7 +103,7 @@ async fn workload(
     let sightings = watch.finish().await?;
     let checks = vec![
         check::writes(run, &history),
-        check::reads(&history),
+        check::reads([&history.reads, &history.point_reads]),
         settled,
         check::arrived(run, &history, &sightings),
         identical,

@@ -65,17 +65,13 @@ impl Target {
 pub(crate) struct StandIn(Arc<meshrow_fleet::Fleet>);
 
 impl StandIn {
-    /// Empties the nodes' directories, and leaves them stopped.
-    pub fn wipe(&self, nodes: &[String]) -> Result<()> {
-        self.0.run(Verb::Wipe { names: nodes.join(","), wait: None }).map(drop)
-    }
-
     /// Blocks until the fault is in force, but not until started nodes answer.
     pub fn act(&self, action: Action, nodes: &[String]) -> Result<()> {
         let names = nodes.join(",");
         let cut = |one_way| Verb::Cut(Cut { from: nodes.to_vec(), to: Vec::new(), one_way });
         let verb = match action {
             Action::Kill => Verb::Kill(names),
+            Action::Wipe => Verb::Wipe { names, wait: None },
             Action::Start => Verb::Start { names, wait: Duration::ZERO },
             Action::Pause => Verb::Pause(names),
             Action::Resume => Verb::Resume(names),

@@ -57,6 +57,20 @@ fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
 }
 
 #[test]
+fn one_run_can_kill_relays_cut_a_region_and_change_the_schema() {
+    let figures = checked_run(
+        "--nodes 12 --regions 4 --rows 8k --rate 300 --read-rate 50 --sample-every 1 --warmup 0 \
+         --duration 14 --settle 120 --observe n0,n1 --fault 2:kill:15% --fault 3:start \
+         --fault 6:partition:sjc --fault 8:heal --ddl 13:CREATE/**/INDEX/**/w/**/ON/**/routes(weight)",
+    );
+    assert!(figures["lag"]["faults"][0]["relays"].as_u64().unwrap() >= 1, "{figures:#}");
+    let phases = figures["untouched"]["phases"].as_array().unwrap();
+    let timed = |phase: &&Value| phase["took_secs"]["max"].is_number();
+    let timed: Vec<_> = phases.iter().filter(timed).map(|phase| &phase["event"]).collect();
+    assert_eq!((phases.len(), timed.len()), (6, 3), "{timed:?}");
+}
+
+#[test]
 fn a_bulk_edit_drawn_on_a_dead_node_is_made_on_a_live_one() {
     let bulk_edits = "--bulk-at 2 ".repeat(8);
     let figures = checked_run(&format!(

@@ -72,7 +72,7 @@ impl Sides {
             _ => node + usize::from(options.away) >= count,
         };
         let cut_off = match options.scenario {
-            Scenario::Workload | Scenario::Load => return Ok(None),
+            Scenario::Workload | Scenario::Load | Scenario::Reads => return Ok(None),
             Scenario::Empty | Scenario::Behind => false,
             Scenario::Region | Scenario::Halves => true,
         };
@@ -97,9 +97,7 @@ impl Sides {
         faults.act(if self.cut_off { Action::Partition } else { Action::Kill }, &self.away).await?;
         let away_rows = match options.scenario {
             Scenario::Empty => {
-                let names: Vec<_> = self.away.iter().map(|&node| fleet.name(node).into()).collect();
-                let stand_in = fleet.stand_in.clone().context("this fleet takes no faults")?;
-                tokio::task::spawn_blocking(move || stand_in.wipe(&names)).await??;
+                faults.act(Action::Wipe, &self.away).await?;
                 return Ok(Gap::default());
             }
             Scenario::Region => options.away_gap.unwrap_or(options.gap / REGIONS),

@@ -9,6 +9,7 @@ use serde::Serialize;
 pub(crate) use self::accounting::accounted;
 pub(crate) use self::identical::identical;
 use crate::drive::lag::Sightings;
+use crate::drive::reads::Log;
 use crate::drive::{History, Run};
 
 const EXAMPLES_KEPT: usize = 5;
@@ -74,9 +75,9 @@ pub(crate) fn writes(run: &Run, history: &History) -> Check {
 }
 
 /// Every read on a live node was answered, plausibly and whole.
-pub(crate) fn reads(history: &History) -> Check {
-    let mut problems = history.reads.problems.clone();
-    problems.absorb(history.point_reads.problems.clone());
+pub(crate) fn reads<'a>(logs: impl IntoIterator<Item = &'a Log>) -> Check {
+    let mut problems = Problems::default();
+    logs.into_iter().for_each(|log| problems.absorb(log.problems.clone()));
     Check::new("reads", Ok(problems))
 }
 

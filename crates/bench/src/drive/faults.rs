@@ -1,18 +1,21 @@
-//! Carries out the timed faults, and undoes them at the end.
+//! Carries out the timed faults, and undoes them at the end. On separate machines someone else
+//! does that at the same times, and this only keeps track.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use futures_util::future::{OptionFuture, join_all, try_join_all};
+use meshrow_api::Relay;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Run;
 use crate::fleet::Fleet;
-use crate::options::{Action, Fault, Who};
+use crate::options::{Action, Fault, Options, Who};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -20,14 +23,18 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) struct Done {
     pub at: Duration,
     pub action: Action,
-    pub nodes: Vec<String>,
+    pub nodes: Vec<usize>,
+    /// How many of them were relays just before, where the fault chose a share.
+    pub relays: Option<usize>,
+    /// Where it brought nodes back: how long each took to hold what the others had written.
+    pub caught_up: Option<Vec<Duration>>,
 }
 
 #[derive(Default)]
 struct Damage {
     /// Nodes that are down, each with the action that brings it back.
     down: BTreeMap<usize, Action>,
-    partitioned: bool,
+    cut_off: BTreeSet<usize>,
 }
 
 pub(crate) struct Injector {
@@ -37,18 +44,17 @@ pub(crate) struct Injector {
 }
 
 impl Injector {
-    pub fn new(fleet: Arc<Fleet>, mut faults: Vec<Fault>) -> Result<Self> {
-        ensure!(
-            faults.is_empty() || fleet.stand_in.is_some(),
-            "--fault needs a stand-in fleet (--dir or --nodes)"
-        );
+    pub fn new(fleet: Arc<Fleet>, options: &Options) -> Result<Self> {
+        let (mut faults, by_others) = (options.fault.clone(), fleet.stand_in.is_none());
         for fault in &faults {
-            let Who::Named(names) = &fault.who else { continue };
-            for name in names {
-                ensure!(
-                    !named(&fleet, name).is_empty(),
-                    "--fault: no node or region is called `{name}`"
-                );
+            ensure!(
+                !by_others || options.start_at.is_some(),
+                "--fault needs a stand-in fleet (--dir or --nodes), or --start-at if you carry it out"
+            );
+            match &fault.who {
+                Who::Named(names) => drop(fleet.all_named(names).context("--fault")?),
+                Who::Percent(_) => ensure!(!by_others, "name the nodes of a --fault that you carry out"),
+                Who::Affected => {}
             }
         }
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
@@ -58,13 +64,20 @@ impl Injector {
     /// Returns after the run's end, with the fleet whole again.
     pub(super) async fn follow(&self, run: &Run) -> Result<Vec<Done>> {
         let rng = &mut Rng::with_seed(!run.seed);
-        let mut done = Vec::new();
+        let (mut done, mut returns) = (Vec::new(), Vec::new());
         for Fault { at, action, who } in &self.faults {
             sleep_until(run.start + run.options.offset(*at)).await;
-            let nodes = self.choose(*action, who, &run.observers, rng).await?;
-            let names = nodes.iter().map(|&node| self.fleet.name(node).to_owned()).collect();
-            done.push(Done { at: run.now(), action: *action, nodes: names });
+            let (nodes, relays) = self.choose(*action, who, &run.observers, rng).await?;
+            let comes_back = matches!(action, Action::Start | Action::Resume | Action::Heal);
+            returns.push(comes_back.then(|| {
+                // After a cut, those who stayed have something to catch up on too.
+                let others = if *action == Action::Heal { &run.observers[..] } else { &[] };
+                let (fleet, running) = (self.fleet.clone(), self.fleet.running());
+                tokio::spawn(time_return(fleet, running, [&nodes, others].concat()))
+            }));
+            let at = run.now();
             self.act(*action, &nodes).await?;
+            done.push(Done { at, action: *action, nodes, relays, caught_up: None });
         }
         sleep_until(run.start + run.end()).await;
         self.undo().await?;
@@ -74,11 +87,15 @@ impl Injector {
             ensure!(Instant::now() < deadline, "{} did not come back", member.host.name);
             sleep(Duration::from_millis(20)).await;
         }
+        for (done, timing) in done.iter_mut().zip(returns) {
+            // A later fault may have taken a node that it needed.
+            done.caught_up = OptionFuture::from(timing).await.transpose()?.and_then(Result::ok);
+        }
         Ok(done)
     }
 
     pub async fn undo(&self) -> Result<()> {
-        if self.damage.lock().await.partitioned {
+        if !self.damage.lock().await.cut_off.is_empty() {
             self.act(Action::Heal, &[]).await?;
         }
         for action in [Action::Resume, Action::Start] {
@@ -89,57 +106,64 @@ impl Injector {
 
     async fn needing(&self, action: Action) -> Vec<usize> {
         let damage = self.damage.lock().await;
+        if action == Action::Heal {
+            return damage.cut_off.iter().copied().collect();
+        }
         damage.down.iter().filter(|(_, cure)| **cure == action).map(|(&node, _)| node).collect()
     }
 
+    /// The nodes, and for a share how many of them are relays.
     async fn choose(
         &self,
         action: Action,
         who: &Who,
         observers: &[usize],
         rng: &mut Rng,
-    ) -> Result<Vec<usize>> {
+    ) -> Result<(Vec<usize>, Option<usize>)> {
         let fleet = &self.fleet;
         let percent = match who {
-            Who::Affected => return Ok(self.needing(action).await),
-            Who::Named(names) => {
-                return Ok(names.iter().flat_map(|name| named(fleet, name)).collect());
-            }
+            Who::Affected => return Ok((self.needing(action).await, None)),
+            Who::Named(names) => return Ok((fleet.all_named(names)?, None)),
             Who::Percent(percent) => percent,
         };
         let count = (fleet.members.len() as f64 * percent / 100.0).ceil() as usize;
-        let is_up = |&node: &usize| fleet.members[node].uptime().is_some();
-        let mut nodes: Vec<usize> = (0..fleet.members.len()).filter(is_up).collect();
+        let mut nodes = fleet.running();
         rng.shuffle(&mut nodes);
-        if matches!(action, Action::Kill | Action::Pause) {
+        let mut relays = main_relays(fleet, &nodes).await;
+        if matches!(action, Action::Kill | Action::Wipe | Action::Pause) {
+            let first: Vec<_> = relays.iter().filter(|node| !observers.contains(node)).collect();
+            let first = &first[..first.len().min(count.div_ceil(2))];
+            nodes.sort_by_key(|node| !first.contains(&node));
             // Lag is about live nodes, so the observed ones go last.
             nodes.sort_by_key(|node| observers.contains(node));
         }
         nodes.truncate(count);
-        Ok(nodes)
+        relays.retain(|relay| nodes.contains(relay));
+        Ok((nodes, Some(relays.len())))
     }
 
     pub async fn act(&self, action: Action, nodes: &[usize]) -> Result<()> {
         if nodes.is_empty() && action != Action::Heal {
             return Ok(());
         }
-        let stand_in = self.fleet.stand_in.clone().context("this fleet takes no faults")?;
         let mut damage = self.damage.lock().await;
         match action {
-            Action::Kill | Action::Pause => {
-                let cure = if action == Action::Kill { Action::Start } else { Action::Resume };
+            Action::Kill | Action::Wipe | Action::Pause => {
+                let cure = if action == Action::Pause { Action::Resume } else { Action::Start };
                 for &node in nodes {
                     self.fleet.members[node].mark_down();
                     damage.down.insert(node, cure);
                 }
             }
             Action::Start | Action::Resume => damage.down.retain(|node, _| !nodes.contains(node)),
-            Action::Partition | Action::PartitionOneWay => damage.partitioned = true,
-            Action::Heal => damage.partitioned = false,
+            Action::Partition | Action::PartitionOneWay => damage.cut_off.extend(nodes),
+            Action::Heal => damage.cut_off.clear(),
         }
-        let names: Vec<_> = nodes.iter().map(|&node| self.fleet.name(node).to_owned()).collect();
-        let acted = spawn_blocking(move || stand_in.act(action, &names)).await?;
-        acted.with_context(|| format!("the fleet could not {action}"))?;
+        if let Some(stand_in) = self.fleet.stand_in.clone() {
+            let names: Vec<_> = nodes.iter().map(|&node| self.fleet.name(node).into()).collect();
+            let acted = spawn_blocking(move || stand_in.act(action, &names)).await?;
+            acted.with_context(|| format!("the fleet could not {action}"))?;
+        }
         if matches!(action, Action::Start | Action::Resume) {
             for &node in nodes {
                 tokio::spawn(await_recovery(self.fleet.clone(), node));
@@ -157,10 +181,26 @@ async fn await_recovery(fleet: Arc<Fleet>, node: usize) {
     fleet.members[node].mark_up();
 }
 
-fn named(fleet: &Fleet, name: &str) -> Vec<usize> {
-    let hosts = fleet.members.iter().map(|member| &member.host).enumerate();
-    hosts
-        .filter(|(_, host)| host.name == name || host.region == name)
-        .map(|(node, _)| node)
-        .collect()
+/// How long each of `nodes` takes to hold all that the `running` have written by now.
+async fn time_return(
+    fleet: Arc<Fleet>,
+    running: Vec<usize>,
+    nodes: Vec<usize>,
+) -> Result<Vec<Duration>> {
+    let back = Instant::now();
+    let marks = fleet.mark_all(&running).await?;
+    let time = async |&node: &usize| {
+        fleet.until_each(&[node], &marks.query, &[marks.count], back + RECOVERY_TIMEOUT).await?;
+        Ok(back.elapsed())
+    };
+    try_join_all(nodes.iter().map(time)).await
+}
+
+/// Those of `nodes` that say they are their region's main relay, in the same order.
+async fn main_relays(fleet: &Fleet, nodes: &[usize]) -> Vec<usize> {
+    let ask = async |&node: &usize| {
+        let status = fleet.members[node].http.status().await.ok()??;
+        (status.relay == Some(Relay::Main)).then_some(node)
+    };
+    join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
 }

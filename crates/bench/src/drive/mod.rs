@@ -4,12 +4,13 @@ pub(crate) mod faults;
 pub(crate) mod lag;
 mod pace;
 pub(crate) mod reads;
+pub(crate) mod schema;
 pub(crate) mod writes;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use meshrow_workload::Dataset;
 use tokio::time::{Instant, sleep_until};
 
@@ -40,10 +41,19 @@ impl Run {
         data: Arc<Dataset>,
         options: Options,
         seed: u64,
-    ) -> Self {
+    ) -> Result<Self> {
         let rng = &mut fastrand::Rng::with_seed(seed);
-        let observers = fleet.draw_observers(steady, options.observers.into(), rng);
-        Self { fleet, data, options, seed, observers, start: Instant::now() + LEAD_TIME }
+        let observers = match options.observe.is_empty() {
+            true => fleet.draw_observers(steady, options.observers.into(), rng),
+            false => fleet.all_named(&options.observe).context("--observe")?,
+        };
+        let lead = match options.start_at {
+            None => LEAD_TIME,
+            Some(at) => (SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()))
+                .duration_since(SystemTime::now() + options.offset(0.0))
+                .context("--start-at is too soon: the warm-up should have begun")?,
+        };
+        Ok(Self { fleet, data, options, seed, observers, start: Instant::now() + lead })
     }
 
     pub fn now(&self) -> Duration {
@@ -67,6 +77,7 @@ pub(crate) struct History {
     pub reads: reads::Log,
     pub point_reads: reads::Log,
     pub faults: Vec<faults::Done>,
+    pub schema_changes: Vec<schema::Change>,
     /// From the end of the warm-up on.
     pub usage: Vec<Usage>,
 }
@@ -77,14 +88,15 @@ pub(crate) async fn drive(
     watch: &lag::Watch,
     faults: &faults::Injector,
 ) -> Result<History> {
-    let (writes, reads, point_reads, faults, usage) = tokio::try_join!(
+    let (writes, reads, point_reads, faults, schema_changes, usage) = tokio::try_join!(
         writes::drive(run.clone(), watch.announcer()),
         reads::open_loop(run.clone()),
         reads::closed_loop(run.clone()),
         faults.follow(run),
+        schema::drive(run),
         async { Ok(tokio::join!(sample_usage(run), show_progress(run)).0) },
     )?;
-    Ok(History { writes, reads, point_reads, faults, usage })
+    Ok(History { writes, reads, point_reads, faults, schema_changes, usage })
 }
 
 async fn sample_usage(run: &Run) -> Vec<Usage> {

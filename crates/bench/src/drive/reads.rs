@@ -1,5 +1,6 @@
 //! Sends reads and checks each answer.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use tokio::time::sleep_until;
 use super::{Run, pace};
 use crate::check::Problems;
 use crate::http::{self, Route};
+use crate::report::Percentiles;
 
 /// Where a resolved hostname's rows have their service's id and status.
 const SERVICE_COLUMN: usize = 4;
@@ -34,6 +36,11 @@ struct Record {
 }
 
 impl Log {
+    pub fn latency_in(&self, during: &Range<Duration>) -> Option<Percentiles> {
+        let reads = self.due.iter().zip(&self.latency_ms);
+        Percentiles::of(reads.filter(|read| during.contains(read.0)).map(|read| *read.1))
+    }
+
     fn add(&mut self, run: &Run, record: Option<Record>) {
         let Some(Record { due, started, ended, problem }) = record else { return };
         self.problems.extend(problem);
@@ -46,7 +53,7 @@ impl Log {
 }
 
 /// The workload's mix, on the observed nodes.
-pub(super) async fn open_loop(run: Arc<Run>) -> Result<Log> {
+pub(crate) async fn open_loop(run: Arc<Run>) -> Result<Log> {
     let (generator, sender) = (run.clone(), run.clone());
     let mut finished = pace::open_loop(
         run.start,

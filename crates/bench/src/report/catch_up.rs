@@ -60,9 +60,8 @@ impl CatchUp {
             pairs.map(|(after, before)| counter(after).saturating_sub(counter(before))).sum()
         };
         let service = |time: Range<Duration>| {
-            let reads = history.reads.due.iter().zip(&history.reads.latency_ms);
             Service {
-                read_ms: Percentiles::of(reads.filter(|read| time.contains(read.0)).map(|r| *r.1)),
+                read_ms: history.reads.latency_in(&time),
                 lag_ms: lag_between(run, &history.writes, sightings, &sides.home, time),
             }
         };

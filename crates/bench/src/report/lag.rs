@@ -1,5 +1,6 @@
 //! Lag figures, from pairs of a sampled write and another node that was observed.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::drive::lag::Sightings;
 use crate::drive::writes::Record;
 use crate::options::Burst;
 
-const AFTER_FAULT: Duration = Duration::from_secs(10);
+pub(super) const AFTER_FAULT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Lag {
@@ -53,6 +54,7 @@ pub(crate) struct FaultLag {
     pub at: f64,
     pub action: Action,
     pub nodes: Vec<String>,
+    pub relays: Option<usize>,
     /// Of the writes due in the next 10 s.
     pub ms: Option<Percentiles>,
 }
@@ -67,11 +69,11 @@ struct Pair {
 }
 
 /// In order of due time.
-struct Pairs(Vec<Pair>);
+pub(super) struct Pairs(Vec<Pair>);
 
 impl Pairs {
     /// A write that got no reply counts if it turned out to be committed.
-    fn new(run: &Run, writes: &[Record], sightings: &[Sightings]) -> Self {
+    pub fn new(run: &Run, writes: &[Record], sightings: &[Sightings]) -> Self {
         let live: Vec<_> =
             sightings.iter().filter(|s| !run.fleet.members[s.node].was_ever_down()).collect();
         let mut pairs = Vec::new();
@@ -95,6 +97,36 @@ impl Pairs {
         Self(pairs)
     }
 
+    /// Leaves out the pairs that have one of `nodes` at either end.
+    pub fn without(mut self, nodes: &HashSet<usize>) -> Self {
+        self.0.retain(|pair| !nodes.contains(&pair.origin) && !nodes.contains(&pair.observer));
+        self
+    }
+
+    pub fn lag(&self, during: Range<Duration>) -> Option<Percentiles> {
+        lag_of(self.due_in(during))
+    }
+
+    pub fn floor(&self, during: Range<Duration>) -> Option<Percentiles> {
+        Percentiles::of(self.due_in(during).iter().filter_map(|pair| pair.floor_ms))
+    }
+
+    /// The highest p99 of any one observed node.
+    pub fn worst_node(&self, run: &Run, during: Range<Duration>) -> Option<f32> {
+        let pairs = self.due_in(during);
+        let of = |&node: &usize| lag_of(pairs.iter().filter(|pair| pair.observer == node));
+        run.observers.iter().filter_map(of).map(|lag| lag.p99).reduce(f32::max)
+    }
+
+    /// By the second in which the write was due.
+    pub fn seconds(&self, run: &Run) -> Vec<Option<Percentiles>> {
+        let second = |second: u32| {
+            let start = run.options.offset(second.into());
+            self.lag(start..start + Duration::from_secs(1))
+        };
+        (0..run.options.duration.ceil() as u32).map(second).collect()
+    }
+
     fn due_in(&self, during: Range<Duration>) -> &[Pair] {
         let before = |time| self.0.partition_point(|pair| pair.due < time);
         &self.0[before(during.start)..before(during.end)]
@@ -111,7 +143,8 @@ impl Pairs {
         FaultLag {
             at: fault.at.saturating_sub(run.measured_from()).as_secs_f64(),
             action: fault.action,
-            nodes: fault.nodes.clone(),
+            nodes: fault.nodes.iter().map(|&node| run.fleet.name(node).to_owned()).collect(),
+            relays: fault.relays,
             ms: lag_of(self.due_in(fault.at..fault.at + AFTER_FAULT)),
         }
     }
@@ -151,10 +184,6 @@ impl Lag {
         let mut nodes: Vec<_> =
             run.observers.iter().filter_map(|&node| pairs.node(run, node)).collect();
         nodes.sort_by(|a, b| b.ms.p99.total_cmp(&a.ms.p99));
-        let second = |second: u32| {
-            let start = run.options.offset(second.into());
-            lag_of(pairs.due_in(start..start + Duration::from_secs(1)))
-        };
         Some(Self {
             ms: lag_of(all())?,
             floor_ms: Percentiles::of(all().filter_map(|pair| pair.floor_ms)),
@@ -164,7 +193,7 @@ impl Lag {
             bulk_ms: lag_of(all().filter(|pair| pair.bulk)),
             never_arrived: all().filter(|pair| pair.lag_ms.is_infinite()).count(),
             nodes,
-            seconds: (0..run.options.duration.ceil() as u32).map(second).collect(),
+            seconds: pairs.seconds(run),
             bursts: run.options.burst.iter().map(|&burst| pairs.burst(run, burst)).collect(),
             faults: faults.iter().map(|fault| pairs.fault(run, fault)).collect(),
         })

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod lag;
+mod phases;
 mod resources;
 mod stats;
 mod table;
@@ -13,10 +14,13 @@ use serde::Serialize;
 
 pub(crate) use self::catch_up::CatchUp;
 use self::lag::Lag;
+use self::phases::Untouched;
 use self::resources::Resources;
-use self::stats::{Percentiles, millis};
+pub(crate) use self::stats::Percentiles;
+use self::stats::millis;
 use crate::check::Check;
 use crate::drive::lag::Sightings;
+use crate::drive::reads::Log;
 use crate::drive::writes::{Outcome, Record};
 use crate::drive::{History, Run};
 use crate::fleet::{Fleet, System};
@@ -87,6 +91,7 @@ pub(crate) struct Figures {
     pub lag: Option<Lag>,
     pub resources: Option<Resources>,
     pub catch_up: Option<CatchUp>,
+    pub untouched: Option<Untouched>,
     /// From the end of the run until the nodes were identical.
     pub settle_secs: Option<f64>,
     /// How long after their due times the driver turned to requests. Every other time includes it.
@@ -118,9 +123,16 @@ pub(crate) struct WriteFigures {
 pub(crate) struct ReadFigures {
     per_sec: f64,
     ms: Percentiles,
+    /// The p99 of the reads due in each ten seconds.
+    p99_by_ten_secs: Vec<Option<f32>>,
 }
 
 impl Figures {
+    pub fn of_reads(run: &Run, log: Log) -> Self {
+        let reads = ReadFigures::new(run, &log);
+        Self { reads, driver_lateness_ms: Percentiles::of(log.lateness_ms), ..Self::default() }
+    }
+
     pub fn of_workload(
         run: &Run,
         history: History,
@@ -131,16 +143,17 @@ impl Figures {
             history.writes.partition_point(|record| record.write.due < run.measured_from());
         let measured = &history.writes[warmup..];
         let writes = WriteFigures::new(run, measured);
-        let mut lateness = history.reads.lateness_ms;
+        let mut lateness = history.reads.lateness_ms.clone();
         lateness.extend(measured.iter().map(|r| millis(r.started.saturating_sub(r.write.due))));
         Self {
             load: None,
             catch_up: None,
+            untouched: Untouched::new(run, &history, sightings),
             lag: Lag::new(run, measured, sightings, &history.faults),
             resources: Resources::new(run, &history.usage, writes.row_changes),
             writes: (!measured.is_empty()).then_some(writes),
-            reads: ReadFigures::new(run, history.reads.latency_ms),
-            point_reads: ReadFigures::new(run, history.point_reads.latency_ms),
+            reads: ReadFigures::new(run, &history.reads),
+            point_reads: ReadFigures::new(run, &history.point_reads),
             settle_secs: Some(settle.as_secs_f64()),
             driver_lateness_ms: Percentiles::of(lateness),
         }
@@ -174,8 +187,12 @@ impl WriteFigures {
 }
 
 impl ReadFigures {
-    fn new(run: &Run, latency_ms: Vec<f32>) -> Option<Self> {
-        let ms = Percentiles::of(latency_ms)?;
-        Some(Self { per_sec: ms.count as f64 / run.options.duration, ms })
+    fn new(run: &Run, log: &Log) -> Option<Self> {
+        let ms = Percentiles::of(log.latency_ms.iter().copied())?;
+        let from = |tens: u32| run.options.offset(f64::from(tens * 10));
+        let tens = 0..(run.options.duration / 10.0).ceil() as u32;
+        let p99 = |ten| Some(log.latency_in(&(from(ten)..from(ten + 1)))?.p99);
+        let per_sec = ms.count as f64 / run.options.duration;
+        Some(Self { per_sec, ms, p99_by_ten_secs: tens.map(p99).collect() })
     }
 }

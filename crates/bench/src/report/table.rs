@@ -29,8 +29,11 @@ impl Display for Report {
 impl Display for Figures {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         self.summary(f)?;
-        let Some(settle_secs) = self.settle_secs else { return Ok(()) };
-        writeln!(f, "Identical {settle_secs:.1} s after the end")?;
+        match self.settle_secs {
+            Some(secs) => writeln!(f, "Identical {secs:.1} s after the end")?,
+            None if self.reads.is_none() => return Ok(()),
+            None => {}
+        }
         let [p50, p99, p999, max, count] = ["p50", "p99", "p99.9", "max", "count"];
         writeln!(f, "\n{:<36}{p50:>9}{p99:>9}{p999:>9}{max:>9}{count:>10}", "Milliseconds")?;
         self.lag.iter().try_for_each(|lag| lag_rows(f, lag))?;
@@ -43,6 +46,7 @@ impl Display for Figures {
         times(f, "Driver's lateness", self.driver_lateness_ms)?;
         self.resources.iter().try_for_each(|resources| resource_rows(f, resources))?;
         self.lag.iter().try_for_each(|lag| lag_by_second(f, lag))?;
+        self.untouched.iter().try_for_each(|untouched| write!(f, "{untouched}"))?;
         self.catch_up.iter().try_for_each(|catch_up| write!(f, "{catch_up}"))
     }
 }

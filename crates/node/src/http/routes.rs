@@ -102,8 +102,13 @@ async fn health(State(app): State<App>) -> Reply {
     Ok(json(&app.node.health()?))
 }
 
-async fn status(State(app): State<App>) -> Response {
-    json(&app.node.status().await)
+async fn status(State(app): State<App>, uri: Uri) -> Result<Response, Failure> {
+    let brief = Params::of(&uri, &["brief"])?.flag("brief")?.unwrap_or(false);
+    let mut status = app.node.status().await;
+    if brief {
+        (status.peers, status.regions, status.lag) = Default::default();
+    }
+    Ok(json(&status))
 }
 
 async fn status_page(State(app): State<App>) -> impl IntoResponse {

@@ -132,7 +132,8 @@ impl Options {
             self.away_gap <= Some(self.gap),
             "--away-gap is a part of --gap, and cannot be more"
         );
-        let catches_up = !matches!(self.scenario, Scenario::Workload | Scenario::Load | Scenario::Reads);
+        let catches_up =
+            !matches!(self.scenario, Scenario::Workload | Scenario::Load | Scenario::Reads);
         let back = catches_up.then_some(("--back-at", self.back_at));
         for (flag, at) in bursts.chain(faults).chain(bulks).chain(ddl).chain(back) {
             ensure!(

@@ -57,8 +57,13 @@ async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> R
             )
         }
         Scenario::Reads => {
-            let run =
-                Run::new(fleet.clone(), fleet.all(), loaded.data.clone(), options.clone(), seed.into())?;
+            let run = Run::new(
+                fleet.clone(),
+                fleet.all(),
+                loaded.data.clone(),
+                options.clone(),
+                seed.into(),
+            )?;
             let run = Arc::new(run);
             let log = reads::open_loop(run.clone()).await?;
             (vec![check::reads([&log])], Figures::of_reads(&run, log))

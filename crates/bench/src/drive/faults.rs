@@ -53,7 +53,9 @@ impl Injector {
             );
             match &fault.who {
                 Who::Named(names) => drop(fleet.all_named(names).context("--fault")?),
-                Who::Percent(_) => ensure!(!by_others, "name the nodes of a --fault that you carry out"),
+                Who::Percent(_) => {
+                    ensure!(!by_others, "name the nodes of a --fault that you carry out")
+                }
                 Who::Affected => {}
             }
         }

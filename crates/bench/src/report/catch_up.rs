@@ -59,11 +59,9 @@ impl CatchUp {
             let pairs = back.after.iter().zip(&back.before);
             pairs.map(|(after, before)| counter(after).saturating_sub(counter(before))).sum()
         };
-        let service = |time: Range<Duration>| {
-            Service {
-                read_ms: history.reads.latency_in(&time),
-                lag_ms: lag_between(run, &history.writes, sightings, &sides.home, time),
-            }
+        let service = |time: Range<Duration>| Service {
+            read_ms: history.reads.latency_in(&time),
+            lag_ms: lag_between(run, &history.writes, sightings, &sides.home, time),
         };
         let waits = history.writes.iter().filter(|record| {
             !record.write.strict

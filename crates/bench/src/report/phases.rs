@@ -104,7 +104,10 @@ impl Untouched {
         let rest = events.iter().map(|event| {
             phase(event, event.at + event.took.iter().copied().fold(AFTER_FAULT, Duration::max))
         });
-        Some(Self { phases: [first].into_iter().chain(rest).collect(), seconds: pairs.seconds(run) })
+        Some(Self {
+            phases: [first].into_iter().chain(rest).collect(),
+            seconds: pairs.seconds(run),
+        })
     }
 }
 

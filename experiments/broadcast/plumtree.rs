@@ -67,6 +67,10 @@ impl Push {
         Self::default()
     }
 
+    pub fn relay(&self, _: &Members) -> Option<super::Relay> {
+        None
+    }
+
     pub fn on_roster(&mut self, members: &Members) {
         let (me, mut old) = (members.directory.me(), std::mem::take(&mut self.links));
         let peers: Vec<_> = members.directory.peers().map(|(addr, _)| addr).collect();

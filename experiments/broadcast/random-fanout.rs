@@ -44,6 +44,10 @@ impl Push {
         Self { targets, queue, arrivals, seen, next_push: 0, next_choice: 0, out, rng }
     }
 
+    pub fn relay(&self, _: &Members) -> Option<super::Relay> {
+        None
+    }
+
     pub fn on_roster(&mut self, _: &Members) {}
 
     pub fn on_unreachable(&mut self, _: Micros, _: SocketAddr, _: &Members) {}

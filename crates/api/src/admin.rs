@@ -50,6 +50,8 @@ impl State {
 pub struct Status {
     pub name: String,
     pub region: String,
+    /// Set while the node is one of its region's two relays.
+    pub relay: Option<Relay>,
     pub state: State,
     /// Why the state is not `ready`.
     pub reason: Option<String>,
@@ -87,6 +89,16 @@ pub struct Status {
     /// The last ten minutes, oldest first, leaving out windows in which nothing arrived.
     pub lag: Vec<Lag>,
     pub counters: Counters,
+}
+
+/// A node's part in carrying its region's writes. It moves to another node every 15 minutes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Relay {
+    /// Sends the region's writes to the other regions, and passes theirs on.
+    Main,
+    /// Sends a second copy of the region's writes.
+    Spare,
 }
 
 /// How far a snapshot has come.

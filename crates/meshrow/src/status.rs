@@ -2,8 +2,8 @@
 
 use std::io::Write;
 
-use meshrow_client::api::Status;
 use meshrow_client::api::words::{ago, count, size, span};
+use meshrow_client::api::{Relay, Status};
 
 use crate::output::{print_json, printable};
 use crate::target::Target;
@@ -53,6 +53,11 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     let lag = status.lag.last().map_or("no other node's write has arrived lately".into(), |lag| {
         format!("p50 {} ms, p99 {} ms, {}", lag.p50_ms, lag.p99_ms, ago(lag.at))
     });
+    let relay = match status.relay {
+        Some(Relay::Main) => "its region's main relay",
+        Some(Relay::Spare) => "its region's spare relay",
+        None => "no",
+    };
     let mut lines = vec![
         ("node", format!("{name}{place}, version {version}, pid {}, up {uptime}", status.pid)),
         ("state", format!("{}{reason}", status.state.name())),
@@ -68,6 +73,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
             ),
         ),
         ("regions", format!("{}{}", status.regions.len(), names("; short of nodes:", &troubled))),
+        ("relay", relay.into()),
         ("lag", lag),
         ("backlog", count(status.backlog, "transaction")),
         ("markers", format!("{}, {pruned}{held_by}", status.markers)),

@@ -10,7 +10,7 @@ use crate::control::{Card, Decree};
 use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
-use crate::overlay::Peer;
+use crate::overlay::{Peer, Relay};
 use crate::txn::{Piece, Txn};
 
 /// What an engine starts from.
@@ -245,5 +245,6 @@ pub struct Status {
     pub duplicate_pushes: u64,
     /// Members that pruning waits for, with the time of each one's newest transaction.
     pub holding_back: Vec<(MemberId, Micros)>,
+    pub relay: Option<Relay>,
     pub peers: Vec<Peer>,
 }

@@ -149,6 +149,7 @@ impl Engine {
             pushes: self.pushes,
             duplicate_pushes: self.duplicate_pushes,
             holding_back: self.durable.holding_back(3 * report_period(&self.durable)),
+            relay: self.overlay.relay(),
             peers: self.overlay.peers(),
         }
     }

@@ -84,6 +84,13 @@ pub struct Peer {
     pub round_trip: Option<Micros>,
 }
 
+/// The work that a node does for its region this term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relay {
+    Main,
+    Spare,
+}
+
 pub struct Overlay {
     members: Members,
     push: Push,
@@ -173,6 +180,11 @@ impl Overlay {
     /// [`Self::take_outgoing`], since a relay serves itself when it serves its region.
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
         self.push.take_arrivals()
+    }
+
+    /// Whether this node is one of its region's relays, as far as it can tell.
+    pub fn relay(&self) -> Option<Relay> {
+        self.push.relay(&self.members)
     }
 
     /// Every other node that this one knows of.

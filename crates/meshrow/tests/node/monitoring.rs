@@ -29,6 +29,18 @@ fn metrics_and_the_page_show_lag_and_a_node_that_is_down() {
 }
 
 #[test]
+fn each_region_has_one_main_relay_and_one_spare() {
+    let fleet = TestFleet::up(6, 2);
+    for region in [[0, 2, 4], [1, 3, 5]] {
+        eventually("the region's nodes agree on their parts", || {
+            let mut roles = region.map(|node| fleet.n(node).status()["relay"].to_string());
+            roles.sort();
+            roles == ["\"main\"", "\"spare\"", "null"]
+        });
+    }
+}
+
+#[test]
 fn every_metric_that_the_alert_rules_use_exists() {
     let dir = tempfile::tempdir().unwrap();
     let node = Process::start(dir.path(), &[]);

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Status};
+use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::overlay;
 
 use super::Node;
 use crate::host::Running;
@@ -93,6 +94,10 @@ fn fleet_status(running: &Running, region: String) -> Status {
         fleet: ledger.fleet().to_string(),
         member: running.member.to_string(),
         origin: running.origin.to_string(),
+        relay: status.relay.map(|relay| match relay {
+            overlay::Relay::Main => Relay::Main,
+            overlay::Relay::Spare => Relay::Spare,
+        }),
         holdings: holdings(ledger),
         decree: ledger.decree_number(),
         prune_point: ledger.prune_point(),

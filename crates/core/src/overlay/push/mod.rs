@@ -21,6 +21,7 @@ pub use self::message::Message;
 use self::message::{Batch, Duty, Plane, is_large};
 use self::queues::{Arrival, Batcher, Served};
 use self::routes::{Retries, Route};
+use super::Relay;
 use super::directory::Directory;
 use super::members::Members;
 use crate::ids::{MILLI, Micros, SECOND};
@@ -186,6 +187,15 @@ impl Push {
             let nodes = self.locals(directory);
             self.run(now, errand(Goal::Nodes(nodes), batch), directory);
         }
+    }
+
+    pub fn relay(&self, members: &Members) -> Option<Relay> {
+        let (directory, region) = (&members.directory, members.directory.region());
+        let mut home = Route::new(region, region.clone(), &directory.regions()[region]);
+        home.rank(self.wall);
+        let is_mine = |plane| home.relay(plane, &self.links).0 == Some(directory.me());
+        let role = PLANES.iter().zip([Relay::Main, Relay::Spare]).find(|it| is_mine(*it.0));
+        role.map(|(_, role)| role).filter(|_| directory.is_listed())
     }
 
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {

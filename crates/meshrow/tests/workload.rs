@@ -61,7 +61,7 @@ fn one_run_can_kill_relays_cut_a_region_and_change_the_schema() {
     let figures = checked_run(
         "--nodes 12 --regions 4 --rows 8k --rate 300 --read-rate 50 --sample-every 1 --warmup 0 \
          --duration 14 --settle 120 --observe n0,n1 --fault 2:kill:15% --fault 3:start \
-         --fault 6:partition:sjc --fault 8:heal --ddl 13:CREATE/**/INDEX/**/w/**/ON/**/routes(weight)",
+         --fault 6:partition:sjc --fault 8:heal --ddl 13:CREATE/**/INDEX/**/w/**/ON/**/routes(priority)",
     );
     assert!(figures["lag"]["faults"][0]["relays"].as_u64().unwrap() >= 1, "{figures:#}");
     let phases = figures["untouched"]["phases"].as_array().unwrap();

@@ -1,5 +1,6 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod pages;
 mod script;
 
 use std::collections::HashMap;

@@ -38,7 +38,7 @@ pub use copy::{copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use describe::{Describer, Description};
 pub use digest::digest;
-pub use durable::repair;
+pub use durable::{Still, repair};
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
 pub use file::{configure, read_meta};

@@ -1,64 +1,116 @@
-//! The donor's side: copies the SQLite file as it is at one moment, and packs it into chunks.
+//! The donor's side: packs chunks of the SQLite file, as it was at one moment, when they are due.
+//!
+//! It copies nothing to the disk that the log syncs on, and holds no read open.
 
 use std::collections::VecDeque;
-use std::fs::OpenOptions;
-use std::io::{self, BufWriter, Read, Seek, Write};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::Instant;
 
+use bytes::Bytes;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
+use meshrow_store::Still;
 
-use super::shelf::{self, Packer, Shelf};
-use super::{Context, Input, ScratchFile};
+use super::shelf::{self, Packer};
+use super::spare::Spare;
+use super::{Context, Input};
 use crate::Error;
 
 /// How much of the log goes along, so that the receiver can serve peers that are a little behind.
 const RECENT_LOG: usize = 4 << 20;
+/// How many chunks are packed beyond the furthest that has been sent.
+const AHEAD: u64 = 16;
+/// How many of the last are remembered. A receiver that is further behind has its own packed again.
+const REMEMBERED: usize = 96;
 
-pub fn make(
-    context: &Context,
+/// Whom to send which chunk.
+pub type Order = (SocketAddr, u64);
+
+/// An image before compression.
+struct Plain {
     id: ImageId,
-    shelf: &Shelf,
-    cancel: &AtomicBool,
-) -> Result<(), Error> {
-    let Context { dir, run, log } = context;
-    let db_bytes = run.shared.stats.lock().db_bytes;
-    shelf::check_room(&dir.scratch(), db_bytes.saturating_mul(2))?;
-    let frozen = run.on_writer(|writer| writer.replica.freeze())?;
-    let recent = recent_log(log, &frozen.ledger);
-    let copy = ScratchFile::new(dir)?;
-    meshrow_store::copy_to_file(&frozen.conn, copy.path(), cancel)?;
-    // The open read keeps the WAL from starting over.
-    drop(frozen.conn);
+    pages: Arc<Still>,
+    tail: Vec<u8>,
+}
 
-    let mut file = OpenOptions::new().read(true).append(true).open(copy.path())?;
-    drop(copy);
-    let db_bytes = file.metadata()?.len();
-    let mut tail = BufWriter::new(&file);
-    for txn in recent {
-        tail.write_all(&(txn.len() as u32).to_le_bytes())?;
-        tail.write_all(&txn)?;
+impl Plain {
+    fn pack(&self, packer: &mut Packer, buffer: &mut Vec<u8>, index: u64) -> io::Result<Bytes> {
+        let (start, db_bytes) = (index * CHUNK_BYTES as u64, self.pages.bytes());
+        buffer.resize(db_bytes.saturating_sub(start).min(CHUNK_BYTES as u64) as usize, 0);
+        self.pages.read(start, buffer)?;
+        let tail = self.tail.get(start.saturating_sub(db_bytes) as usize..).unwrap_or_default();
+        buffer.extend_from_slice(&tail[..tail.len().min(CHUNK_BYTES - buffer.len())]);
+        packer.pack(self.id, index, buffer)
     }
-    tail.into_inner().map_err(io::Error::from)?;
-    let total_bytes = file.metadata()?.len();
-    let manifest = Manifest { id, ledger: frozen.ledger, db_bytes, total_bytes };
-    let chunks = manifest.chunks();
-    run.tell_snapshots(Input::Made(Box::new(manifest)));
+}
 
-    file.rewind()?;
-    let (mut packer, mut plain) = (Packer::new()?, Vec::with_capacity(CHUNK_BYTES));
-    for index in (0..chunks).take_while(|_| !cancel.load(Relaxed)) {
-        plain.clear();
-        (&file).take(CHUNK_BYTES as u64).read_to_end(&mut plain)?;
-        let chunk = packer.pack(id, index, &plain)?;
-        shelf.push(&chunk)?;
-        run.tell_snapshots(Input::Packed(id, chunk.len()));
+/// Makes an image, and carries out orders for its chunks until their sender is dropped.
+pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result<(), Error> {
+    let began = Instant::now();
+    let (plain, manifest) = begin(context, id)?;
+    let (pages, chunks, megabytes) =
+        (plain.pages.clone(), manifest.chunks(), manifest.total_bytes / 1_000_000);
+    tracing::info!("made snapshot {id:016x} of {megabytes} MB in {:.1?}", began.elapsed());
+    context.run.tell_snapshots(Input::Made(Box::new(manifest)));
+
+    let states = [(Packer::new()?, Vec::new()), (Packer::new()?, Vec::new())];
+    let mut packing =
+        Spare::start(states, move |(packer, buffer), index| plain.pack(packer, buffer, index))?;
+    // A donor's own clients come first even on a machine with no time to spare. On Linux this call
+    // concerns only the calling thread.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(3);
+    let (mut last, mut packed, mut wanted) = (VecDeque::<Bytes>::new(), 0, AHEAD);
+    loop {
+        let order = match orders.try_recv() {
+            Err(TryRecvError::Empty) if packed < wanted.min(chunks) => {
+                let chunk = packing.run(packed)?;
+                context.run.tell_snapshots(Input::Packed(id, chunk.len()));
+                last.drain(..(last.len() + 1).saturating_sub(REMEMBERED));
+                last.push_back(chunk);
+                packed += 1;
+                continue;
+            }
+            order => order.or_else(|_| orders.recv()),
+        };
+        let Ok((to, index)) = order else { return Ok(()) };
+        wanted = wanted.max(index + 1 + AHEAD);
+        let remembered = (index + last.len() as u64).checked_sub(packed);
+        let chunk = match remembered.and_then(|at| last.get(at as usize)) {
+            Some(chunk) => chunk.clone(),
+            None => packing.run(index)?,
+        };
+        context.send_chunk(to, id, index, chunk);
+        if index + 1 == chunks {
+            let (took, aside) = (began.elapsed(), pages.bytes_aside() / 1_000_000);
+            tracing::info!("sent {to} all of the snapshot by {took:.1?}; {aside} MB have changed");
+        }
     }
-    Ok(())
+}
+
+fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
+    let scratch = context.dir.scratch();
+    // For the pages that change meanwhile.
+    let db_bytes = context.run.shared.stats.lock().db_bytes;
+    shelf::check_room(&scratch, db_bytes / 4)?;
+    let (pages, ledger) = context.run.on_writer(move |writer| {
+        writer.replica.save_ledger()?;
+        Ok((writer.replica.db.still(&scratch), writer.replica.ledger.clone()))
+    })?;
+    let (pages, mut tail) = (pages?, Vec::new());
+    for txn in recent_log(context.log, &ledger) {
+        tail.extend_from_slice(&(txn.len() as u32).to_le_bytes());
+        tail.extend_from_slice(&txn);
+    }
+    let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
+    Ok((Plain { id, pages, tail }, Manifest { id, ledger, db_bytes, total_bytes }))
 }
 
 /// The newest encoded transactions that `ledger` holds, in log order.
-fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> VecDeque<bytes::Bytes> {
+fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> VecDeque<Bytes> {
     let (mut txns, mut bytes) = (VecDeque::new(), 0);
     let records = log.recent(RECENT_LOG as u64).map_while(Result::ok).map(|(_, record)| record);
     for record in records.filter(|record| ledger.contains(record.id)) {

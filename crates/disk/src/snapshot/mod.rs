@@ -7,6 +7,7 @@ mod memory;
 mod progress;
 mod receive;
 mod shelf;
+mod spare;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -25,6 +26,7 @@ use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
 use self::install::Awaited;
 pub use self::progress::CatchUp;
+use self::progress::Phases;
 use self::receive::{Received, Receiving};
 use self::shelf::Shelf;
 pub(crate) use self::shelf::check_room;
@@ -51,6 +53,19 @@ pub struct Context<'a> {
     pub log: &'a meshrow_log::Reader,
 }
 
+impl Context<'_> {
+    fn send(&self, to: SocketAddr, message: &Message) {
+        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
+        self.run.carry(to, lane, Channel::Transfer, message);
+    }
+
+    fn send_chunk(&self, to: SocketAddr, image: ImageId, index: u64, data: Bytes) {
+        self.run.shared.stats.lock().snapshot_bytes_out += data.len() as u64;
+        self.send(to, &Message::Chunk { image, index, data });
+    }
+}
+
 /// A name in the scratch directory. The file goes when this is dropped.
 struct ScratchFile(PathBuf);
 
@@ -70,9 +85,10 @@ impl Drop for ScratchFile {
     }
 }
 
+/// Another node's image.
 struct Image {
     shelf: Shelf,
-    /// Stops the work of making or installing it.
+    /// Stops the work of installing it.
     cancel: AtomicBool,
 }
 
@@ -80,6 +96,8 @@ struct Snapshots<'scope, 'env> {
     context: &'env Context<'env>,
     scope: &'scope Scope<'scope, 'env>,
     transfer: Transfer,
+    /// Takes orders for the chunks of this node's own image.
+    own: HashMap<ImageId, Sender<make::Order>>,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
     /// The merge that waits for the image being received.
@@ -90,7 +108,7 @@ struct Snapshots<'scope, 'env> {
     awaits_outcast: Option<ImageId>,
     installing: Option<ImageId>,
     epoch: Instant,
-    began: Instant,
+    phases: Phases,
     reported_at: Instant,
 }
 
@@ -101,6 +119,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             context,
             scope,
             transfer: Transfer::new(run.member, run.shared.options.transfer, run.origin.0),
+            own: HashMap::new(),
             images: HashMap::new(),
             receiving: None,
             merge: None,
@@ -109,7 +128,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             awaits_outcast: None,
             installing: None,
             epoch,
-            began: epoch,
+            phases: Phases::new(),
             reported_at: epoch,
         };
         while snapshots.step(&inputs) {}
@@ -143,7 +162,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (now, shared) = (self.now(), &self.context.run.shared);
         match input {
             Input::Start { donors, outcast, site } => {
-                (self.outcast, self.began) = (outcast, Instant::now());
+                (self.outcast, self.phases) = (outcast, Phases::new());
                 self.transfer.start(now, donors, site, outcast, &shared.committed.lock().ledger);
             }
             Input::Frame(from, frame) => match postcard::from_bytes(&frame) {
@@ -164,6 +183,9 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn on_state(&mut self, state: State) {
         self.state = state;
         self.transfer.set_state(state);
+        if let Some(at) = self.phases.installed.take_if(|_| state == State::Ready) {
+            tracing::info!("replayed what came after the snapshot in {:.1?}", at.elapsed());
+        }
         if state == State::Ready && stranded::awaits_salvage(self.context.dir) {
             let context = self.context;
             self.spawn("salvage", move || stranded::salvage(context));
@@ -185,7 +207,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         memory::give_back();
         match outcome {
             Ok(()) => {
-                tracing::info!("installed a snapshot in {:.1?}", self.began.elapsed());
+                tracing::info!("installed a snapshot in {}", self.phases);
+                self.phases.installed = (self.state != State::Ready).then(Instant::now);
                 self.context.run.shared.stats.lock().snapshot_error = None;
             }
             Err(error) => {
@@ -197,21 +220,17 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Send(to, message) => self.send(to, &message),
+            Output::Send(to, message) => self.context.send(to, &message),
             Output::SendChunk { to, image, index } => {
+                // A maker that has failed says so itself.
+                self.own.get(&image).map(|orders| orders.send((to, index)));
                 match self.images.get(&image).map(|kept| kept.shelf.get(index as usize)) {
-                    Some(Ok(data)) => {
-                        self.context.run.shared.stats.lock().snapshot_bytes_out +=
-                            data.len() as u64;
-                        self.send(to, &Message::Chunk { image, index, data });
-                    }
+                    Some(Ok(data)) => self.context.send_chunk(to, image, index, data),
                     Some(Err(error)) => self.give_up(image, "read", &error.into()),
                     None => {}
                 }
             }
-            Output::Make(image) => {
-                self.make(image).unwrap_or_else(|error| self.give_up(image, "make", &error));
-            }
+            Output::Make(image) => self.make(image),
             Output::Receive(manifest) => {
                 let image = manifest.id;
                 self.receive(*manifest).unwrap_or_else(|error| self.give_up(image, "keep", &error));
@@ -230,15 +249,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 self.context.run.emit(Event::SnapshotFailed);
             }
             Output::Drop(image) => {
+                self.own.remove(&image);
                 self.images.remove(&image).inspect(|kept| kept.cancel.store(true, Relaxed));
             }
         }
-    }
-
-    fn send(&self, to: SocketAddr, message: &Message) {
-        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
-        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
-        self.context.run.carry(to, lane, Channel::Transfer, message);
     }
 
     fn add_image(&mut self, id: ImageId) -> Result<Arc<Image>, Error> {
@@ -248,28 +262,22 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         Ok(image)
     }
 
-    fn make(&mut self, id: ImageId) -> Result<(), Error> {
-        let (context, image) = (self.context, self.add_image(id)?);
-        tracing::info!("making a snapshot for a peer");
+    fn make(&mut self, id: ImageId) {
+        let (context, (orders, taken)) = (self.context, mpsc::channel());
+        self.own.insert(id, orders);
         context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
-            // A donor's own clients come first, but a much lower priority would starve the image
-            // on a busy machine. On Linux this call concerns only the calling thread.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(3);
-            if let Err(error) = make::make(context, id, &image.shelf, &image.cancel)
-                && !image.cancel.load(Relaxed)
-            {
+            if let Err(error) = make::serve(context, id, &taken) {
                 context.run.tell_snapshots(Input::MakeFailed(id, error));
             }
         });
-        Ok(())
     }
 
     fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
         (self.receiving, self.merge) = (None, None);
         let (context, id, donor) = (self.context, manifest.id, manifest.ledger.clone());
         let image = self.add_image(id)?;
+        self.phases.offered = Instant::now();
         let own_db_bytes = context.run.shared.stats.lock().db_bytes;
         memory::give_back();
         self.receiving = Some(Receiving::new(context.dir, manifest, own_db_bytes)?);
@@ -308,6 +316,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let Some(receiving) = self.receiving.take() else { return };
         let (context, donor, image) = (self.context, receiving.donor().clone(), receiving.finish());
         self.installing = Some(id);
+        self.phases.whole = Instant::now();
         match self.merge.take() {
             // A merge that has failed says so itself.
             Some(merge) => drop(merge.send(image)),

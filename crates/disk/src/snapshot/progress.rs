@@ -79,3 +79,27 @@ impl fmt::Display for CatchUp {
         }
     }
 }
+
+/// When a receiver passed from one phase to the next.
+pub(super) struct Phases {
+    began: Instant,
+    pub offered: Instant,
+    pub whole: Instant,
+    /// Until the node answers clients.
+    pub installed: Option<Instant>,
+}
+
+impl Phases {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self { began: now, offered: now, whole: now, installed: None }
+    }
+}
+
+impl fmt::Display for Phases {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (find, fetch) = (self.offered - self.began, self.whole - self.offered);
+        let (all, install) = (self.began.elapsed(), self.whole.elapsed());
+        write!(f, "{all:.1?}: {find:.1?} to find, {fetch:.1?} to fetch, {install:.1?} to install")
+    }
+}

@@ -57,10 +57,10 @@ impl Packer {
         Compressor::new(LEVEL).map(Self)
     }
 
-    pub fn pack(&mut self, image: ImageId, index: u64, plain: &[u8]) -> io::Result<Vec<u8>> {
+    pub fn pack(&mut self, image: ImageId, index: u64, plain: &[u8]) -> io::Result<Bytes> {
         let mut chunk = self.0.compress(plain)?;
         chunk.extend(sum(image, index, plain));
-        Ok(chunk)
+        Ok(chunk.into())
     }
 }
 

@@ -12,6 +12,7 @@ use rusqlite::Connection;
 
 use super::journal::{Folder, Journal, Mark};
 use super::repair::settle;
+use super::still::Stills;
 use super::wal::{Wal, beside};
 use crate::mapped::Mapped;
 use crate::{Error, Result, file};
@@ -42,12 +43,13 @@ pub(super) struct Keeper {
     shrunk_to: u32,
     flush: Option<JoinHandle<io::Result<()>>>,
     hurry: Arc<AtomicBool>,
+    stills: Stills,
     /// After a failure the journal may end in a torn record, so nothing more is tried.
     failure: Option<Error>,
 }
 
 impl Keeper {
-    pub fn start(path: &Path) -> Result<Self> {
+    pub fn start(path: &Path, stills: Stills) -> Result<Self> {
         let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
         pin(&pins[0])?;
         let page_size =
@@ -77,6 +79,7 @@ impl Keeper {
             shrunk_to: u32::MAX,
             flush: None,
             hurry: Arc::default(),
+            stills,
             failure: None,
         };
         keeper.write_record(true)?;
@@ -113,6 +116,7 @@ impl Keeper {
 
     /// Leaves the file as any SQLite would, with no journals.
     pub fn close(&mut self) -> Result<()> {
+        self.stills.spoil();
         self.hurry.store(true, Ordering::Relaxed);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
@@ -166,6 +170,7 @@ impl Keeper {
             }
         }
         changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
+        self.stills.before_change(changed.iter().map(|(page, ..)| *page), self.shrunk_to);
         self.journal.start_record(self.mark);
         let (page_size, mut older) = (self.mark.page_size, Vec::new());
         for versions in changed.chunk_by(|a, b| a.0 == b.0) {
@@ -259,7 +264,7 @@ fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {
 }
 
 /// SQLite does not try again when it catches the writer halfway through updating the log's index.
-fn committed_frames(conn: &Connection) -> Result<u32> {
+pub(super) fn committed_frames(conn: &Connection) -> Result<u32> {
     let started = Instant::now();
     loop {
         match checkpoint(conn, "NOOP")?.frames {

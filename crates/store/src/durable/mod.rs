@@ -14,6 +14,7 @@ mod journal;
 mod keeper;
 mod patch;
 mod repair;
+mod still;
 mod wal;
 
 use std::path::Path;
@@ -28,6 +29,8 @@ use rusqlite::Connection;
 
 use self::keeper::Keeper;
 pub use self::repair::repair;
+pub use self::still::Still;
+pub(crate) use self::still::Stills;
 pub(crate) use self::wal::{FRAME_HEADER, beside};
 use crate::mapped::Mapped;
 use crate::{Error, Result};
@@ -44,6 +47,7 @@ const SLACK_FRAMES: u32 = 50_000;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 pub(crate) struct Checkpointer {
+    pub stills: Stills,
     keeper: Arc<Mutex<Keeper>>,
     wal: Mapped,
     /// Frames in the log after the last commit.
@@ -68,13 +72,15 @@ impl Checkpointer {
             shared.store(count.cast_unsigned(), Ordering::Relaxed);
             Ok(())
         }))?;
-        let keeper = Arc::new(Mutex::new(Keeper::start(path)?));
+        let stills = Stills::default();
+        let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone())?));
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
         let shared = keeper.clone();
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
             while asked.recv().is_ok() && answers.send(shared.lock().pass()).is_ok() {}
         })?;
         Ok(Self {
+            stills,
             keeper,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,

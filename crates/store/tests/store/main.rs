@@ -3,6 +3,7 @@
 mod capture;
 mod merge;
 mod node;
+mod pages;
 mod power;
 mod property;
 mod readers;

@@ -98,6 +98,7 @@ impl Database {
     }
 
     fn on(mut conn: Connection, checkpointer: Option<Checkpointer>, path: &Path) -> Result<Self> {
+        file::upgrade(&conn)?;
         let mut database = Self {
             sandbox: Sandbox::install(&mut conn, true)?,
             capture: Capture::install(&mut conn)?,

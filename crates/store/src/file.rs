@@ -10,7 +10,9 @@ use crate::{Error, Result, durable, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// The oldest that [`upgrade`] takes.
+const OLDEST_FORMAT: u32 = 2;
 /// A `WITHOUT ROWID` row of over a quarter of a page takes a further whole page, and a changed page
 /// is copied several times. Both favour small pages, until ordinary rows no longer fit.
 const PAGE_BYTES: u32 = 2048;
@@ -41,7 +43,7 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     if !fresh && id != APPLICATION_ID {
         return Err(Error::Storage(format!("{file} is a SQLite file, but not Meshrow's")));
     }
-    if !fresh && format != FORMAT {
+    if !fresh && !(OLDEST_FORMAT..=FORMAT).contains(&format) {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
@@ -68,6 +70,16 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     }
     set_stock(&conn, false)?;
     Ok(conn)
+}
+
+/// Brings a file of an older format up to date, in one transaction.
+pub(crate) fn upgrade(conn: &Connection) -> Result<()> {
+    if conn.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == FORMAT {
+        return Ok(());
+    }
+    conn.execute_batch("BEGIN IMMEDIATE")?;
+    versions::from_format_2(conn)?;
+    Ok(conn.execute_batch(&format!("PRAGMA user_version = {FORMAT}; COMMIT"))?)
 }
 
 /// For building an index, during which the node applies nothing. Each of the sorter's threads takes

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 
 use crate::layout::Layout;
 use crate::table::Table;
-use crate::versions::Versions;
+use crate::versions::{self, Scan, Versions};
 use crate::{Error, Result, key};
 
 pub(crate) struct Replica {
@@ -135,16 +135,19 @@ impl Replica {
         mut wanted: impl FnMut(Stamp) -> bool,
         mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
     ) -> Result<()> {
-        self.versions.for_each(|key, versions| {
+        let mut scan = Scan::open(conn)?;
+        while let Some((key, versions)) = scan.next()? {
+            let versions = &versions::decode(versions)?;
             let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
             let since = versions.life.since;
             if !(since != Stamp::default() && wanted(since) || stamps.any(&mut wanted)) {
-                return Ok(());
+                continue;
             }
             let effects = Self::effects(&mut self.tables, conn, key, versions)?;
             let mut effects = effects.iter().filter(|(stamp, _)| wanted(*stamp));
-            effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))
-        })
+            effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))?;
+        }
+        Ok(())
     }
 
     fn effects(

@@ -6,7 +6,7 @@
 
 use super::codec::{put_value, take_value};
 use super::{Cell, ColumnId, Effect, Op, TableId, Value, put_varint, take_varint};
-use crate::ids::{OriginId, Stamp};
+use crate::ids::{Micros, OriginId, Stamp};
 
 /// The newest insert or delete of a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -165,6 +165,13 @@ impl RowVersions {
     /// Whether `encode` wrote these bytes for a dead row.
     pub fn encodes_marker(bytes: &[u8]) -> bool {
         bytes.first().is_some_and(|head| head & 1 == 0)
+    }
+
+    /// The time of [`newest`](Self::newest), from what `encode` wrote.
+    pub fn newest_encoded(mut input: &[u8]) -> Option<Micros> {
+        let (input, mut previous) = (&mut input, Stamp::default());
+        (0..=take_varint(input)? >> 1)
+            .try_fold(0, |newest, _| Some(take_stamped(input, &mut previous)?.1.time.max(newest)))
     }
 
     /// Reads all of `input`, or gives `None` if `encode` did not write it.

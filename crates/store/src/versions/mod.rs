@@ -2,14 +2,18 @@
 //!
 //! Most are pruned within minutes of being written, so filing each in a B-tree would be wasted
 //! work. They are appended to a [`recent`] queue, which is indexed in memory. Only when pruning is
-//! held back does the queue overflow into the sorted table of [`spilled`] entries.
+//! held back does the queue overflow into the sorted runs of [`spilled`] entries.
 //!
 //! A change that is newer than all that has spilled wins over it anyway, so it is merged without
-//! reading that table. A recent entry may therefore be only part of the truth, and is joined with
+//! reading those runs. A recent entry may therefore be only part of the truth, and is joined with
 //! the spilled one when an older change arrives.
 
+mod blocks;
+mod filter;
 mod recent;
+mod scan;
 mod spilled;
+mod upgrade;
 
 use foldhash::HashMap;
 use meshrow_core::ids::{Micros, Stamp};
@@ -17,16 +21,26 @@ use meshrow_core::rows::RowVersions;
 use rusqlite::Connection;
 
 use self::recent::{Chunk, Recent};
+pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
+pub(crate) use self::upgrade::from_format_2;
 use crate::{Error, Result};
 
-pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, spilled::SCHEMA];
+pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, blocks::SCHEMA];
 
 /// About a million changes: three minutes of a fleet that makes 6,000 a second.
 pub(crate) const RECENT_BYTES: usize = 48 << 20;
 /// The open batch's entries go to the queue early when there are this many, or this large.
 const OPEN_ENTRIES: usize = 4096;
 const OPEN_BYTES: usize = 1 << 20;
+/// This part of a full queue spills at a time, which takes the writer about 10 ms.
+const SPILL_DIVISOR: usize = 16;
+/// The queue's limit during a merge.
+const MERGING_BYTES: usize = 4 << 20;
+/// For each byte that enters the queue, this many are joined if any wait. An entry is joined once
+/// each time that the runs treble.
+const JOIN_RATE: usize = 8;
+const LEAST_JOIN_STEP: usize = 64 << 10;
 
 pub(crate) struct Versions {
     /// What the open batch has changed. A rollback need only clear this, unless `flushed`.
@@ -38,7 +52,7 @@ pub(crate) struct Versions {
     spilled: Spilled,
     pub recent_limit: usize,
     /// Set for the rest of a batch that merges another file. Its keys come once each and in order,
-    /// so the queue would only hold them in memory on their way to the table.
+    /// so the queue would only hold them in memory on their way to a run.
     pub merging: bool,
 }
 
@@ -68,17 +82,10 @@ impl Versions {
             Some(versions) => Some(versions.clone()),
             None => self.recent.get(key).map(decode).transpose()?,
         };
-        if !self.spilled.reaches(stamp.time) {
-            return Ok(recent);
-        }
-        Ok(join(recent, self.spilled.get(key)?))
+        Ok(join(recent, self.spilled.get(key, stamp.time)?))
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
-        if self.merging && !self.open.contains_key(key) && self.recent.get(key).is_none() {
-            self.flushed = true;
-            return self.spilled.add(key, versions);
-        }
         let hidden = versions.hidden.iter().map(|cell| cell.1.as_ref().identity().2.len());
         self.open_bytes += key.len() + size_of_val(&*versions.assigned) + hidden.sum::<usize>();
         self.open.insert(key.to_vec(), versions);
@@ -88,26 +95,46 @@ impl Versions {
         Ok(())
     }
 
+    /// Lays a key's whole encoded versions over what it has. Keys must come in order, with no
+    /// `put` between them, and `get` sees them only after the next flush.
+    #[allow(dead_code)]
+    pub fn append(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
+        if !self.spilled.has_open_run() {
+            self.flush()?;
+            self.flushed = true;
+            self.spill_to(0)?;
+        }
+        self.spilled.add(key, versions)
+    }
+
     /// Writes the open batch's entries into the file. Call it before each commit.
     pub fn flush(&mut self) -> Result<()> {
-        if self.merging {
-            self.spilled.save()?;
-        }
+        self.spilled.close_run()?;
         if self.open.is_empty() {
             return Ok(());
         }
         (self.flushed, self.open_bytes) = (true, 0);
-        self.recent.push(Chunk::of(self.open.drain()))?;
-        while self.recent.bytes() > self.recent_limit {
-            let mut entries = Vec::new();
-            self.recent.pop(|key, versions| entries.push((key.to_vec(), decode(versions))))?;
-            entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-            for (key, versions) in entries {
-                self.spilled.add(&key, versions?)?;
-            }
-            self.spilled.save()?;
+        let chunk = Chunk::of(self.open.drain());
+        let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
+        self.recent.push(chunk)?;
+        let (limit, kept) = match self.merging {
+            true => (self.recent_limit.min(MERGING_BYTES), 0),
+            false => (self.recent_limit, self.recent_limit - self.recent_limit / SPILL_DIVISOR),
+        };
+        if self.recent.bytes() > limit {
+            self.spill_to(kept)?;
         }
-        Ok(())
+        self.spilled.join_step(step)
+    }
+
+    /// Makes a run of the queue's oldest entries, leaving at most `bytes`.
+    fn spill_to(&mut self, bytes: usize) -> Result<()> {
+        let mut entries = self.recent.pop_sorted(bytes)?;
+        while let Some((key, versions)) = entries.entry() {
+            self.spilled.add(key, versions)?;
+            entries.advance();
+        }
+        self.spilled.close_run()
     }
 
     pub fn committed(&mut self) {
@@ -120,7 +147,7 @@ impl Versions {
         if self.flushed { self.reload(conn) } else { Ok(()) }
     }
 
-    /// As of the last flush. One that a recent entry has replaced counts until that spills.
+    /// As of the last flush. One that a recent entry has replaced counts until their runs are joined.
     pub fn markers(&self) -> u64 {
         self.recent.markers() + self.spilled.markers()
     }
@@ -135,27 +162,9 @@ impl Versions {
         // First, or a spilled entry would show again when the recent one over it goes.
         self.spilled.expire(point)?;
         while budget > 0 && self.recent.oldest().is_some_and(|time| time <= point) {
-            budget = budget.saturating_sub(self.recent.pop(|_, _| {})?);
+            budget = budget.saturating_sub(self.recent.pop()?);
         }
         self.spilled.sweep(budget)
-    }
-
-    /// Visits every key's whole versions, in two runs that are each in key order.
-    pub fn for_each(
-        &mut self,
-        mut visit: impl FnMut(&[u8], &RowVersions) -> Result<()>,
-    ) -> Result<()> {
-        self.flush()?;
-        let mut recent: Vec<_> = self.recent.entries().collect();
-        recent.sort_unstable();
-        for (key, versions) in recent {
-            let spilled = if self.spilled.reaches(0) { self.spilled.get(key)? } else { None };
-            join(Some(decode(versions)?), spilled).map_or(Ok(()), |whole| visit(key, &whole))?;
-        }
-        self.spilled.for_each(|key, versions| match self.recent.get(key) {
-            Some(_) => Ok(()),
-            None => visit(key, versions),
-        })
     }
 }
 
@@ -166,10 +175,13 @@ fn join(newer: Option<RowVersions>, older: Option<RowVersions>) -> Option<RowVer
     }
 }
 
-fn decode(bytes: &[u8]) -> Result<RowVersions> {
+pub(crate) fn decode(bytes: &[u8]) -> Result<RowVersions> {
     RowVersions::decode(bytes).ok_or_else(damaged)
 }
 
 fn damaged() -> Error {
     Error::Damaged("a row's versions do not decode".into())
 }
+
+#[cfg(test)]
+mod tests;

@@ -69,6 +69,16 @@ impl Chunk {
         Self { newest, bytes: Bytes::copy_from_slice(&bytes) }
     }
 
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn key(&self, offset: u32) -> Option<&[u8]> {
+        let mut rest = self.bytes.get(offset as usize..)?;
+        let len = take_varint(&mut rest)? as usize;
+        rest.get(..len)
+    }
+
     /// The key and encoded versions at `offset`, and where the next entry starts.
     fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
         let mut rest = self.bytes.get(offset as usize..)?;
@@ -108,25 +118,9 @@ impl Recent {
             insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
             delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
         };
-        let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_recent ORDER BY id")?;
-        let mut run = select.run([])?;
-        // A snapshot's merge has three files open, so what is already there stays off the heap.
-        let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
-        let (mut spool, mut found) = (Spool::new(dir), Vec::new());
-        while run.step()? {
-            let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
-            if found.is_empty() {
-                recent.chunks.first_id = id.1.cast_signed();
-            } else if recent.chunks.first_id + found.len() as i64 != id.1.cast_signed() {
-                return Err(damaged());
-            }
-            spool.write_all(entries.2)?;
-            found.push((newest.1, entries.2.len()));
-        }
-        let mut bytes = spool.finish()?;
-        for (newest, len) in found {
-            recent.index(Chunk { newest, bytes: bytes.split_to(len) })?;
-        }
+        let (first_id, chunks) = read_chunks(conn)?;
+        recent.chunks.first_id = first_id;
+        chunks.into_iter().try_for_each(|chunk| recent.index(chunk))?;
         Ok(recent)
     }
 
@@ -146,11 +140,6 @@ impl Recent {
         let (shard, hash) = self.locate(key);
         let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
         self.shards[shard].find(widen(hash), is_it).map(|slot| self.chunks.entry(slot).1)
-    }
-
-    /// Each key and its encoded versions, in no order.
-    pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.shards.iter().flatten().map(|slot| self.chunks.entry(slot))
     }
 
     pub fn push(&mut self, chunk: Chunk) -> Result<()> {
@@ -184,25 +173,41 @@ impl Recent {
         Ok(())
     }
 
-    /// Removes the oldest chunk, passing on those of its entries that no later chunk has replaced.
-    /// Gives the number of its entries.
-    pub fn pop(&mut self, mut latest: impl FnMut(&[u8], &[u8])) -> Result<usize> {
-        let Some(chunk) = self.chunks.queue.pop_front() else { return Ok(0) };
-        let (id, mut offset, mut count) = (self.chunks.first_id, 0, 0);
+    /// Removes the oldest chunk, and gives the number of its entries.
+    pub fn pop(&mut self) -> Result<usize> {
+        let mut count = 0;
+        self.take_oldest(|_, _| count += 1)?;
+        Ok(count)
+    }
+
+    /// Removes the oldest chunks, leaving at most `bytes`. Gives those of their entries that no
+    /// later chunk has replaced.
+    pub fn pop_sorted(&mut self, bytes: usize) -> Result<Sorted> {
+        let (mut chunks, mut places) = (Vec::new(), Vec::new());
+        while self.chunks.bytes > bytes {
+            let number = chunks.len() as u32;
+            let note = |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
+            chunks.extend(self.take_oldest(note)?);
+        }
+        Ok(Sorted::new(chunks, places))
+    }
+
+    /// Calls `visit` with the offset of each entry, and whether it was its key's latest.
+    fn take_oldest(&mut self, mut visit: impl FnMut(u32, bool)) -> Result<Option<Chunk>> {
+        let Some(chunk) = self.chunks.queue.pop_front() else { return Ok(None) };
+        let (id, mut offset) = (self.chunks.first_id, 0);
         self.chunks.first_id += 1;
         self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
         while let Some((key, versions, next)) = chunk.entry(offset) {
             let (shard, hash) = self.locate(key);
             let is_it = |slot: &Slot| (slot.chunk, slot.offset) == (id as u32, offset);
-            if let Ok(entry) = self.shards[shard].find_entry(widen(hash), is_it) {
-                entry.remove();
-                self.markers -= u64::from(RowVersions::encodes_marker(versions));
-                latest(key, versions);
-            }
-            (offset, count) = (next, count + 1);
+            let latest = self.shards[shard].find_entry(widen(hash), is_it).map(|it| it.remove());
+            self.markers -= u64::from(latest.is_ok() && RowVersions::encodes_marker(versions));
+            visit(offset, latest.is_ok());
+            offset = next;
         }
         self.delete.execute([ValueRef::Integer(id)])?;
-        Ok(count)
+        Ok(Some(chunk))
     }
 
     /// The newest time in the oldest chunk.
@@ -216,5 +221,66 @@ impl Recent {
 
     pub fn markers(&self) -> u64 {
         self.markers
+    }
+}
+
+/// The id of the queue's first chunk, and all of them.
+fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
+    let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_recent ORDER BY id")?;
+    let mut run = select.run([])?;
+    // A snapshot's merge has three files open, so what is already there stays off the heap.
+    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+    let (mut spool, mut found, mut first_id) = (Spool::new(dir), Vec::new(), 0);
+    while run.step()? {
+        let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
+        if found.is_empty() {
+            first_id = id.1.cast_signed();
+        } else if first_id + found.len() as i64 != id.1.cast_signed() {
+            return Err(damaged());
+        }
+        spool.write_all(entries.2)?;
+        found.push((newest.1, entries.2.len()));
+    }
+    let mut bytes = spool.finish()?;
+    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len) };
+    Ok((first_id, found.into_iter().map(chunk).collect()))
+}
+
+/// The last entry of each key in some chunks, in key order.
+pub(super) struct Sorted {
+    chunks: Vec<Chunk>,
+    /// Each a chunk's number and an offset. The next is last.
+    places: Vec<(u32, u32)>,
+}
+
+impl Sorted {
+    /// The whole queue of a file.
+    pub fn read(conn: &Connection) -> Result<Self> {
+        let (chunks, mut places) = (read_chunks(conn)?.1, Vec::new());
+        for (chunk, number) in chunks.iter().zip(0..) {
+            let mut offset = 0;
+            while (offset as usize) < chunk.len() {
+                places.push((number, offset));
+                offset = chunk.entry(offset).ok_or_else(damaged)?.2;
+            }
+        }
+        Ok(Self::new(chunks, places))
+    }
+
+    fn new(chunks: Vec<Chunk>, mut places: Vec<(u32, u32)>) -> Self {
+        let key = |&(chunk, offset): &(u32, u32)| chunks[chunk as usize].key(offset);
+        places.sort_unstable_by(|a, b| key(b).cmp(&key(a)).then(b.cmp(a)));
+        places.dedup_by(|a, b| key(a) == key(b));
+        Self { chunks, places }
+    }
+
+    /// The key and encoded versions here, or `None` past the end.
+    pub fn entry(&self) -> Option<(&[u8], &[u8])> {
+        let &(chunk, offset) = self.places.last()?;
+        self.chunks[chunk as usize].entry(offset).map(|(key, versions, _)| (key, versions))
+    }
+
+    pub fn advance(&mut self) {
+        self.places.pop();
     }
 }

@@ -1,163 +1,235 @@
-//! The sorted table of versions that pruning did not reach while they were recent.
+//! Versions that pruning did not reach while they were recent, in a few sorted runs.
+//!
+//! Filing each in one B-tree would dirty a page for each. A run is written in sequence, and runs
+//! of about one size are joined a step at a time. A newer run's entry lies over an older run's.
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{RowVersions, ValueRef};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::{Blocks, Builder, Cursor, RunId, after, is_expired};
+use super::filter::Filter;
+use super::scan::Joined;
 use super::{damaged, decode, join};
 use crate::prepared::Prepared;
-use crate::{Result, file};
+use crate::{Error, Result, file};
 
-pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_spilled \
-    (key BLOB NOT NULL PRIMARY KEY, versions BLOB NOT NULL) WITHOUT ROWID";
+const RUNS: &str = "runs";
+/// The newest runs are joined when there are this many, and the oldest of them has at most half
+/// the bytes of the others.
+const FEWEST_JOINED: usize = 4;
+/// Pruning counts a block as this many entries, since it reads none of them.
+const BLOCK_EFFORT: usize = 8;
 
-const SUMMARY: &str = "spilled";
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Summary {
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    id: RunId,
     entries: u64,
     markers: u64,
+    bytes: u64,
     /// No entry has a later time.
     newest: Micros,
-    /// Entries with nothing later than this count as gone, whether or not they have been swept.
+    /// Entries with nothing later than this count as gone.
     expired: Micros,
-    /// The value of `expired` when the last whole sweep began.
-    swept: Micros,
+    /// Set until it has taken in the runs just before it.
+    joining: Option<Joining>,
+    #[serde(skip)]
+    cursor: Option<Cursor>,
+    #[serde(skip)]
+    filter: Option<Filter>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Joining {
+    sources: Vec<RunId>,
+    /// It has all of their keys before this one.
+    next: Vec<u8>,
+}
+
+impl Run {
+    fn is_gone(&self) -> bool {
+        self.newest <= self.expired
+    }
+
+    fn add(
+        &mut self,
+        blocks: &mut Blocks,
+        builder: &mut Builder,
+        (key, versions): (&[u8], &[u8]),
+    ) -> Result<()> {
+        self.bytes += builder.add(blocks, self.id, key, versions)? as u64;
+        self.entries += 1;
+        self.markers += u64::from(RowVersions::encodes_marker(versions));
+        Ok(())
+    }
+
+    fn get(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<Option<RowVersions>> {
+        let cursor = self.cursor.get_or_insert_with(|| Cursor::new(self.id));
+        if !cursor.is_near(key) && self.joining.is_none() {
+            match &mut self.filter {
+                Some(filter) if filter.rules_out(key) => return Ok(None),
+                Some(filter) => filter.grow(blocks)?,
+                None => self.filter = Filter::start(blocks, self.id, self.entries)?,
+            }
+        }
+        cursor.seek(blocks, key)?;
+        let found = cursor.entry().filter(|it| it.0 == key && !is_expired(it.1, self.expired));
+        found.map(|(_, versions)| decode(versions)).transpose()
+    }
+}
+
+/// Oldest first.
+pub(super) fn read_runs(conn: &Connection) -> Result<Vec<Run>> {
+    let saved = file::read_meta(conn, RUNS)?.map(|bytes| postcard::from_bytes(&bytes));
+    Ok(saved.transpose().map_err(|_| damaged())?.unwrap_or_default())
+}
+
+/// As [`Joined`] takes them.
+pub(super) fn layers<'a>(
+    runs: impl DoubleEndedIterator<Item = &'a Run>,
+) -> impl Iterator<Item = (RunId, Micros)> {
+    runs.rev().filter(|run| !run.is_gone()).map(|run| (run.id, run.expired))
 }
 
 pub(super) struct Spilled {
-    summary: Summary,
-    /// The value of `expired` when the running sweep began, and the last key that it looked at.
-    sweep: Option<(Micros, Vec<u8>)>,
-    select: Prepared,
-    replace: Prepared,
-    delete: Prepared,
-    scan: Prepared,
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// The run that is being written, which no lookup sees yet.
+    open: Option<(Run, Builder)>,
+    blocks: Blocks,
     save: Prepared,
 }
 
 impl Spilled {
     pub fn open(conn: &Connection) -> Result<Self> {
-        let saved = file::read_meta(conn, SUMMARY)?.map(|bytes| postcard::from_bytes(&bytes));
-        let prepare = |sql| Prepared::new(conn, sql);
-        Ok(Self {
-            summary: saved.transpose().map_err(|_| damaged())?.unwrap_or_default(),
-            sweep: None,
-            select: prepare("SELECT versions FROM _meshrow_spilled WHERE key = ?")?,
-            replace: prepare("INSERT OR REPLACE INTO _meshrow_spilled VALUES (?, ?)")?,
-            delete: prepare("DELETE FROM _meshrow_spilled WHERE key = ?")?,
-            scan: prepare("SELECT * FROM _meshrow_spilled WHERE key > ? ORDER BY key")?,
-            save: prepare(file::PUT_META)?,
-        })
+        let (blocks, save) = (Blocks::open(conn)?, Prepared::new(conn, file::PUT_META)?);
+        Ok(Self { runs: read_runs(conn)?, open: None, blocks, save })
     }
 
-    pub fn save(&mut self) -> Result<()> {
-        let summary = postcard::to_stdvec(&self.summary).expect("integers always encode");
-        self.save.execute([ValueRef::Text(SUMMARY.as_bytes()), ValueRef::Blob(&summary)]).map(drop)
+    fn save(&mut self) -> Result<()> {
+        let runs = postcard::to_stdvec(&self.runs).expect("integers and bytes always encode");
+        self.save.execute([ValueRef::Text(RUNS.as_bytes()), ValueRef::Blob(&runs)]).map(drop)
     }
 
+    fn new_run(&self) -> Run {
+        let ids = self.runs.iter().flat_map(|run| run.joining.iter().flat_map(|it| &it.sources));
+        let last = ids.chain(self.runs.iter().map(|run| &run.id)).max();
+        Run { id: last.map_or(1, |id| id + 1), ..Run::default() }
+    }
+
+    /// A marker counts in each run that has it, until they are joined or gone.
     pub fn markers(&self) -> u64 {
-        self.summary.markers
+        self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.markers).sum()
     }
 
-    /// Whether some entry may be as new as `time`.
-    pub fn reaches(&self, time: Micros) -> bool {
-        self.summary.entries > 0 && self.summary.newest >= time
-    }
-
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<RowVersions>> {
-        Ok(self.stored(key)?.filter(|versions| !self.is_expired(versions)))
-    }
-
-    fn stored(&mut self, key: &[u8]) -> Result<Option<RowVersions>> {
-        let mut run = self.select.run([ValueRef::Blob(key)])?;
-        run.step()?.then(|| decode(run.get(0).identity().2)).transpose()
-    }
-
-    fn is_expired(&self, versions: &RowVersions) -> bool {
-        versions.newest().time <= self.summary.expired
-    }
-
-    /// Joins a recent entry with what the table has. Call `save` afterwards.
-    pub fn add(&mut self, key: &[u8], recent: RowVersions) -> Result<()> {
-        let old = self.stored(key)?;
-        old.iter().for_each(|old| self.uncount(old));
-        let old = old.filter(|old| !self.is_expired(old));
-        let (versions, mut encoded) = (join(Some(recent), old).unwrap_or_default(), Vec::new());
-        if self.is_expired(&versions) {
-            return self.delete.execute([ValueRef::Blob(key)]).map(drop);
+    /// Enough of a key's versions to merge a change at `time`.
+    pub fn get(&mut self, key: &[u8], time: Micros) -> Result<Option<RowVersions>> {
+        let older = self.runs.iter().take_while(|run| run.newest < time).count();
+        let mut versions = None;
+        for run in self.runs[older..].iter_mut().rev().filter(|run| !run.is_gone()) {
+            versions = join(versions, run.get(&mut self.blocks, key)?);
         }
-        versions.encode(&mut encoded);
-        self.replace.execute([ValueRef::Blob(key), ValueRef::Blob(&encoded)])?;
-        self.summary.entries += 1;
-        self.summary.markers += u64::from(versions.is_marker());
-        self.summary.newest = self.summary.newest.max(versions.newest().time);
-        Ok(())
+        Ok(versions)
     }
 
-    fn uncount(&mut self, versions: &RowVersions) {
-        self.summary.entries = self.summary.entries.saturating_sub(1);
-        self.summary.markers = self.summary.markers.saturating_sub(versions.is_marker().into());
+    pub fn has_open_run(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Adds an entry to the open run, or starts one. Keys must come in order.
+    pub fn add(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
+        let (run, builder) = match &mut self.open {
+            Some(open) => open,
+            None => self.open.insert((self.new_run(), Builder::default())),
+        };
+        if key <= builder.key() {
+            return Err(Error::Storage("versions came out of order".into()));
+        }
+        run.newest = run.newest.max(RowVersions::newest_encoded(versions).ok_or_else(damaged)?);
+        run.add(&mut self.blocks, builder, (key, versions))
+    }
+
+    /// Lays the open run over the others.
+    pub fn close_run(&mut self) -> Result<()> {
+        let Some((run, mut builder)) = self.open.take() else { return Ok(()) };
+        builder.finish(&mut self.blocks, run.id)?;
+        self.runs.push(run);
+        self.plan_join();
+        self.save()
+    }
+
+    fn plan_join(&mut self) {
+        let is_free = |run: &&Run| run.joining.is_none() && !run.is_gone();
+        let (mut newer_bytes, mut count) = (0, 0);
+        for (run, number) in self.runs.iter().rev().take_while(is_free).zip(1..) {
+            if number >= FEWEST_JOINED && 2 * run.bytes <= newer_bytes {
+                count = number;
+            }
+            newer_bytes += run.bytes;
+        }
+        let sources = &self.runs[self.runs.len() - count..];
+        if let Some(newest) = sources.iter().map(|run| run.newest).max() {
+            let sources = sources.iter().map(|run| run.id).collect();
+            let joining = Some(Joining { sources, next: Vec::new() });
+            self.runs.push(Run { newest, joining, ..self.new_run() });
+        }
+    }
+
+    /// Moves about `bytes` into the newest run that is being joined, which is the smallest.
+    pub fn join_step(&mut self, bytes: usize) -> Result<()> {
+        let Some(at) = self.runs.iter().rposition(|run| run.joining.is_some()) else {
+            return Ok(());
+        };
+        let (older, [run, ..]) = self.runs.split_at_mut(at) else { return Ok(()) };
+        let Some(Joining { sources, next }) = run.joining.take() else { return Ok(()) };
+        let layers = layers(older.iter().filter(|run| sources.contains(&run.id)));
+        let blocks = &mut self.blocks;
+        let (mut joined, mut builder) = (Joined::open(blocks, layers, &next)?, Builder::default());
+        let (enough, mut is_done) = (run.bytes + bytes as u64, true);
+        while let Some(entry) = joined.next(blocks)? {
+            run.add(blocks, &mut builder, entry)?;
+            if run.bytes >= enough {
+                is_done = false;
+                break;
+            }
+        }
+        builder.finish(blocks, run.id)?;
+        if is_done {
+            sources.iter().try_for_each(|id| blocks.delete_some(*id, u32::MAX).map(drop))?;
+            self.runs.retain(|run| !sources.contains(&run.id));
+            self.plan_join();
+        } else {
+            sources.iter().try_for_each(|id| blocks.delete_through(*id, builder.key()))?;
+            run.joining = Some(Joining { sources, next: after(builder.key()) });
+        }
+        self.save()
     }
 
     pub fn needs_pruning(&self, point: Micros) -> bool {
-        self.summary.entries > 0 && point > self.summary.swept
+        self.runs.iter().any(|run| run.newest <= point)
     }
 
+    /// Makes entries with nothing newer than `point` count as gone. They leave the file when their
+    /// run is joined, or when all of it has expired.
     pub fn expire(&mut self, point: Micros) -> Result<()> {
-        if self.summary.entries == 0 || point <= self.summary.expired {
+        if self.runs.iter().all(|run| run.expired >= point) {
             return Ok(());
         }
-        self.summary.expired = point;
+        self.runs.iter_mut().for_each(|run| run.expired = run.expired.max(point));
         self.save()
     }
 
-    /// Looks at the next `budget` entries, and deletes those that have expired.
-    ///
-    /// When the prune point moves at last it passes most of the table, so a sweep of all of it
-    /// costs less than an index by age would.
+    /// Deletes some of a run that has expired, with about the effort of `budget` entries.
     pub fn sweep(&mut self, budget: usize) -> Result<()> {
-        if budget == 0 || !self.needs_pruning(self.summary.expired) {
+        let Some(at) = self.runs.iter().position(Run::is_gone).filter(|_| budget > 0) else {
             return Ok(());
+        };
+        let count = budget.div_ceil(BLOCK_EFFORT).try_into().unwrap_or(u32::MAX);
+        if self.blocks.delete_some(self.runs[at].id, count)? {
+            self.runs.remove(at);
+            self.save()?;
         }
-        let (began, after) = self.sweep.take().unwrap_or((self.summary.expired, Vec::new()));
-        let mut entries = self.page(&after, budget)?;
-        for (key, versions) in &entries {
-            if self.is_expired(versions) {
-                self.delete.execute([ValueRef::Blob(key)])?;
-                self.uncount(versions);
-            }
-        }
-        let more = entries.len() == budget && self.summary.entries > 0;
-        match entries.pop().filter(|_| more) {
-            Some((last, _)) => self.sweep = Some((began, last)),
-            None => self.summary.swept = began,
-        }
-        self.save()
-    }
-
-    pub fn for_each(
-        &mut self,
-        mut visit: impl FnMut(&[u8], &RowVersions) -> Result<()>,
-    ) -> Result<()> {
-        let mut after = Vec::new();
-        loop {
-            let mut page = self.page(&after, 1024)?;
-            let mut kept = page.iter().filter(|(_, versions)| !self.is_expired(versions));
-            kept.try_for_each(|(key, versions)| visit(key, versions))?;
-            let Some((last, _)) = page.pop() else { return Ok(()) };
-            after = last;
-        }
-    }
-
-    /// Up to `limit` entries that follow the key `after`.
-    fn page(&mut self, after: &[u8], limit: usize) -> Result<Vec<(Vec<u8>, RowVersions)>> {
-        let mut run = self.scan.run([ValueRef::Blob(after)])?;
-        let mut entries = Vec::new();
-        while entries.len() < limit && run.step()? {
-            entries.push((run.get(0).identity().2.to_vec(), decode(run.get(1).identity().2)?));
-        }
-        Ok(entries)
+        Ok(())
     }
 }

@@ -1,0 +1,190 @@
+//! The table that holds sorted runs of versions, a block of neighbouring keys to a row.
+
+use meshrow_core::ids::Micros;
+use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
+use rusqlite::Connection;
+
+use super::damaged;
+use crate::Result;
+use crate::prepared::Prepared;
+
+pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_runs \
+    (run INTEGER NOT NULL, last BLOB NOT NULL, entries BLOB NOT NULL, UNIQUE (run, last))";
+
+/// About a hundred entries. A lookup copies and walks one block.
+const BLOCK_BYTES: usize = 4000;
+
+pub(super) type RunId = i64;
+
+pub(super) struct Blocks {
+    insert: Prepared,
+    find: Prepared,
+    delete_through: Prepared,
+    delete_some: Prepared,
+}
+
+impl Blocks {
+    pub fn open(conn: &Connection) -> Result<Self> {
+        let prepare = |sql| Prepared::new(conn, sql);
+        Ok(Self {
+            insert: prepare("INSERT OR FAIL INTO _meshrow_runs VALUES (?, ?, ?)")?,
+            find: prepare(
+                "SELECT last, entries FROM _meshrow_runs WHERE run = ? AND last >= ? ORDER BY last",
+            )?,
+            delete_through: prepare("DELETE FROM _meshrow_runs WHERE run = ? AND last <= ?")?,
+            delete_some: prepare(
+                "DELETE FROM _meshrow_runs \
+                 WHERE rowid IN (SELECT rowid FROM _meshrow_runs WHERE run = ? LIMIT ?)",
+            )?,
+        })
+    }
+
+    /// Deletes the blocks that have no key after `key`.
+    pub fn delete_through(&mut self, run: RunId, key: &[u8]) -> Result<()> {
+        self.delete_through.execute([ValueRef::Integer(run), ValueRef::Blob(key)]).map(drop)
+    }
+
+    /// Deletes up to `count` blocks, and says whether that was all of them.
+    pub fn delete_some(&mut self, run: RunId, count: u32) -> Result<bool> {
+        Ok(self.delete_some.execute([run, count.into()].map(ValueRef::Integer))? < count.into())
+    }
+}
+
+/// Adds entries to the end of a run.
+#[derive(Default)]
+pub(super) struct Builder {
+    block: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl Builder {
+    /// The key that was added last.
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Gives the bytes that the entry takes.
+    pub fn add(
+        &mut self,
+        blocks: &mut Blocks,
+        run: RunId,
+        key: &[u8],
+        versions: &[u8],
+    ) -> Result<usize> {
+        if self.block.len() >= BLOCK_BYTES {
+            self.finish(blocks, run)?;
+        }
+        let start = self.block.len();
+        let before = if start == 0 { &[][..] } else { &self.key };
+        let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();
+        put_varint(&mut self.block, shared as u64);
+        for part in [&key[shared..], versions] {
+            put_varint(&mut self.block, part.len() as u64);
+            self.block.extend_from_slice(part);
+        }
+        key.clone_into(&mut self.key);
+        Ok(self.block.len() - start)
+    }
+
+    /// Writes the open block.
+    pub fn finish(&mut self, blocks: &mut Blocks, run: RunId) -> Result<()> {
+        if !self.block.is_empty() {
+            let (last, entries) = (ValueRef::Blob(&self.key), ValueRef::Blob(&self.block));
+            blocks.insert.execute([ValueRef::Integer(run), last, entries])?;
+            self.block.clear();
+        }
+        Ok(())
+    }
+}
+
+/// A place in a run. It keeps no statement open, so the table may change between its steps.
+pub(super) struct Cursor {
+    run: RunId,
+    block: Vec<u8>,
+    last: Vec<u8>,
+    /// The run has no key from this one up to `key`, once `seek` has set it.
+    sought: Vec<u8>,
+    key: Vec<u8>,
+    /// In `block`. The next entry starts at its end.
+    versions: std::ops::Range<usize>,
+}
+
+impl Cursor {
+    pub fn new(run: RunId) -> Self {
+        let (block, last, sought, key) = Default::default();
+        Self { run, block, last, sought, key, versions: 0..0 }
+    }
+
+    /// The key and encoded versions here, or `None` past the end.
+    pub fn entry(&self) -> Option<(&[u8], &[u8])> {
+        (!self.block.is_empty()).then(|| (&self.key[..], &self.block[self.versions.clone()]))
+    }
+
+    /// Whether `seek` would stay within this block.
+    pub fn is_near(&self, key: &[u8]) -> bool {
+        !self.block.is_empty() && *self.sought <= *key && *key <= *self.last
+    }
+
+    /// Moves to the first entry at or after `key`. Not for a cursor that has been advanced.
+    pub fn seek(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
+        if !self.is_near(key) {
+            self.load(blocks, key)?;
+        }
+        key.clone_into(&mut self.sought);
+        while !self.block.is_empty() && *self.key < *key {
+            self.step().ok_or_else(damaged)?;
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, blocks: &mut Blocks) -> Result<()> {
+        if self.versions.end < self.block.len() {
+            return self.step().ok_or_else(damaged);
+        }
+        self.load(blocks, &after(&self.last))
+    }
+
+    /// Moves on while entries have nothing newer than `expired`.
+    pub fn skip_expired(&mut self, blocks: &mut Blocks, expired: Micros) -> Result<()> {
+        while self.entry().is_some_and(|(_, versions)| is_expired(versions, expired)) {
+            self.advance(blocks)?;
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
+        self.block.clear();
+        let mut found = blocks.find.run([ValueRef::Integer(self.run), ValueRef::Blob(key)])?;
+        if found.step()? {
+            found.get(0).identity().2.clone_into(&mut self.last);
+            self.block.extend_from_slice(found.get(1).identity().2);
+            self.versions = 0..0;
+            self.step().ok_or_else(damaged)?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self) -> Option<()> {
+        let mut rest = &self.block[self.versions.end..];
+        self.key.truncate(take_varint(&mut rest)? as usize);
+        let mut part = || {
+            let len = take_varint(&mut rest)? as usize;
+            rest.split_off(..len)
+        };
+        self.key.extend_from_slice(part()?);
+        let len = part()?.len();
+        let end = self.block.len() - rest.len();
+        self.versions = end - len..end;
+        Some(())
+    }
+}
+
+/// The least key after `key`.
+pub(super) fn after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// Versions that do not decode have not expired, so that whoever needs them reports the damage.
+pub(super) fn is_expired(versions: &[u8], expired: Micros) -> bool {
+    expired > 0 && RowVersions::newest_encoded(versions).is_some_and(|time| time <= expired)
+}

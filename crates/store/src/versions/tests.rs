@@ -1,0 +1,137 @@
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use meshrow_core::ids::OriginId;
+use meshrow_core::rows::{Effect, Op, Value};
+
+use super::*;
+use crate::file;
+
+type Model = BTreeMap<Vec<u8>, RowVersions>;
+
+fn encoded(versions: &RowVersions) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    versions.encode(&mut bytes);
+    bytes
+}
+
+fn scanned(conn: &Connection) -> Vec<(Vec<u8>, RowVersions)> {
+    let (mut scan, mut entries) = (Scan::open(conn).unwrap(), Vec::new());
+    while let Some((key, versions)) = scan.next().unwrap() {
+        entries.push((key.to_vec(), decode(versions).unwrap()));
+    }
+    entries
+}
+
+/// What matters to changes later than `point`.
+fn since(point: Micros, versions: Option<RowVersions>) -> Option<RowVersions> {
+    let mut versions = versions.filter(|versions| versions.newest().time > point)?;
+    versions.assigned.retain(|(_, stamp)| stamp.time > point);
+    versions.hidden.clear();
+    if versions.life.since.time <= point {
+        versions.life.since = Stamp::default();
+    }
+    Some(versions)
+}
+
+fn change(rng: &mut Rng, stamp: Stamp, key: &[u8], versions: &mut Versions, model: &mut Model) {
+    let op = [Op::Insert, Op::Update, Op::Update, Op::Delete][rng.usize(..4)];
+    let effect = Effect { op, cells: vec![(rng.u32(..3), Value::Null)], ..Effect::default() };
+    let whole = model.entry(key.to_vec()).or_insert(RowVersions::forgotten(true));
+    let known = versions.get(key, stamp).unwrap();
+    let mut known = known.unwrap_or(RowVersions::forgotten(whole.life.live));
+    for merged in [whole, &mut known] {
+        merged.merge(stamp, &effect, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
+    }
+    versions.put(key, known).unwrap();
+}
+
+#[test]
+fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
+    for seed in 0..6 {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let conn = file::open(&dir.path().join("data.db")).unwrap();
+        conn.execute_batch("BEGIN").unwrap();
+        let mut versions = Versions { recent_limit: 6000, ..Versions::open(&conn).unwrap() };
+        let (mut model, mut point, mut joined) = (Model::new(), 0, false);
+        let random_key = |rng: &mut Rng| format!("key-{}", rng.u32(..6000)).into_bytes();
+        for now in 1..1500 {
+            for origin in (0..rng.u64(..40)).map(|number| OriginId(now * 100 + number)) {
+                let time = if rng.u8(..5) == 0 { rng.u64(point + 1..=now) } else { now };
+                let key = random_key(rng);
+                change(rng, Stamp { time, origin }, &key, &mut versions, &mut model);
+            }
+            versions.flush().unwrap();
+            match rng.u16(..300) {
+                0 => point = rng.u64(point..now),
+                1..4 => versions.reload(&conn).unwrap(),
+                4..100 => versions.prune(point, rng.usize(1..50)).unwrap(),
+                _ => {}
+            }
+            let key = random_key(rng);
+            let found = versions.get(&key, Stamp::default()).unwrap();
+            assert_eq!(since(point, found), since(point, model.get(&key).cloned()), "seed {seed}");
+            joined |= spilled::read_runs(&conn).unwrap().len() > 8;
+            assert!(spilled::read_runs(&conn).unwrap().len() < 40);
+        }
+        let kept = |entries: Vec<(_, _)>| {
+            let entries = entries.into_iter();
+            entries.filter_map(|(key, it)| Some((key, since(point, Some(it))?))).collect::<Vec<_>>()
+        };
+        assert!(joined && kept(scanned(&conn)) == kept(model.into_iter().collect()), "seed {seed}");
+        while versions.needs_pruning(Micros::MAX) {
+            versions.prune(Micros::MAX, 100).unwrap();
+        }
+        let blocks = conn.query_row("SELECT count(*) FROM _meshrow_runs", [], |row| row.get(0));
+        assert_eq!((blocks, versions.markers()), (Ok(0), 0));
+    }
+}
+
+fn marker(time: Micros) -> RowVersions {
+    let mut marker = RowVersions::forgotten(false);
+    marker.life.since = Stamp { time, origin: OriginId(1) };
+    marker
+}
+
+#[test]
+fn appended_versions_lie_over_recent_ones_and_outlast_an_earlier_pruning_of_everything() {
+    let dir = tempfile::tempdir().unwrap();
+    let conn = file::open(&dir.path().join("data.db")).unwrap();
+    let mut versions = Versions::open(&conn).unwrap();
+    versions.append(b"a", &encoded(&marker(1))).unwrap();
+    versions.flush().unwrap();
+    versions.prune(Micros::MAX, 1000).unwrap();
+
+    [b"b", b"c"].iter().for_each(|key| versions.put(*key, marker(2)).unwrap());
+    versions.append(b"c", &encoded(&marker(3))).unwrap();
+    assert!(versions.append(b"b", &encoded(&marker(3))).is_err());
+    versions.flush().unwrap();
+    assert_eq!(scanned(&conn), [(b"b".into(), marker(2)), (b"c".into(), marker(3))]);
+}
+
+#[test]
+fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
+    let dir = tempfile::tempdir().unwrap();
+    let conn = file::open(&dir.path().join("data.db")).unwrap();
+    conn.execute_batch(
+        "DROP TABLE _meshrow_runs;
+         CREATE TABLE _meshrow_spilled
+             (key BLOB NOT NULL PRIMARY KEY, versions BLOB NOT NULL) WITHOUT ROWID;
+         -- Expired up to time 100.
+         INSERT INTO _meshrow_meta VALUES ('spilled', x'e807e807e8076400');
+         PRAGMA user_version = 2;
+         BEGIN",
+    )
+    .unwrap();
+    let entries: Vec<_> = (1..=1000_u64).map(|at| (at.to_be_bytes().into(), marker(at))).collect();
+    for (key, versions) in &entries {
+        let row: (&Vec<u8>, _) = (key, encoded(versions));
+        conn.execute("INSERT INTO _meshrow_spilled VALUES (?, ?)", row).unwrap();
+    }
+    conn.execute_batch("COMMIT").unwrap();
+    drop(conn);
+    for _ in 0..2 {
+        let db = crate::Database::open(&dir.path().join("data.db")).unwrap();
+        assert_eq!((db.markers(), &scanned(db.connection())[..]), (900, &entries[100..]));
+    }
+}

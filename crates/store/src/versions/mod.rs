@@ -10,17 +10,18 @@
 
 mod blocks;
 mod filter;
+mod open;
 mod recent;
 mod scan;
 mod spilled;
 mod upgrade;
 
-use foldhash::HashMap;
 use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::RowVersions;
 use rusqlite::Connection;
 
-use self::recent::{Chunk, Recent};
+use self::open::Open;
+use self::recent::Recent;
 pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
 pub(crate) use self::upgrade::from_format_2;
@@ -30,8 +31,7 @@ pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, blocks::SCHEMA];
 
 /// About a million changes: three minutes of a fleet that makes 6,000 a second.
 pub(crate) const RECENT_BYTES: usize = 48 << 20;
-/// The open batch's entries go to the queue early when there are this many, or this large.
-const OPEN_ENTRIES: usize = 4096;
+/// The open batch's entries go to the queue early when they are this large.
 const OPEN_BYTES: usize = 1 << 20;
 /// This part of a full queue spills at a time, which takes the writer about 10 ms.
 const SPILL_DIVISOR: usize = 16;
@@ -44,8 +44,7 @@ const LEAST_JOIN_STEP: usize = 64 << 10;
 
 pub(crate) struct Versions {
     /// What the open batch has changed. A rollback need only clear this, unless `flushed`.
-    open: HashMap<Vec<u8>, RowVersions>,
-    open_bytes: usize,
+    open: Open,
     /// Whether the open batch has changed `recent` or `spilled`.
     flushed: bool,
     recent: Recent,
@@ -59,8 +58,7 @@ pub(crate) struct Versions {
 impl Versions {
     pub fn open(conn: &Connection) -> Result<Self> {
         Ok(Self {
-            open: HashMap::default(),
-            open_bytes: 0,
+            open: Open::default(),
             flushed: false,
             recent: Recent::open(conn)?,
             spilled: Spilled::open(conn)?,
@@ -78,18 +76,13 @@ impl Versions {
 
     /// Enough of a key's versions to merge a change at `stamp`. The default stamp gives them all.
     pub fn get(&mut self, key: &[u8], stamp: Stamp) -> Result<Option<RowVersions>> {
-        let recent = match self.open.get(key) {
-            Some(versions) => Some(versions.clone()),
-            None => self.recent.get(key).map(decode).transpose()?,
-        };
+        let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;
         Ok(join(recent, self.spilled.get(key, stamp.time)?))
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
-        let hidden = versions.hidden.iter().map(|cell| cell.1.as_ref().identity().2.len());
-        self.open_bytes += key.len() + size_of_val(&*versions.assigned) + hidden.sum::<usize>();
-        self.open.insert(key.to_vec(), versions);
-        if self.open.len() >= OPEN_ENTRIES || self.open_bytes >= OPEN_BYTES {
+        self.open.put(key, &versions);
+        if self.open.bytes() >= OPEN_BYTES {
             self.flush()?;
         }
         Ok(())
@@ -110,11 +103,8 @@ impl Versions {
     /// Writes the open batch's entries into the file. Call it before each commit.
     pub fn flush(&mut self) -> Result<()> {
         self.spilled.close_run()?;
-        if self.open.is_empty() {
-            return Ok(());
-        }
-        (self.flushed, self.open_bytes) = (true, 0);
-        let chunk = Chunk::of(self.open.drain());
+        let Some(chunk) = self.open.take() else { return Ok(()) };
+        self.flushed = true;
         let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
         self.recent.push(chunk)?;
         let (limit, kept) = match self.merging {
@@ -143,7 +133,7 @@ impl Versions {
 
     pub fn rolled_back(&mut self, conn: &Connection) -> Result<()> {
         self.open.clear();
-        (self.open_bytes, self.merging) = (0, false);
+        self.merging = false;
         if self.flushed { self.reload(conn) } else { Ok(()) }
     }
 

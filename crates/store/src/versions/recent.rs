@@ -10,7 +10,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use meshrow_core::ids::Micros;
-use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
+use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
@@ -54,19 +54,9 @@ pub(super) struct Recent {
 }
 
 impl Chunk {
-    pub fn of(entries: impl ExactSizeIterator<Item = (Vec<u8>, RowVersions)>) -> Self {
-        let (mut newest, mut bytes) = (0, Vec::with_capacity(64 * entries.len()));
-        let mut encoded = Vec::new();
-        for (key, versions) in entries {
-            newest = newest.max(versions.newest().time);
-            encoded.clear();
-            versions.encode(&mut encoded);
-            for part in [&key, &encoded] {
-                put_varint(&mut bytes, part.len() as u64);
-                bytes.extend_from_slice(part);
-            }
-        }
-        Self { newest, bytes: Bytes::copy_from_slice(&bytes) }
+    /// `bytes` are entries, of which none is later than `newest`.
+    pub fn new(newest: Micros, bytes: &[u8]) -> Self {
+        Self { newest, bytes: Bytes::copy_from_slice(bytes) }
     }
 
     pub fn len(&self) -> usize {
@@ -79,16 +69,20 @@ impl Chunk {
         rest.get(..len)
     }
 
-    /// The key and encoded versions at `offset`, and where the next entry starts.
     fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
-        let mut rest = self.bytes.get(offset as usize..)?;
-        let mut part = || {
-            let len = take_varint(&mut rest)? as usize;
-            rest.split_off(..len)
-        };
-        let (key, versions) = (part()?, part()?);
-        Some((key, versions, (self.bytes.len() - rest.len()) as u32))
+        entry(&self.bytes, offset)
     }
+}
+
+/// The key and encoded versions at `offset`, and where the next entry starts.
+pub(super) fn entry(bytes: &[u8], offset: u32) -> Option<(&[u8], &[u8], u32)> {
+    let mut rest = bytes.get(offset as usize..)?;
+    let mut part = || {
+        let len = take_varint(&mut rest)? as usize;
+        rest.split_off(..len)
+    };
+    let (key, versions) = (part()?, part()?);
+    Some((key, versions, (bytes.len() - rest.len()) as u32))
 }
 
 impl Chunks {
@@ -186,7 +180,8 @@ impl Recent {
         let (mut chunks, mut places) = (Vec::new(), Vec::new());
         while self.chunks.bytes > bytes {
             let number = chunks.len() as u32;
-            let note = |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
+            let note =
+                |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
             chunks.extend(self.take_oldest(note)?);
         }
         Ok(Sorted::new(chunks, places))

@@ -1,0 +1,82 @@
+//! The versions that the open batch has changed, already laid out as a chunk of the queue.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use meshrow_core::ids::Micros;
+use meshrow_core::rows::{RowVersions, put_varint};
+
+use super::recent::{Chunk, entry};
+
+/// What is kept from batch to batch. A small table stays in the processor's cache.
+const KEPT_ENTRIES: usize = 800;
+const KEPT_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub(super) struct Open {
+    bytes: Vec<u8>,
+    newest: Micros,
+    /// Where each key's last entry starts.
+    offsets: HashTable<u32>,
+    hasher: RandomState,
+    encoded: Vec<u8>,
+}
+
+fn key_at(bytes: &[u8], offset: u32) -> &[u8] {
+    entry(bytes, offset).map_or(&[], |(key, ..)| key)
+}
+
+impl Open {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// A key's encoded versions.
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let is_it = |offset: &u32| key_at(&self.bytes, *offset) == key;
+        Some(entry(&self.bytes, *self.offsets.find(self.hasher.hash_one(key), is_it)?)?.1)
+    }
+
+    pub fn put(&mut self, key: &[u8], versions: &RowVersions) {
+        let Self { bytes, offsets, hasher, encoded, newest } = self;
+        *newest = versions.newest().time.max(*newest);
+        encoded.clear();
+        versions.encode(encoded);
+        let slot = offsets.entry(
+            hasher.hash_one(key),
+            |offset| key_at(bytes, *offset) == key,
+            |offset| hasher.hash_one(key_at(bytes, *offset)),
+        );
+        let offset = slot.or_insert(bytes.len() as u32).into_mut();
+        match entry(bytes, *offset).map(|(_, old, end)| (old.len(), end as usize)) {
+            Some((len, end)) if len == encoded.len() => {
+                bytes[end - len..end].copy_from_slice(encoded)
+            }
+            _ => {
+                *offset = bytes.len() as u32;
+                for part in [key, encoded] {
+                    put_varint(bytes, part.len() as u64);
+                    bytes.extend_from_slice(part);
+                }
+            }
+        }
+    }
+
+    pub fn take(&mut self) -> Option<Chunk> {
+        let chunk = (!self.bytes.is_empty()).then(|| Chunk::new(self.newest, &self.bytes));
+        self.clear();
+        chunk
+    }
+
+    pub fn clear(&mut self) {
+        let needed = self.offsets.len().max(KEPT_ENTRIES);
+        self.offsets.clear();
+        self.offsets.shrink_to(needed, |_| 0);
+        self.newest = 0;
+        for buffer in [&mut self.bytes, &mut self.encoded] {
+            buffer.clear();
+            buffer.shrink_to(KEPT_BYTES);
+        }
+    }
+}

@@ -16,11 +16,13 @@ use crate::replies::{self, Key};
 use crate::shared::Shared;
 use crate::{Error, Written};
 
-/// A batch stops taking jobs after this long. Longer batches are cheaper for each row, but
-/// nothing in them is visible or acknowledged before they end.
-const LONGEST: Duration = Duration::from_millis(25);
-/// A batch stops taking jobs this long after it took its first from a client.
-const LONGEST_FOR_CLIENT: Duration = Duration::from_millis(2);
+/// A batch stops taking jobs after a quarter of the time for which the writer has been behind,
+/// within these bounds. Longer batches are cheaper for each row, but nothing in them is visible or
+/// acknowledged before they end.
+const LONGEST: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(80));
+/// It also stops once a client's write has been in it for half as long as it was in the queue,
+/// or for this long if that is more.
+const LEAST_FOR_CLIENT: Duration = Duration::from_millis(2);
 
 pub struct Batch<'a> {
     shared: &'a Shared,
@@ -68,20 +70,24 @@ impl<'a> Batch<'a> {
     }
 
     fn fill(&mut self) -> Result<(), Error> {
-        let mut since = Instant::now();
-        let mut deadline = since + LONGEST;
         self.replica.begin()?;
-        let mut next = self.shared.queue.lock().pop();
+        let (mut since, mut queue) = (Instant::now(), self.shared.queue.lock());
+        let mut deadline = since + (queue.behind_for(since) / 4).clamp(LONGEST.0, LONGEST.1);
+        let mut next = queue.pop();
+        drop(queue);
         while let Some(job) = next {
             let is_client = matches!(job, Job::Write(_));
-            if is_client {
-                deadline = deadline.min(since + LONGEST_FOR_CLIENT);
+            if let Job::Write(write) = &job {
+                let waited = since.saturating_duration_since(write.since);
+                deadline = deadline.min(since + LEAST_FOR_CLIENT.max(waited / 2));
             }
             self.work(job)?;
             let (now, mut queue) = (Instant::now(), self.shared.queue.lock());
             queue.charge(is_client, now - since);
             since = now;
-            next = if now < deadline { queue.pop() } else { None };
+            // Clients whose writes have run do not wait for a long job as well.
+            let long_too = self.replies.is_empty();
+            next = if now < deadline { queue.pop_if(long_too) } else { None };
         }
         Ok(())
     }
@@ -94,7 +100,7 @@ impl<'a> Batch<'a> {
                 txn.map_or(Ok(()), |txn| self.apply(txn))
             }
             Job::Write(write) if write.reply.is_closed() => Ok(()),
-            Job::Write(Write { work, key, reply }) => {
+            Job::Write(Write { work, key, reply, .. }) => {
                 let (outcome, result) = match self.write(work, key.as_ref()) {
                     Ok(outcome) => (outcome, Ok(())),
                     Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),

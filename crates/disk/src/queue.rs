@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::author::Draft;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::ids::OriginId;
 use meshrow_core::txn::Txn;
 use meshrow_store::Script;
@@ -23,6 +24,8 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 const LONG_WRITE: Duration = Duration::from_millis(500);
 /// After one, clients wait until replication has left the writer idle for this part of its time.
 const GRACE_DIVISOR: u32 = 8;
+/// Effects of this size take a few milliseconds, or ten at the worst.
+const LONG_BYTES: usize = 16 << 10;
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 
@@ -42,12 +45,28 @@ pub struct Write {
     pub work: Work,
     pub key: Option<Key>,
     pub reply: Reply,
+    /// When it came.
+    pub since: Instant,
 }
 
 pub enum Job {
     Write(Write),
     Apply(Txn),
     Author(Draft),
+}
+
+impl Job {
+    /// Whether it is a peer's, and may take many times as long as a commit.
+    fn is_long(&self) -> bool {
+        let is_schema = |control: Option<&Control>| {
+            matches!(control, Some(Control::Decree { decree: Decree::Schema { .. }, .. }))
+        };
+        match self {
+            Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
+            Self::Author(draft) => is_schema(Some(&draft.control)),
+            Self::Write(_) => false,
+        }
+    }
 }
 
 /// Whether the writer takes work.
@@ -67,7 +86,7 @@ pub struct Queue {
     /// A failure on another thread, for the writer to act on.
     pub failure: Option<Error>,
     pub tasks: VecDeque<Task>,
-    writes: VecDeque<(Write, Instant, usize)>,
+    writes: VecDeque<(Write, usize)>,
     write_bytes: usize,
     /// The engine bounds these.
     replication: VecDeque<Job>,
@@ -76,6 +95,8 @@ pub struct Queue {
     client_lead: f64,
     /// How much longer the writer may idle before replication counts as having caught up.
     grace: Duration,
+    /// When the writer began its first batch since it last idled.
+    behind_since: Option<Instant>,
 }
 
 impl Queue {
@@ -95,7 +116,7 @@ impl Queue {
 
     /// Counts time in which the writer had nothing to do.
     pub fn idled(&mut self, time: Duration) {
-        self.grace = self.grace.saturating_sub(time);
+        (self.grace, self.behind_since) = (self.grace.saturating_sub(time), None);
     }
 
     pub fn is_running(&self, origin: OriginId) -> bool {
@@ -110,30 +131,40 @@ impl Queue {
         if !matches!(self.status, Status::Running(_)) {
             return Err(self.refusal());
         }
-        let now = Instant::now();
         let bytes = match &write.work {
             Work::Statements(statements, _) => statements.iter().map(Statement::size).sum(),
             Work::Script(script, _) => script.new.iter().map(|it| it.statement.size()).sum(),
             Work::Rows(_) => 0,
         };
-        let full = self.writes.front().is_some_and(|(_, since, _)| {
+        let full = self.writes.front().is_some_and(|(oldest, _)| {
             self.writes.len() >= MAX_WRITES
                 || self.write_bytes + bytes > MAX_WRITE_BYTES
-                || now - *since > MAX_WAIT
+                || write.since.saturating_duration_since(oldest.since) > MAX_WAIT
         });
         if full {
             let error = "too many writes are waiting on this node; nothing was written";
             return Err(ApiError::new(Code::Overloaded, error));
         }
         self.write_bytes += bytes;
-        self.writes.push_back((write, now, bytes));
+        self.writes.push_back((write, bytes));
         Ok(())
+    }
+
+    /// For how long the writer has gone from batch to batch without idling.
+    pub fn behind_for(&mut self, now: Instant) -> Duration {
+        now - *self.behind_since.get_or_insert(now)
     }
 
     /// The next job of the side that has had less time.
     pub fn pop(&mut self) -> Option<Job> {
+        self.pop_if(true)
+    }
+
+    /// Like [`pop`](Self::pop), but gives a long job of replication's only if `long_too`.
+    pub fn pop_if(&mut self, long_too: bool) -> Option<Job> {
+        let is_wanted = |job: &mut Job| long_too || !job.is_long();
         if self.grace().is_some() {
-            return self.replication.pop_front();
+            return self.replication.pop_front_if(is_wanted);
         }
         self.grace = Duration::ZERO;
         if self.replication.is_empty() {
@@ -143,9 +174,9 @@ impl Queue {
             self.client_lead = self.client_lead.max(0.0);
         }
         if self.writes.is_empty() || self.client_lead > 0.0 {
-            return self.replication.pop_front();
+            return self.replication.pop_front_if(is_wanted);
         }
-        let (write, _, bytes) = self.writes.pop_front()?;
+        let (write, bytes) = self.writes.pop_front()?;
         self.write_bytes -= bytes;
         Some(Job::Write(write))
     }
@@ -197,6 +228,7 @@ mod tests {
             work: Work::Statements(vec![sql.into()], Duration::MAX),
             key: None,
             reply: oneshot::channel().0,
+            since: Instant::now(),
         }
     }
 

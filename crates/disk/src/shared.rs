@@ -77,7 +77,7 @@ impl Shared {
         key: Option<Key>,
     ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        self.queue.lock().push_write(Write { work, key, reply })?;
+        self.queue.lock().push_write(Write { work, key, reply, since: Instant::now() })?;
         self.wake.notify_one();
         Ok(answer)
     }

@@ -128,3 +128,30 @@ fn the_log_is_cut_to_its_bound_and_what_was_cut_is_gone() {
     let host = Host::open(dir.path(), options);
     assert_eq!((host.rows(), host.opened.member), (100, member));
 }
+
+#[test]
+fn a_write_that_has_run_is_acknowledged_without_waiting_for_a_peer_s_long_transaction() {
+    let (a_dir, b_dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let a = Host::found(a_dir.path(), Options::default());
+    let b = Host::open(b_dir.path(), Options::default());
+    a.author(Control::Join { member: b.opened.member, card: card("b") });
+    b.opened.run.apply(everything(&a));
+    b.start_origin();
+    let long = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 20000) \
+                INSERT OR REPLACE INTO t SELECT k, random() FROM n";
+    let token = (0..20).map(|_| a.write(long).unwrap().token).last().unwrap();
+    b.opened.run.apply(everything(&a));
+    let mut writes = 0;
+    while !b.disk.holds(token) {
+        writes += 1;
+        b.write(&format!("INSERT INTO t VALUES (-{writes}, 0)")).unwrap();
+    }
+    // Within a commit, no long transaction follows a client's.
+    let mut is_last = false;
+    while !is_last {
+        let txns = b.expect(|it| if let Event::Committed(txns) = it { Some(txns) } else { None });
+        let mut from_write = txns.iter().skip_while(|txn| txn.id().origin != b.opened.origin);
+        assert!(from_write.all(|txn| txn.rows().len() < 1000));
+        is_last = txns.iter().any(|txn| txn.stamp() == token);
+    }
+}

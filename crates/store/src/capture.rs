@@ -3,11 +3,11 @@
 //! Temporary triggers pass each changed row to one SQL function. They cannot tell which columns an
 //! update assigned, so that comes from the statement's [`Facts`].
 
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
 use meshrow_schema::{Affinity, quote};

@@ -3,7 +3,6 @@
 mod pages;
 mod script;
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{Effect, RowVersions, TableId, Value};
@@ -103,7 +103,7 @@ impl Database {
             sandbox: Sandbox::install(&mut conn, true)?,
             capture: Capture::install(&mut conn)?,
             replica: Replica::new(Versions::open(&conn)?),
-            statements: HashMap::new(),
+            statements: HashMap::default(),
             checkpointer,
             conn,
             catalog: Arc::default(),

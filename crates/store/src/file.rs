@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
+use rusqlite::{Connection, OpenFlags, OptionalExtension};
 
 use crate::{Error, Result, durable, versions, vfs};
 
@@ -24,14 +24,6 @@ const SMALL_CACHE: &str = "PRAGMA cache_size = -512; PRAGMA threads = 0";
 pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) const PUT_META: &str = "INSERT OR REPLACE INTO _meshrow_meta VALUES (?, ?)";
-
-/// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
-#[allow(unsafe_code)]
-pub fn configure() {
-    // Counting allocations takes a lock that all threads share.
-    // SAFETY: the option takes one `int`, and changes nothing but that count.
-    unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
-}
 
 /// Opens the writer's connection, and creates the file if there is none.
 pub(crate) fn open(path: &Path) -> Result<Connection> {

@@ -1,10 +1,10 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::{HashMap, HashMapExt};
 use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
 use meshrow_schema::RESERVED_PREFIX;

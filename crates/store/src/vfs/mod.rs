@@ -160,10 +160,21 @@ unsafe extern "C" fn fetch(
     // pointer makes it call `read` instead.
     unsafe {
         let bytes = state(file).mapped.bytes(at as usize, len as usize + OVERREAD);
-        *out =
-            bytes.ok().flatten().map_or(ptr::null_mut(), |bytes| bytes.as_ptr().cast_mut().cast());
+        let bytes = bytes.ok().flatten().inspect(|bytes| prefetch(&bytes[..len as usize]));
+        *out = bytes.map_or(ptr::null_mut(), |bytes| bytes.as_ptr().cast_mut().cast());
     }
     SQLITE_OK
+}
+
+/// A search of a page would otherwise wait for memory at each of its steps in turn.
+fn prefetch(page: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in page.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a hint changes nothing, and every x86-64 processor takes it.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+    let _ = page;
 }
 
 extern "C" fn unfetch(_: *mut sqlite3_file, _: i64, _: *mut c_void) -> c_int {

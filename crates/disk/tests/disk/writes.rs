@@ -139,7 +139,7 @@ fn a_write_that_has_run_is_acknowledged_without_waiting_for_a_peer_s_long_transa
     b.start_origin();
     let long = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 20000) \
                 INSERT OR REPLACE INTO t SELECT k, random() FROM n";
-    let token = (0..20).map(|_| a.write(long).unwrap().token).last().unwrap();
+    let token = (0..20).map(|_| a.write(long).unwrap().token).max().unwrap();
     b.opened.run.apply(everything(&a));
     let mut writes = 0;
     while !b.disk.holds(token) {

@@ -104,6 +104,12 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
     let saved = SavedLedger { log_id: log.id(), ..SavedLedger::default() };
     let bookmarks = bookmarks.unwrap_or(Bookmarks { applied: 0, saved });
     if bookmarks.saved.log_id != log.id() {
+        let was_empty = log.end() == 0 && Identity::load(dir)?.is_some_and(|it| !it.has_fleet());
+        if was_empty && bookmarks.applied == bookmarks.saved.position {
+            // An empty node stopped just as its first snapshot was committed.
+            Bookmarks::claim(&mut db, &log, &bookmarks.saved.ledger)?;
+            return Ok((Replica::tie(db, log, bookmarks.saved.ledger)?, None));
+        }
         return Err(Error::Damaged("data.db and the log come from different directories".into()));
     }
     if bookmarks.applied > log.end() {

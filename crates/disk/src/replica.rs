@@ -7,11 +7,11 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
-use meshrow_store::Database;
+use meshrow_store::{Database, Graft};
 use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, replies};
 
 const APPLIED: &str = "applied";
 const LEDGER: &str = "ledger";
@@ -52,6 +52,15 @@ impl Bookmarks {
         let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
         db.put_meta(LEDGER, &postcard::to_stdvec(&saved)?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&log.end())?)?)
+    }
+
+    /// Makes a donor's file, which holds exactly `ledger`, this node's own for good.
+    pub fn claim(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
+        db.begin()?;
+        replies::forget_all(db.connection())?;
+        Self::write(db, log, ledger)?;
+        db.commit()?;
+        Ok(db.make_durable()?)
     }
 }
 
@@ -175,6 +184,18 @@ impl Replica {
         recent: &[Txn],
     ) -> Result<(), Error> {
         self.db.replace_with(staged)?;
+        self.carry_on(ledger, recent)
+    }
+
+    /// Does the same for a node that has never held anything. Until its second commit the file
+    /// names the donor's log, which recovery puts right.
+    pub fn adopt(&mut self, graft: Graft, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
+        self.db.commit_graft(graft)?;
+        Bookmarks::claim(&mut self.db, &self.log, &ledger)?;
+        self.carry_on(ledger, recent)
+    }
+
+    fn carry_on(&mut self, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
         (self.ledger, self.applied, self.saved) = (ledger, self.log.end(), self.log.end());
         for txn in recent.iter().filter(|txn| self.ledger.contains(txn.id())) {
             if self.log.reader().last_version(txn.id().origin) < Some(txn.id().version) {

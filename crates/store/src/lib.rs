@@ -35,11 +35,11 @@ mod table;
 mod versions;
 mod vfs;
 
-pub use copy::{copy_to_file, for_each_remembered};
+pub use copy::{WriteBehind, copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use describe::{Describer, Description};
 pub use digest::digest;
-pub use durable::{Still, repair};
+pub use durable::{Graft, Still, repair};
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
 pub use file::read_meta;

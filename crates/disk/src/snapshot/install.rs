@@ -170,14 +170,19 @@ fn go_live(
         Ok(ledger) => ledger,
         Err(error) => return Ok(Err(error)),
     };
-    replica.install(&staged.db, ledger.clone(), recent)?;
-    Identity::save(writer.dir, writer.member, replica)?;
-    writer.shared.stats.lock().snapshots_installed += 1;
-    writer.publish_state();
-    writer.shared.emit(writer.origin, Event::Installed(Box::new(ledger)));
+    replica.install(&staged.db, ledger, recent)?;
+    announce(writer)?;
     // Freeing a large file's pages takes a while, and the writer has better things to do.
     std::thread::spawn(move || drop(staged));
     Ok(Ok(()))
+}
+
+pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
+    Identity::save(writer.dir, writer.member, &mut writer.replica)?;
+    writer.shared.stats.lock().snapshots_installed += 1;
+    writer.publish_state();
+    writer.shared.emit(writer.origin, Event::Installed(Box::new(writer.replica.ledger.clone())));
+    Ok(())
 }
 
 /// Takes the donor's state as it is, and ends the run. The node is an outcast, so it answers

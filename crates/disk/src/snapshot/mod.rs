@@ -1,5 +1,6 @@
 //! The thread that carries out what [`meshrow_core::transfer`] decides.
 
+mod adopt;
 mod difference;
 mod install;
 mod make;
@@ -27,7 +28,7 @@ use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 use self::install::Awaited;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
-use self::receive::{Received, Receiving};
+use self::receive::{Pages, Received, Receiving};
 use self::shelf::Shelf;
 pub(crate) use self::shelf::check_room;
 use crate::{Directory, Error, Run, random_id, stranded};
@@ -278,10 +279,11 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (context, id, donor) = (self.context, manifest.id, manifest.ledger.clone());
         let image = self.add_image(id)?;
         self.phases.offered = Instant::now();
-        let own_db_bytes = context.run.shared.stats.lock().db_bytes;
+        let graft = if self.outcast { None } else { adopt::begin(context)? };
+        let merges = !self.outcast && graft.is_none();
         memory::give_back();
-        self.receiving = Some(Receiving::new(context.dir, manifest, own_db_bytes)?);
-        if !self.outcast {
+        self.receiving = Some(Receiving::new(context.dir, manifest, graft)?);
+        if merges {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
             self.spawn("snapshot-merge", move || {
@@ -314,9 +316,18 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             return;
         }
         let Some(receiving) = self.receiving.take() else { return };
-        let (context, donor, image) = (self.context, receiving.donor().clone(), receiving.finish());
+        let (context, donor) = (self.context, receiving.donor().clone());
         self.installing = Some(id);
         self.phases.whole = Instant::now();
+        let image = match receiving.finish() {
+            (Pages::Staged(staged, _), recent) => Received { staged, recent },
+            (Pages::Grafted(graft), recent) => {
+                return self.spawn("snapshot-merge", move || {
+                    let outcome = adopt::finish(context, donor, *graft, recent);
+                    context.run.tell_snapshots(Input::Merged(id, outcome));
+                });
+            }
+        };
         match self.merge.take() {
             // A merge that has failed says so itself.
             Some(merge) => drop(merge.send(image)),

@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
+use meshrow_store::Graft;
 
 use super::ScratchFile;
 use super::shelf::{self, Unpacker};
@@ -17,10 +18,15 @@ const MAX_TAIL: u64 = 32 << 20;
 
 pub struct Receiving {
     manifest: Manifest,
-    staged: ScratchFile,
-    file: File,
+    pages: Pages,
     tail: Vec<u8>,
     unpacker: Unpacker,
+}
+
+/// Where the SQLite file's pages go.
+pub enum Pages {
+    Staged(ScratchFile, File),
+    Grafted(Box<Graft>),
 }
 
 /// A whole image.
@@ -30,17 +36,26 @@ pub struct Received {
 }
 
 impl Receiving {
-    pub fn new(dir: &Directory, manifest: Manifest, own_db_bytes: u64) -> io::Result<Self> {
+    pub fn new(dir: &Directory, manifest: Manifest, graft: Option<Graft>) -> io::Result<Self> {
         if manifest.total_bytes - manifest.db_bytes > MAX_TAIL {
             return Err(io::Error::other("the donor described its image wrongly"));
         }
-        // The chunks, the staged file, its pages in the WAL, and the growth of the live file.
-        let size = manifest.db_bytes;
-        let room = size.saturating_mul(5) / 2;
-        shelf::check_room(&dir.scratch(), room.saturating_add(size.saturating_sub(own_db_bytes)))?;
-        let staged = ScratchFile::new(dir)?;
-        let file = File::create(staged.path())?;
-        Ok(Self { manifest, staged, file, tail: Vec::new(), unpacker: Unpacker::new()? })
+        // The chunks and the growth of the live file, and else a staged file and its pages in the WAL.
+        let (size, halves) = (manifest.db_bytes, if graft.is_some() { 1 } else { 5 });
+        let growth = size.saturating_sub(dir.db_path().metadata()?.len());
+        shelf::check_room(
+            &dir.scratch(),
+            (size / 2).saturating_mul(halves).saturating_add(growth),
+        )?;
+        let pages = match graft {
+            Some(graft) => Pages::Grafted(Box::new(graft)),
+            None => {
+                let staged = ScratchFile::new(dir)?;
+                let file = File::create(staged.path())?;
+                Pages::Staged(staged, file)
+            }
+        };
+        Ok(Self { manifest, pages, tail: Vec::new(), unpacker: Unpacker::new()? })
     }
 
     /// Takes the next chunk, and says whether it passed its check.
@@ -53,7 +68,10 @@ impl Receiving {
             return Ok(false);
         };
         let (pages, tail) = plain.split_at(db_bytes.saturating_sub(start).min(len) as usize);
-        self.file.write_all(pages)?;
+        match &mut self.pages {
+            Pages::Staged(_, file) => file.write_all(pages)?,
+            Pages::Grafted(graft) => graft.push(pages)?,
+        }
         self.tail.extend_from_slice(tail);
         Ok(true)
     }
@@ -62,13 +80,13 @@ impl Receiving {
         &self.manifest.ledger
     }
 
-    pub fn finish(self) -> Received {
+    /// Also gives the donor's latest transactions.
+    pub fn finish(self) -> (Pages, Vec<Txn>) {
         let mut tail = Bytes::from(self.tail);
         let next = || {
             let len = tail.try_get_u32_le().ok()? as usize;
             Txn::decode((len <= tail.len()).then(|| tail.split_to(len))?).ok()
         };
-        let recent = std::iter::from_fn(next).collect();
-        Received { staged: self.staged, recent }
+        (self.pages, std::iter::from_fn(next).collect())
     }
 }

@@ -65,6 +65,10 @@ impl Keeper {
             [&main, &wal].into_iter().for_each(Mapped::forget_sync_failure);
             settle(&folder, &main, Some(&wal))?;
         }
+        if main.file().metadata()?.len() > u64::from(pages) * u64::from(page_size) {
+            // Patches may come to build on what an unfinished graft left there.
+            main.sync()?;
+        }
         folder.create(&beside(path, "-wal"))?;
         let mut keeper = Self {
             journal: Journal::create(&folder)?,
@@ -217,29 +221,14 @@ impl Keeper {
 }
 
 /// Writes the file's dirty pages a few at a time, so that the node's log never syncs behind many.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
 fn trickle(main: &Mapped, hurry: &AtomicBool) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
-    const STEP: i64 = 1 << 20;
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    let steps = (0..main.file().metadata()?.len() as i64).step_by(STEP as usize);
-    for offset in steps.take_while(|_| !hurry.load(Ordering::Relaxed)) {
-        // SAFETY: the call takes no pointers, and the descriptor is open.
-        if unsafe { libc::sync_file_range(main.file().as_raw_fd(), offset, STEP, flags) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
+    const STEP: u64 = 1 << 20;
+    let steps = (0..main.file().metadata()?.len()).step_by(STEP as usize);
+    let mut steps = steps.take_while(|_| !hurry.load(Ordering::Relaxed));
+    steps.try_for_each(|offset| crate::copy::write_out(main.file(), offset, STEP, true))
 }
 
-#[cfg(not(target_os = "linux"))]
-fn trickle(_: &Mapped, _: &AtomicBool) -> io::Result<()> {
-    Ok(())
-}
-
-fn pin(conn: &Connection) -> Result<()> {
+pub(super) fn pin(conn: &Connection) -> Result<()> {
     Ok(conn.execute_batch("BEGIN; PRAGMA schema_version")?)
 }
 

@@ -10,6 +10,7 @@
 //! beside a busy writer never gets that far. So the thread makes passes that each leave less, and
 //! the writer copies the last few pages itself.
 
+mod graft;
 mod journal;
 mod keeper;
 mod patch;
@@ -27,6 +28,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+pub use self::graft::Graft;
 use self::keeper::Keeper;
 pub use self::repair::repair;
 pub use self::still::Still;

@@ -1,6 +1,7 @@
 //! Reads SQLite's write-ahead log, whose format is described at <https://sqlite.org/fileformat.html>.
 
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::mapped::Mapped;
@@ -81,6 +82,24 @@ impl<'a> Wal<'a> {
         }
         pages.truncate(committed);
         Ok((pages, len))
+    }
+
+    /// Writes a commit of a database's first pages after `frames` frames, of which there must be
+    /// some. `len` is the database's length in pages.
+    pub fn append_commit(&self, frames: u32, pages: &[u8], len: u32) -> io::Result<()> {
+        let last = self.frame(frames.wrapping_sub(1))?.ok_or(io::ErrorKind::NotFound)?;
+        let (mut sum, mut out) = ([16, 20].map(|at| word(last.header, at)), Vec::new());
+        for (page, bytes) in (1u32..).zip(pages.chunks(self.page_size)) {
+            let commits = if page as usize * self.page_size == pages.len() { len } else { 0 };
+            let start = [page, commits].map(u32::to_be_bytes);
+            sum = self.checksum(self.checksum(sum, start.as_flattened()), bytes);
+            out.extend_from_slice(start.as_flattened());
+            out.extend_from_slice(&self.header[16..24]);
+            out.extend_from_slice(sum.map(u32::to_be_bytes).as_flattened());
+            out.extend_from_slice(bytes);
+        }
+        let end = HEADER + frames as usize * (FRAME_HEADER + self.page_size);
+        self.file.file().write_all_at(&out, end as u64)
     }
 
     fn checksum(&self, [mut a, mut b]: [u32; 2], bytes: &[u8]) -> [u32; 2] {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use fastrand::Rng;
-use meshrow_store::Still;
+use meshrow_store::{Database, Still};
 use rusqlite::Connection;
 
 use crate::node::{Node, fleet, rows, seeds};
@@ -81,4 +81,65 @@ fn a_still_outlasts_a_snapshot_that_shrinks_the_file_but_not_its_closing() {
     assert!(rows_in(&pages(&still)) == expected);
     node.reopen();
     assert!(still.read(0, &mut [0; 2048]).is_err());
+}
+
+/// An empty store, a program that has its file open, and the pages of a full one.
+fn before_graft(rng: &mut Rng) -> (Node, Connection, Node, Vec<u8>) {
+    let ([empty], [mut donor]) = (fleet("CREATE TABLE t (other PRIMARY KEY)"), fleet(T));
+    (1..30).for_each(|time| churn(&mut donor, rng, time));
+    let (program, image) = (Connection::open(empty.path()).unwrap(), pages(&still_of(&donor)));
+    assert!(checked_rows(&program).is_empty());
+    (empty, program, donor, image)
+}
+
+/// The rows that a copy of the node's files has when it is opened, as after a crash.
+fn rows_after_crash(node: &Node) -> Vec<String> {
+    let (dir, from) = (tempfile::tempdir().unwrap(), node.path().with_file_name("."));
+    // Another process, since closing the file in this one would drop SQLite's locks.
+    let copied = std::process::Command::new("cp").arg("-R").arg(from).arg(dir.path()).status();
+    assert!(copied.unwrap().success());
+    checked_rows(Database::open(&dir.path().join("data.db")).unwrap().connection())
+}
+
+#[test]
+fn a_graft_shows_to_readers_and_after_a_crash_only_once_it_is_committed() {
+    let rng = &mut Rng::with_seed(1);
+    let (mut node, program, donor, image) = before_graft(rng);
+    let mut graft = node.db.begin_graft().unwrap();
+    for part in image.chunks(1_000_001) {
+        graft.push(part).unwrap();
+        program.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").unwrap();
+        assert!(checked_rows(&program).is_empty());
+    }
+    assert!(rows_after_crash(&node).is_empty());
+
+    let earlier = Connection::open(node.path()).unwrap();
+    earlier.execute_batch("BEGIN; SELECT * FROM t").unwrap();
+    node.db.check_graft(&graft).unwrap();
+    node.db.commit_graft(graft).unwrap();
+    assert!(checked_rows(&earlier).is_empty());
+    drop(earlier);
+    let expected = donor.rows("t");
+    assert!(checked_rows(&program) == expected && rows_after_crash(&node) == expected);
+
+    (100..160).for_each(|time| churn(&mut node, rng, time));
+    let expected = node.rows("t");
+    node.reopen();
+    assert!(checked_rows(&program) == expected && node.rows("t") == expected);
+}
+
+#[test]
+fn a_graft_is_refused_after_a_write_or_for_another_format_and_gives_its_room_back() {
+    let (mut node, program, _donor, mut image) = before_graft(&mut Rng::with_seed(2));
+    let mut refusal = |image: &[u8], write: &[&str]| {
+        let mut graft = node.db.begin_graft().unwrap();
+        graft.push(image).unwrap();
+        write.iter().for_each(|sql| drop(node.write(1, &[sql])));
+        node.db.check_graft(&graft).unwrap_err().to_string()
+    };
+    assert!(refusal(&image, &["INSERT INTO t VALUES (1)"]).contains("was written to"));
+    image[63] += 1;
+    assert!(refusal(&image, &[]).contains("another format"));
+    assert_eq!(checked_rows(&program).len(), 1);
+    assert!(node.path().metadata().unwrap().len() < image.len() as u64 / 10);
 }

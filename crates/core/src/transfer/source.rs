@@ -1,22 +1,28 @@
 //! Feeding one image to other nodes: admission, windows and pacing.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use super::{Ask, Budget, ImageId, Manifest, Message, Output, Outputs};
 use crate::ids::{MILLI, Micros, SECOND};
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
+/// ...or this many abroad, unless they resume. They share a budget, and all whom they feed go at
+/// their pace.
+const MAX_FAR_CLIENTS: usize = 2;
 const CLIENT_SILENCE: Micros = 4 * SECOND;
 /// An image is deleted once nobody has used it for this long.
 const IDLE_LIFE: Micros = 10 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
-/// A client may have this much unconfirmed, plus what it confirmed in about the last
-/// `WINDOW_SPAN`. So a slow link holds little in its queue, and a long one is still filled.
-const FIRST_WINDOW: u64 = 1 << 20;
+/// A client may have this much unconfirmed, plus what it confirmed in about the last few round
+/// trips. So a long link is filled, and on one that is slower than the budget, live changes find
+/// only a short queue.
+const FIRST_WINDOW: u64 = 512 << 10;
 const MAX_WINDOW: u64 = 12 << 20;
-const WINDOW_SPAN: Micros = 600 * MILLI;
+const WINDOW_TRIPS: u64 = 3;
+const WINDOW_SPAN: RangeInclusive<Micros> = 5 * MILLI..=800 * MILLI;
 /// How far a late tick may catch up with the budget.
 const BURST: Micros = 3 * MILLI;
 const CHECK: Micros = SECOND;
@@ -57,6 +63,20 @@ struct Client {
     sending: Option<(usize, usize)>,
     /// A fading sum of the bytes that it confirmed.
     lately: u64,
+    /// A chunk that is being timed and when it was sent, and the least time that any has taken.
+    timed: Option<(usize, Micros)>,
+    round_trip: Micros,
+}
+
+impl Client {
+    fn on_confirmed(&mut self, now: Micros, have: usize, gained: u64) {
+        if let Some((_, sent_at)) = self.timed.take_if(|(index, _)| *index < have) {
+            self.round_trip = self.round_trip.min(now - sent_at);
+        }
+        let span = (self.round_trip * WINDOW_TRIPS).clamp(*WINDOW_SPAN.start(), *WINDOW_SPAN.end());
+        self.lately = self.lately * span.saturating_sub(now - self.heard_at) / span + gained;
+        self.heard_at = now;
+    }
 }
 
 pub struct Source {
@@ -134,8 +154,10 @@ impl Source {
         // placed than this node.
         let holders = self.clients.iter().chain(self.finished.iter().filter(|_| ask.far));
         let (near, far): (Vec<_>, Vec<_>) = holders.partition(|client| client.region == ask.region);
-        let busy = !near.is_empty() || (ask.far && self.clients.iter().any(|client| client.far));
-        if self.clients.len() >= MAX_CLIENTS || (busy && !ask.insist) {
+        let abroad = self.clients.iter().filter(|client| client.far && ask.far).count();
+        let busy = !near.is_empty() || abroad > 0;
+        let full = abroad >= MAX_FAR_CLIENTS && ask.resume.is_none();
+        if self.clients.len() >= MAX_CLIENTS || full || (busy && !ask.insist) {
             let list = |clients: Vec<&Client>| clients.iter().take(8).map(|c| c.address).collect();
             return Message::Elsewhere { near: list(near), far: list(far) };
         }
@@ -147,6 +169,8 @@ impl Source {
             heard_at: now,
             sending: None,
             lately: 0,
+            timed: None,
+            round_trip: SECOND,
         });
         self.offer()
     }
@@ -168,11 +192,9 @@ impl Source {
         }
         let (have, client) = (have.min(self.stored()) as usize, &mut self.clients[at]);
         let (confirmed, sent) = client.sending.unwrap_or((have, have));
-        let fading = WINDOW_SPAN.saturating_sub(now - client.heard_at);
         let gained = self.offsets[have].saturating_sub(self.offsets[confirmed]);
-        client.lately = client.lately * fading / WINDOW_SPAN + gained;
+        client.on_confirmed(now, have, gained);
         client.sending = Some((have, if rewind { have } else { sent.max(have) }));
-        client.heard_at = now;
         (rewind || gained == 0).then_some(Message::Wait)
     }
 
@@ -203,6 +225,7 @@ impl Source {
             let (to, image) = (client.address, self.id);
             out.push_back(Output::SendChunk { to, image, index: index as u64 });
             client.sending = client.sending.map(|(confirmed, _)| (confirmed, index + 1));
+            client.timed.get_or_insert((index, now));
             self.clients.push(client);
         }
     }

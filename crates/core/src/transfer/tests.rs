@@ -49,6 +49,8 @@ struct Net {
     loss: f64,
     mangling: f64,
     made: usize,
+    /// Whether the nodes have yet to hear of the other empty ones.
+    strangers: bool,
     /// Each chunk that was sent: from whom, to whom and when.
     sent: Vec<(usize, usize, Micros)>,
 }
@@ -86,6 +88,7 @@ impl Net {
             loss: 0.0,
             mangling: 0.0,
             made: 0,
+            strangers: false,
             sent: Vec::new(),
         };
         for node in donors..regions.len() {
@@ -123,16 +126,24 @@ impl Net {
         }
     }
 
-    fn happen(&mut self, at: usize, happening: Happening) {
+    fn surroundings(&self, at: usize) -> (Vec<SocketAddr>, Site) {
         let near = |node: &usize| *node != at && !self.is_far(at, *node);
-        let neighbours = (0..self.nodes.len()).filter(near).map(address).collect();
+        let known = if self.strangers { self.donors } else { self.nodes.len() };
+        let neighbours = (0..known).filter(near).map(address).collect();
         let mut donors: Vec<_> = (0..self.donors).collect();
         donors.sort_by_key(|donor| (!near(donor), (donor + at) % self.donors));
-        let (now, Node { transfer, held, region, tick_at, .. }) = (self.now, &mut self.nodes[at]);
+        let site =
+            Site { address: address(at), region: self.nodes[at].region.to_string(), neighbours };
+        (donors.into_iter().map(address).collect(), site)
+    }
+
+    fn happen(&mut self, at: usize, happening: Happening) {
+        let start = matches!(happening, Happening::Start).then(|| self.surroundings(at));
+        let (now, Node { transfer, held, tick_at, .. }) = (self.now, &mut self.nodes[at]);
         match happening {
             Happening::Start => {
-                let site = Site { address: address(at), region: region.to_string(), neighbours };
-                transfer.start(now, donors.into_iter().map(address).collect(), site, false, held);
+                let (donors, site) = start.unwrap();
+                transfer.start(now, donors, site, false, held);
             }
             Happening::Message(from, message) => {
                 transfer.on_message(now, address(from), message, held);
@@ -218,6 +229,18 @@ fn fifty_nodes_in_four_regions_need_one_image_and_one_wan_copy_each_region() {
         assert_eq!(net.made, 1);
         assert!((3.0..3.1).contains(&net.copies(|from, to| net.is_far(from, to))), "seed {seed}");
         assert!(net.copies(|from, _| from == 0) < 2.1, "the donor sent more than two copies");
+    }
+}
+
+#[test]
+fn hundreds_of_strangers_in_sixty_regions_join_a_few_donors_together() {
+    for (donors, spread) in [(6, SECOND), (3, 20 * SECOND)] {
+        let regions: Vec<_> = (0..900).map(|node| node % 60).collect();
+        let mut net = Net::new(&regions, donors, spread, 1);
+        net.strangers = true;
+        let took = net.finish();
+        assert!(took < spread + 30 * SECOND, "{donors} donors took {took}");
+        assert_eq!(net.made, donors);
     }
 }
 

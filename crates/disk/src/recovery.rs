@@ -104,7 +104,8 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
     let saved = SavedLedger { log_id: log.id(), ..SavedLedger::default() };
     let bookmarks = bookmarks.unwrap_or(Bookmarks { applied: 0, saved });
     if bookmarks.saved.log_id != log.id() {
-        let was_empty = log.end() == 0 && Identity::load(dir)?.is_some_and(|it| !it.has_fleet());
+        let was_empty = log.reader().intact().next().is_none()
+            && Identity::load(dir)?.is_some_and(|it| !it.has_fleet());
         if was_empty && bookmarks.applied == bookmarks.saved.position {
             // An empty node stopped just as its first snapshot was committed.
             Bookmarks::claim(&mut db, &log, &bookmarks.saved.ledger)?;

@@ -39,7 +39,7 @@ pub use copy::{WriteBehind, copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use describe::{Describer, Description};
 pub use digest::digest;
-pub use durable::{Graft, Still, repair};
+pub use durable::{Exposure, Graft, Still, repair};
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
 pub use file::read_meta;

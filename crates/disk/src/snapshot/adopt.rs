@@ -11,8 +11,7 @@ use crate::Error;
 pub fn begin(context: &Context) -> Result<Option<Graft>, Error> {
     context.run.on_writer(|writer| {
         let replica = &mut writer.replica;
-        let is_empty = replica.ledger.is_empty() && replica.log.end() == 0;
-        Ok(is_empty.then(|| replica.db.begin_graft()).transpose()?)
+        Ok(replica.ledger.is_empty().then(|| replica.db.begin_graft()).transpose()?)
     })
 }
 

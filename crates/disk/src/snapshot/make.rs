@@ -100,7 +100,7 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
         writer.replica.save_ledger()?;
         Ok((writer.replica.db.still(&scratch), writer.replica.ledger.clone()))
     })?;
-    let (pages, mut tail) = (pages?, Vec::new());
+    let (pages, mut tail) = (pages?.finish()?, Vec::new());
     for txn in recent_log(context.log, &ledger) {
         tail.extend_from_slice(&(txn.len() as u32).to_le_bytes());
         tail.extend_from_slice(&txn);

@@ -146,3 +146,14 @@ fn a_new_fleet_can_be_founded_from_a_copy_or_from_a_running_nodes_sqlite_file() 
     let refusal = Directory::lock(empty.path()).unwrap().found_from_existing(card("b"), 1);
     assert!(matches!(refusal, Err(Error::NoData(_))));
 }
+
+#[test]
+fn an_empty_node_that_stopped_as_its_first_snapshot_was_committed_keeps_it() {
+    let ((donor, ..), dir) = (directory_and_backup(), tempdir().unwrap());
+    let member = Host::open(dir.path(), Options::default()).opened.member;
+    fs::copy(donor.path().join("data.db"), dir.path().join("data.db")).unwrap();
+    for _ in 0..2 {
+        let host = Host::open(dir.path(), Options::default());
+        assert_eq!((host.opened.member, &host.opened.warning, host.rows()), (member, &None, 2));
+    }
+}

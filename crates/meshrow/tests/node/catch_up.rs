@@ -48,6 +48,43 @@ fn an_empty_node_joins_a_fleet_that_has_sealed_its_history() {
 }
 
 #[test]
+fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
+    let fleet = TestFleet::up(2, 1);
+    write_much(&fleet.n(0), 0, 28);
+    fleet.converge();
+    await_seal(&fleet.n(0));
+    let (receiver, wal) = (fleet.n(1), db_path(&fleet, "n1").with_extension("db-wal"));
+    fleet.wipe("n1").unwrap();
+    assert_eq!(receiver.count(), 2800);
+    assert!(wal.metadata().unwrap().len() < 5 << 20, "the pages went through the WAL");
+
+    fleet.kill("n1").unwrap();
+    std::fs::remove_dir_all(fleet.node("n1").unwrap().dir).unwrap();
+    for wait in (0..).map(|round| Duration::from_millis(round * round * 20)) {
+        fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();
+        eventually("it fetches", || {
+            let health = receiver.get("/v1/health");
+            health.status == 200 || health.body.contains("a snapshot")
+        });
+        std::thread::sleep(wait);
+        fleet.kill("n1").unwrap();
+        let file = Connection::open(db_path(&fleet, "n1")).unwrap();
+        let check = file.query_row("PRAGMA integrity_check", [], |row| row.get(0));
+        assert_eq!(check, Ok("ok".to_owned()));
+        if file.table_exists(None, "items").unwrap() {
+            assert_eq!(
+                file.query_row("SELECT count(*) FROM items", [], |row| row.get(0)),
+                Ok(2800)
+            );
+            break;
+        }
+    }
+    fleet.start("n1").unwrap();
+    fleet.converge();
+    assert!(!fleet.node("n1").unwrap().dir.join("set-aside").exists());
+}
+
+#[test]
 fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
     let fleet = TestFleet::up(3, 1);
     let (major, minor) = (fleet.n(0), fleet.n(2));

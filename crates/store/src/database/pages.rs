@@ -1,15 +1,14 @@
 //! The file as a run of pages, for snapshots.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use super::Database;
 use crate::durable::Checkpointer;
-use crate::{Commit, Error, Graft, Result, Still};
+use crate::{Commit, Error, Exposure, Graft, Result};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
-    pub fn still(&self, scratch: &Path) -> Result<Arc<Still>> {
+    pub fn still(&self, scratch: &Path) -> Result<Exposure> {
         self.live()?.stills.take(&self.conn, &self.path, scratch)
     }
 

@@ -11,9 +11,9 @@ use std::{io, ptr};
 
 use rusqlite::{Connection, Transaction, TransactionBehavior, ffi};
 
-use super::keeper::{committed_frames, pin};
+use super::hold::{Hold, wal_changed};
+use super::keeper::committed_frames;
 use super::repair::WAL_INDEX_HEADER;
-use super::wal::{Wal, beside};
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
 use crate::{Error, Result, file};
@@ -29,12 +29,7 @@ const WAL_INDEX_REGION: i32 = 32 << 10;
 
 pub struct Graft {
     main: Mapped,
-    wal: Mapped,
-    /// A checkpoint that reaches the log's end cuts the file to the database's length. This read
-    /// keeps any from getting there.
-    _pin: Connection,
-    frames: u32,
-    page_size: usize,
+    hold: Hold,
     /// The new pages whose places the old ones take up.
     head: Vec<u8>,
     head_len: usize,
@@ -47,20 +42,12 @@ pub struct Graft {
 impl Graft {
     /// Call it on the writer's thread, between transactions.
     pub(crate) fn begin(writer: &Connection, path: &Path) -> Result<Self> {
-        let number = |pragma| writer.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
-        let held = file::connect_unsynced(path)?;
-        pin(&held)?;
-        // A commit that changes nothing, so that the log ends after the read.
-        writer.pragma_update(None, "application_id", number("application_id")?)?;
-        let (main, page_size) = (Mapped::open(path)?, number("page_size")? as usize);
-        let head_len = number("page_count")? as usize * page_size;
+        let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
+        let head_len = hold.pages as usize * hold.page_size;
         Ok(Self {
             found_len: Some(main.file().metadata()?.len().max(head_len as u64)),
             main,
-            wal: Mapped::open(&beside(path, "-wal"))?,
-            _pin: held,
-            frames: committed_frames(writer)?,
-            page_size,
+            hold,
             head: Vec::new(),
             head_len,
             len: 0,
@@ -94,25 +81,16 @@ impl Graft {
     /// Why it cannot be committed, if it cannot. Nothing has been harmed.
     pub(crate) fn check(&self, writer: &Connection) -> Result<()> {
         let refuse = |why: &str| Err(Error::Storage(why.into()));
-        if committed_frames(writer)? != self.frames {
+        if committed_frames(writer)? != self.hold.frames {
             return refuse("the file was written to while the snapshot travelled");
         }
-        let first = self.first_page()?;
+        let first = self.hold.latest()?.next().ok_or_else(wal_changed)??.bytes;
         let matches =
             |range: &Range<usize>| self.head.get(range.clone()) == first.get(range.clone());
-        if !MUST_MATCH.iter().all(matches) || !self.len.is_multiple_of(self.page_size as u64) {
+        if !MUST_MATCH.iter().all(matches) || !self.len.is_multiple_of(self.hold.page_size as u64) {
             return refuse("the donor's file has another format or page size");
         }
         Ok(())
-    }
-
-    /// The commit that `begin` made ends with it.
-    fn first_page(&self) -> Result<&[u8]> {
-        Ok(self.wal()?.frame(self.frames.wrapping_sub(1))?.ok_or_else(wal_changed)?.bytes)
-    }
-
-    fn wal(&self) -> Result<Wal<'_>> {
-        Wal::open(&self.wal)?.ok_or_else(wal_changed)
     }
 
     /// Readers see the new state once it is durable.
@@ -123,14 +101,14 @@ impl Graft {
             writer.pragma_query_value(None, "schema_version", |row| row.get::<_, i32>(0))?;
         self.head[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
         // A write by another program would have its frame overwritten.
-        if committed_frames(&file::connect_unsynced(path)?)? != self.frames {
+        if committed_frames(&file::connect_unsynced(path)?)? != self.hold.frames {
             return Err(wal_changed());
         }
         // From here on a crash may find the commit, so the pages must stay.
         self.found_len = None;
-        let pages = (self.len / self.page_size as u64) as u32;
-        self.wal()?.append_commit(self.frames, &self.head, pages)?;
-        self.wal.sync()?;
+        let pages = (self.len / self.hold.page_size as u64) as u32;
+        self.hold.wal()?.append_commit(self.hold.frames, &self.head, pages)?;
+        self.hold.file.sync()?;
         spoil_index(writer)?;
         Ok(lock.rollback()?)
     }
@@ -155,10 +133,6 @@ fn spoil_index(writer: &Connection) -> Result<()> {
         index.cast::<[u8; WAL_INDEX_HEADER]>().write_volatile([0; WAL_INDEX_HEADER]);
     }
     Ok(())
-}
-
-fn wal_changed() -> Error {
-    Error::Storage("another program changed the write-ahead log under a snapshot".into())
 }
 
 impl Drop for Graft {

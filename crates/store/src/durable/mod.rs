@@ -11,6 +11,7 @@
 //! the writer copies the last few pages itself.
 
 mod graft;
+mod hold;
 mod journal;
 mod keeper;
 mod patch;
@@ -31,8 +32,8 @@ use rusqlite::Connection;
 pub use self::graft::Graft;
 use self::keeper::Keeper;
 pub use self::repair::repair;
-pub use self::still::Still;
 pub(crate) use self::still::Stills;
+pub use self::still::{Exposure, Still};
 pub(crate) use self::wal::{FRAME_HEADER, beside};
 use crate::mapped::Mapped;
 use crate::{Error, Result};

@@ -14,10 +14,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-use super::keeper::committed_frames;
-use super::wal::{Wal, beside};
+use super::hold::Hold;
+use crate::Result;
 use crate::mapped::Mapped;
-use crate::{Error, Result};
 
 const WRITE_BYTES: usize = 256 << 10;
 
@@ -28,7 +27,7 @@ pub struct Still {
     /// For each page, its place in `aside` from 1, or 0 while the file itself has it.
     places: Box<[AtomicU32]>,
     aside: File,
-    /// The pages in `aside`. One thread adds to them at a time.
+    /// The pages in `aside`.
     count: AtomicU32,
     spoiled: OnceLock<String>,
 }
@@ -56,35 +55,69 @@ impl Still {
         self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
     }
 
-    /// Sets aside the first version that it is given of each page. `None` stands for the file's.
-    fn keep<'a>(&self, pages: impl Iterator<Item = (u32, Option<&'a [u8]>)>) -> io::Result<()> {
-        let (mut buffer, mut waiting) = (Vec::new(), Vec::new());
-        for (page, bytes) in pages {
-            let index = page.wrapping_sub(1) as usize;
-            let Some(place) = self.places.get(index).filter(|it| it.load(SeqCst) == 0) else {
-                continue;
-            };
-            let in_file = || self.main.bytes(index * self.page_size, self.page_size);
-            let bytes = bytes.map_or_else(in_file, |bytes| Ok(Some(bytes)))?;
-            waiting.push(place);
-            buffer.extend_from_slice(bytes.unwrap_or_default());
-            buffer.resize(waiting.len() * self.page_size, 0);
-            if buffer.len() >= WRITE_BYTES {
-                self.append(&mut buffer, &mut waiting)?;
-            }
+    /// Sets aside the file's version of these pages, unless they have one aside.
+    fn keep(&self, pages: impl Iterator<Item = u32>) -> io::Result<()> {
+        let mut lot = Lot::default();
+        for page in pages.filter(|page| self.place(*page).is_some_and(|it| it.load(SeqCst) == 0)) {
+            let bytes = self.main.bytes((page as usize - 1) * self.page_size, self.page_size)?;
+            lot.add(self, page, bytes.unwrap_or_default())?;
         }
-        self.append(&mut buffer, &mut waiting)
+        lot.write(self)
     }
 
-    fn append(&self, buffer: &mut Vec<u8>, waiting: &mut Vec<&AtomicU32>) -> io::Result<()> {
-        self.aside.write_all_at(buffer, self.bytes_aside())?;
-        buffer.clear();
-        for place in waiting.drain(..) {
-            let next = self.count.fetch_add(1, SeqCst) + 1;
-            // A page that came twice keeps its first place.
-            let _ = place.compare_exchange(0, next, SeqCst, SeqCst);
+    fn place(&self, page: u32) -> Option<&AtomicU32> {
+        self.places.get(page.wrapping_sub(1) as usize)
+    }
+}
+
+/// Pages on their way aside.
+#[derive(Default)]
+struct Lot {
+    pages: Vec<u32>,
+    bytes: Vec<u8>,
+    /// Whether they take the place of versions that are aside already.
+    overrides: bool,
+}
+
+impl Lot {
+    fn add(&mut self, still: &Still, page: u32, bytes: &[u8]) -> io::Result<()> {
+        self.pages.push(page);
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.resize(self.pages.len() * still.page_size, 0);
+        if self.bytes.len() >= WRITE_BYTES { self.write(still) } else { Ok(()) }
+    }
+
+    fn write(&mut self, still: &Still) -> io::Result<()> {
+        let first = still.count.fetch_add(self.pages.len() as u32, SeqCst);
+        still.aside.write_all_at(&self.bytes, u64::from(first) * still.page_size as u64)?;
+        self.bytes.clear();
+        for (page, next) in self.pages.drain(..).zip(first + 1..) {
+            let fill = |old| (old == 0 || self.overrides).then_some(next);
+            still.place(page).map(|place| place.fetch_update(SeqCst, SeqCst, fill));
         }
         Ok(())
+    }
+}
+
+/// A still that lacks the pages that were in the write-ahead log. It holds a read open.
+pub struct Exposure {
+    still: Arc<Still>,
+    hold: Hold,
+}
+
+impl Exposure {
+    /// Copies those pages, which is better done off the writer's thread.
+    pub fn finish(self) -> Result<Arc<Still>> {
+        let mut lot = Lot { overrides: true, ..Lot::default() };
+        let mut seen = foldhash::HashSet::default();
+        for frame in self.hold.latest()? {
+            let frame = frame?;
+            if seen.insert(frame.page) {
+                lot.add(&self.still, frame.page, frame.bytes)?;
+            }
+        }
+        lot.write(&self.still)?;
+        Ok(self.still)
     }
 }
 
@@ -107,28 +140,18 @@ pub(crate) struct Stills(Arc<Mutex<Vec<Weak<Still>>>>);
 
 impl Stills {
     /// Call it on the writer's thread, between transactions.
-    pub fn take(&self, writer: &Connection, path: &Path, scratch: &Path) -> Result<Arc<Still>> {
-        let number = |pragma| writer.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
+    pub fn take(&self, writer: &Connection, path: &Path, scratch: &Path) -> Result<Exposure> {
+        let hold = Hold::begin(writer, path)?;
         let still = Arc::new(Still {
             main: Mapped::open(path)?,
-            page_size: number("page_size")? as usize,
-            places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),
+            page_size: hold.page_size,
+            places: (0..hold.pages).map(|_| AtomicU32::new(0)).collect(),
             aside: tempfile::tempfile_in(scratch)?,
             count: AtomicU32::new(0),
             spoiled: OnceLock::new(),
         });
-        let file = Mapped::open(&beside(path, "-wal"))?;
-        if let Some(wal) = Wal::open(&file)? {
-            let missing = || Error::Storage("the write-ahead log changed under a snapshot".into());
-            let (mut seen, mut latest) = (foldhash::HashSet::default(), Vec::new());
-            for number in (0..committed_frames(writer)?).rev() {
-                let frame = wal.frame(number)?.ok_or_else(missing)?;
-                latest.extend(seen.insert(frame.page).then_some((frame.page, Some(frame.bytes))));
-            }
-            still.keep(latest.into_iter())?;
-        }
         self.0.lock().push(Arc::downgrade(&still));
-        Ok(still)
+        Ok(Exposure { still, hold })
     }
 
     /// Call it before a checkpoint may write these pages, or cut the file after `last`.
@@ -136,7 +159,7 @@ impl Stills {
         for still in self.living() {
             let cut = (last..still.places.len() as u32).map(|page| page + 1);
             // A full disk costs the still, and not the checkpoint.
-            if let Err(error) = still.keep(pages.clone().chain(cut).map(|page| (page, None))) {
+            if let Err(error) = still.keep(pages.clone().chain(cut)) {
                 still.spoiled.get_or_init(|| error.to_string());
             }
         }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use fastrand::Rng;
-use meshrow_store::{Database, Still};
+use meshrow_store::{Database, Exposure, Still};
 use rusqlite::Connection;
 
 use crate::node::{Node, fleet, rows, seeds};
@@ -40,7 +40,7 @@ fn rows_in(pages: &[u8]) -> Vec<String> {
 }
 
 fn still_of(node: &Node) -> std::sync::Arc<Still> {
-    node.db.still(node.path().parent().unwrap()).unwrap()
+    node.db.still(node.path().parent().unwrap()).and_then(Exposure::finish).unwrap()
 }
 
 #[test]
@@ -50,19 +50,24 @@ fn a_still_keeps_its_moment_while_the_file_is_rewritten_and_holds_no_read() {
         let mut stills = Vec::new();
         for _ in 0..4 {
             time.by_ref().take(rng.usize(1..40)).for_each(|time| churn(&mut node, rng, time + 1));
-            let still = still_of(&node);
-            stills.push((pages(&still), still, node.rows("t")));
+            let exposure = node.db.still(node.path().parent().unwrap()).unwrap();
+            let expected = node.rows("t");
+            time.by_ref().take(rng.usize(..30)).for_each(|time| churn(&mut node, rng, time + 1));
+            let still = exposure.finish().unwrap();
+            stills.push((pages(&still), still, expected));
         }
         std::thread::scope(|scope| {
             let (first, still, _) = &stills[3];
             let reader = scope.spawn(move || (0..50).all(|_| pages(still) == *first));
-            time.take(60).for_each(|time| churn(&mut node, rng, time + 1));
+            time.by_ref().take(60).for_each(|time| churn(&mut node, rng, time + 1));
             assert!(reader.join().unwrap());
         });
         for (first, still, expected) in &stills {
             assert!(pages(still) == *first && rows_in(first) == *expected);
         }
-        assert_eq!(node.db.wal_held_for(), None);
+        while node.db.wal_held_for().is_some() {
+            churn(&mut node, rng, time.next().unwrap() + 1);
+        }
     }
 }
 

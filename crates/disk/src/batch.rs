@@ -10,6 +10,7 @@ use meshrow_core::ledger::Verdict;
 use meshrow_core::txn::Txn;
 use meshrow_store::{Limits, Local};
 
+use crate::aside::{self, Aside};
 use crate::queue::{Job, Reply, Work, Write};
 use crate::replica::Replica;
 use crate::replies::{self, Key};
@@ -23,6 +24,12 @@ const LONGEST: (Duration, Duration) = (Duration::from_millis(25), Duration::from
 /// It also stops once a client's write has been in it for half as long as it was in the queue,
 /// or for this long if that is more.
 const LEAST_FOR_CLIENT: Duration = Duration::from_millis(2);
+
+/// What became of a client's write, unless the disk failed.
+enum Done {
+    Replied(Result<Written, ApiError>),
+    Aside(Aside),
+}
 
 pub struct Batch<'a> {
     shared: &'a Shared,
@@ -100,9 +107,14 @@ impl<'a> Batch<'a> {
                 txn.map_or(Ok(()), |txn| self.apply(txn))
             }
             Job::Write(write) if write.reply.is_closed() => Ok(()),
-            Job::Write(Write { work, key, reply, .. }) => {
+            Job::Write(Write { work, key, reply, since }) => {
                 let (outcome, result) = match self.write(work, key.as_ref()) {
-                    Ok(outcome) => (outcome, Ok(())),
+                    Ok(Done::Replied(outcome)) => (outcome, Ok(())),
+                    Ok(Done::Aside(aside)) => {
+                        let write = Write { work: Work::Aside(aside), key, reply, since };
+                        self.shared.queue.lock().put_back(write);
+                        return Ok(());
+                    }
                     Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),
                 };
                 self.replies.push((reply, outcome));
@@ -128,43 +140,51 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    /// The inner result is the client's, and the outer the disk's.
-    fn write(&mut self, work: Work, key: Option<&Key>) -> Result<Result<Written, ApiError>, Error> {
+    fn write(&mut self, work: Work, key: Option<&Key>) -> Result<Done, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
         if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
-            return Ok(earlier);
+            return Ok(Done::Replied(earlier));
         }
         let stamp = match self.author.next_stamp(ledger, self.shared.wall()) {
             Ok(stamp) => stamp,
-            Err(error) => return Ok(Err(ApiError::new(Code::NotReady, error))),
+            Err(error) => return Ok(Done::Replied(Err(ApiError::new(Code::NotReady, error)))),
         };
         let limits = self.shared.options.limits;
-        let within = |run_time| Limits { run_time: limits.run_time.min(run_time), ..limits };
         let local = match work {
-            Work::Statements(statements, run_time) => {
-                db.run_local(&statements, stamp, &within(run_time))
+            Work::Client(request, run_time) => {
+                let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
+                let deadline = Instant::now() + run_time;
+                match db.run_request(&request, stamp, &Limits { run_time, turn, ..limits }) {
+                    Err(meshrow_store::Error::Slow) => {
+                        return Ok(Done::Aside(Aside::new(request, deadline)));
+                    }
+                    local => local,
+                }
             }
-            Work::Script(script, run_time) => db.run_script(&script, stamp, &within(run_time)),
+            Work::Aside(aside) => {
+                let local = aside.finish().map_err(meshrow_store::Error::Client);
+                local.and_then(|local| db.adopt_local(local, stamp))
+            }
             Work::Rows(rows) => {
                 let row_count = db.apply_rows(stamp, &rows);
                 row_count.map(|row_count| Local { rows, row_count, ..Local::default() })
             }
         };
         let local = match local {
-            Err(error @ meshrow_store::Error::Unappliable(_)) => return Ok(Err(error.into())),
-            Err(meshrow_store::Error::Client(error)) => return Ok(Err(error)),
+            Err(error @ meshrow_store::Error::Unappliable(_)) => {
+                return Ok(Done::Replied(Err(error.into())));
+            }
+            Err(meshrow_store::Error::Client(error)) => return Ok(Done::Replied(Err(error))),
             other => other?,
         };
-        let mut written = Written {
-            results: local.results,
-            txn: None,
-            token: stamp,
-            repeated: false,
-            touched: local.touched,
-        };
+        let mut written =
+            Written { results: local.results, txn: None, token: stamp, repeated: false };
         if local.rows.is_empty() && key.is_none() {
             let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
-            return Ok(Ok(Written { token: Stamp { time, origin: self.origin }, ..written }));
+            return Ok(Done::Replied(Ok(Written {
+                token: Stamp { time, origin: self.origin },
+                ..written
+            })));
         }
         let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
         written.txn = Some(txn.id());
@@ -173,7 +193,7 @@ impl<'a> Batch<'a> {
         self.replica.record(&txn, &note)?;
         self.rows += local.row_count;
         self.txns.push(txn);
-        Ok(Ok(written))
+        Ok(Done::Replied(Ok(written)))
     }
 
     /// The engine hears first, so that it knows a write by the time it is asked to confirm it.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::Ledger;
-use meshrow_store::Script;
+use meshrow_store::{Rehearsals, Request, Script};
 use parking_lot::Mutex;
 
 use crate::queue::{Status, Work};
@@ -52,6 +52,11 @@ impl Disk {
         &self.shared.feed
     }
 
+    /// Fresh connections for open transactions. Ask again whenever the directory has been opened.
+    pub fn rehearsals(&self) -> Rehearsals {
+        Rehearsals::new(self.db_path(), self.feed().clone(), self.shared.options.limits)
+    }
+
     /// Queues a client's transaction at once, and resolves when it is synced and committed.
     ///
     /// An error other than [`Code::UnknownOutcome`] means that nothing was written. If the future
@@ -72,7 +77,7 @@ impl Disk {
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        self.submit(Work::Statements(statements, run_time), key)
+        self.submit(Work::Client(Request::Statements(statements), run_time), key)
     }
 
     /// Like [`Disk::write_within`], for a transaction that a client sends a statement at a time.
@@ -81,7 +86,7 @@ impl Disk {
         script: Script,
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        self.submit(Work::Script(script, run_time), Ok(None))
+        self.submit(Work::Client(Request::Script(script), run_time), Ok(None))
     }
 
     fn submit(

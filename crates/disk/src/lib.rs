@@ -6,6 +6,7 @@
 //! the engine. After a storage error it announces [`Notice::Failed`] and recovers again until that
 //! works.
 
+mod aside;
 mod audit;
 mod backup;
 mod batch;
@@ -112,8 +113,6 @@ pub struct Written {
     pub token: Stamp,
     /// Whether this is the saved reply to an earlier request with the same key.
     pub repeated: bool,
-    /// See [`meshrow_store::Local::touched`].
-    pub touched: Option<Vec<u64>>,
 }
 
 #[derive(Clone, Debug, Default)]

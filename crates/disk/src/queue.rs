@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Draft;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::ids::OriginId;
 use meshrow_core::txn::Txn;
-use meshrow_store::Script;
+use meshrow_store::Request;
 use tokio::sync::oneshot;
 
+use crate::aside::Aside;
 use crate::replies::Key;
 use crate::writer::Writer;
 use crate::{Error, Written};
@@ -33,9 +34,9 @@ pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 pub type Task = Box<dyn FnOnce(&mut Writer) -> Result<(), Error> + Send>;
 
 pub enum Work {
-    /// With the longest that they may run.
-    Statements(Vec<Statement>, Duration),
-    Script(Script, Duration),
+    /// With the longest that it may run.
+    Client(Request, Duration),
+    Aside(Aside),
     /// Encoded effects, to be written again under a new stamp.
     Rows(Bytes),
 }
@@ -106,7 +107,32 @@ impl Queue {
 
     /// Whether [`pop`](Self::pop) has a job to give.
     pub fn has_job(&self) -> bool {
-        !self.replication.is_empty() || !self.writes.is_empty() && self.grace().is_none()
+        !self.replication.is_empty() || self.has_write() && self.grace().is_none()
+    }
+
+    /// Whether the first write is there and can be done. None may pass one that is running aside.
+    fn has_write(&self) -> bool {
+        self.writes.front().is_some_and(|(write, ..)| match &write.work {
+            Work::Aside(aside) => aside.is_over() || write.reply.is_closed(),
+            _ => true,
+        })
+    }
+
+    /// The first write, if it has been set aside.
+    pub fn aside(&mut self) -> Option<&mut Aside> {
+        match &mut self.writes.front_mut()?.0.work {
+            Work::Aside(aside) => Some(aside),
+            _ => None,
+        }
+    }
+
+    /// Makes a write the first again.
+    pub fn put_back(&mut self, write: Write) {
+        if matches!(self.status, Status::Running(_)) {
+            self.writes.push_front((write, 0));
+        } else {
+            let _ = write.reply.send(Err(self.refusal()));
+        }
     }
 
     /// How long clients still wait if no replication comes.
@@ -132,9 +158,8 @@ impl Queue {
             return Err(self.refusal());
         }
         let bytes = match &write.work {
-            Work::Statements(statements, _) => statements.iter().map(Statement::size).sum(),
-            Work::Script(script, _) => script.new.iter().map(|it| it.statement.size()).sum(),
-            Work::Rows(_) => 0,
+            Work::Client(request, _) => request.size(),
+            Work::Aside(_) | Work::Rows(_) => 0,
         };
         let full = self.writes.front().is_some_and(|(oldest, _)| {
             self.writes.len() >= MAX_WRITES
@@ -170,10 +195,11 @@ impl Queue {
         if self.replication.is_empty() {
             self.client_lead = self.client_lead.min(0.0);
         }
-        if self.writes.is_empty() {
+        let has_write = self.has_write();
+        if !has_write {
             self.client_lead = self.client_lead.max(0.0);
         }
-        if self.writes.is_empty() || self.client_lead > 0.0 {
+        if !has_write || self.client_lead > 0.0 {
             return self.replication.pop_front_if(is_wanted);
         }
         let (write, bytes) = self.writes.pop_front()?;
@@ -225,7 +251,7 @@ mod tests {
 
     fn write(sql: &str) -> Write {
         Write {
-            work: Work::Statements(vec![sql.into()], Duration::MAX),
+            work: Work::Client(Request::Statements(vec![sql.into()]), Duration::MAX),
             key: None,
             reply: oneshot::channel().0,
             since: Instant::now(),

@@ -62,7 +62,7 @@ impl Key {
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
         }
         let results = serde_json::from_str(&results).map_err(io::Error::from)?;
-        Ok(Some(Ok(Written { results, txn, token, repeated: true, touched: None })))
+        Ok(Some(Ok(Written { results, txn, token, repeated: true })))
     }
 
     /// The note that goes into the log with the transaction.

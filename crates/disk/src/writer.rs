@@ -1,6 +1,7 @@
 //! The writer's loop: batches, and the tasks and chores between them.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_core::author::Author;
@@ -10,7 +11,7 @@ use crate::batch::Batch;
 use crate::identity::Identity;
 use crate::replica::Replica;
 use crate::shared::Shared;
-use crate::{Directory, Error};
+use crate::{Directory, Error, aside};
 
 /// The ledger is saved, and the log trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
@@ -23,7 +24,7 @@ const PRUNE_REST: u32 = 7;
 
 pub struct Writer<'a> {
     pub dir: &'a Directory,
-    pub shared: &'a Shared,
+    pub shared: &'a Arc<Shared>,
     pub member: MemberId,
     pub origin: OriginId,
     pub replica: Replica,
@@ -37,7 +38,7 @@ pub struct Writer<'a> {
 impl<'a> Writer<'a> {
     pub fn new(
         dir: &'a Directory,
-        shared: &'a Shared,
+        shared: &'a Arc<Shared>,
         member: MemberId,
         origin: OriginId,
         replica: Replica,
@@ -77,10 +78,19 @@ impl<'a> Writer<'a> {
     fn wait(&self) -> Result<bool, Error> {
         let chore = self.save_at.into_iter().chain(self.next_pruning()).min();
         let mut queue = self.shared.queue.lock();
+        let look = queue.aside().map(|running| {
+            running.start(self.shared);
+            Instant::now() + aside::LOOK_EVERY
+        });
         let is_idle = !queue.has_job() && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
             let since = Instant::now();
-            match chore.into_iter().chain(queue.grace().map(|grace| since + grace)).min() {
+            match chore
+                .into_iter()
+                .chain(look)
+                .chain(queue.grace().map(|grace| since + grace))
+                .min()
+            {
                 Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
                 None => self.shared.wake.wait(&mut queue),
             }

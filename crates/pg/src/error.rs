@@ -13,6 +13,7 @@ pub(crate) mod state {
     pub const BAD_SETTING: &str = "22023";
     pub const BAD_TEXT: &str = "22P02";
     pub const BAD_BINARY: &str = "22P03";
+    pub const BAD_COPY: &str = "22P04";
     pub const ACTIVE_TRANSACTION: &str = "25001";
     pub const READ_ONLY: &str = "25006";
     pub const NO_TRANSACTION: &str = "25P01";

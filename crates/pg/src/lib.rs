@@ -5,6 +5,7 @@
 //! node's writer: `session::transaction` says how `BEGIN … COMMIT` works without it.
 
 mod catalog;
+mod copy;
 mod error;
 mod parameter;
 mod prepared;

@@ -8,7 +8,7 @@ use crate::catalog;
 use crate::error::{Result, fail};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
-use crate::sql::{self, Command, Footprint, Typer};
+use crate::sql::{self, Command, Typer};
 use crate::types::{Field, Type};
 
 pub(crate) struct Prepared {
@@ -24,7 +24,10 @@ pub(crate) struct Prepared {
     pub reads: Vec<String>,
     /// The table that it writes.
     pub writes: Option<String>,
-    pub footprint: Footprint,
+    /// It may store values that depend on stored rows.
+    pub computes: bool,
+    /// It says `OR ROLLBACK`, so its failure takes earlier statements with it.
+    pub rolls_back: bool,
     /// The [`Schema::id`] that all this holds for.
     pub schema: u64,
 }
@@ -48,7 +51,8 @@ impl Prepared {
             fields: None,
             reads: Vec::new(),
             writes: None,
-            footprint: Footprint::default(),
+            computes: false,
+            rolls_back: false,
             schema: schema.id,
         })
     }
@@ -73,16 +77,12 @@ impl Prepared {
         self.set_parameters(declared, typer.parameters());
         self.fields = Some(typer.fields().into());
         self.reads = schema.catalog.named_in(tokens).0.iter().map(|it| it.name.clone()).collect();
-        if let Some(table) = description.written.as_deref().and_then(|it| schema.catalog.table(it))
-        {
-            self.footprint = Footprint::of(tokens, table);
-        }
+        let has = |words: &[&str]| tokens.iter().any(|token| token.is_any(words));
+        self.computes = self.command != Command::Write("DELETE")
+            && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
+        self.rolls_back = has(&["ROLLBACK"]);
         self.writes = description.written;
         Ok(self)
-    }
-
-    pub fn is_delete(&self) -> bool {
-        self.command == Command::Write("DELETE")
     }
 
     fn set_parameters(&mut self, declared: &[u32], inferred: &[Option<Type>]) {

@@ -107,8 +107,8 @@ pub(crate) fn result_changed() -> Error {
     Error::new(state::NOT_SUPPORTED, "cached plan must not change result type")
 }
 
-fn spool_failed(error: std::io::Error) -> ApiError {
-    ApiError::new(Code::Overloaded, format!("cannot keep a large result on disk: {error}"))
+pub(crate) fn spool_failed(error: std::io::Error) -> ApiError {
+    ApiError::new(Code::Overloaded, format!("cannot keep so much data on disk: {error}"))
 }
 
 impl RowSink for RowWriter {

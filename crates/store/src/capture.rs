@@ -32,6 +32,7 @@ struct State {
     recorder: Option<Recorder>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Capture(Arc<Mutex<State>>);
 
 /// The effects of the transaction that is running.
@@ -40,6 +41,8 @@ struct Recorder {
     out: Spool,
     writer: EffectWriter,
     rows: u64,
+    /// The changes being made will be rolled back.
+    paused: bool,
     facts: Facts,
     /// For each column of the running statement's table, whether the statement assigns it.
     assigned: Vec<bool>,
@@ -88,6 +91,7 @@ impl Capture {
             out: Spool::new(spool_dir),
             writer: EffectWriter::default(),
             rows: 0,
+            paused: false,
             facts: Facts::default(),
             assigned: Vec::new(),
             values: Vec::new(),
@@ -102,6 +106,18 @@ impl Capture {
             recorder.facts.assigns.clone_from(&facts.assigns);
             recorder.assigned.clear();
         }
+    }
+
+    /// Leaves changes out of the effects, or takes them in again.
+    pub fn pause(&self, paused: bool) {
+        if let Some(recorder) = &mut self.0.lock().recorder {
+            recorder.paused = paused;
+        }
+    }
+
+    /// The row changes so far.
+    pub fn rows(&self) -> u64 {
+        self.0.lock().recorder.as_ref().map_or(0, |recorder| recorder.rows)
     }
 
     /// Why capture stopped the statement, if it did.
@@ -219,6 +235,9 @@ impl Recorder {
     }
 
     fn emit(&mut self, layout: &Layout, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Result<()> {
+        if self.paused {
+            return Ok(());
+        }
         let effect = Effect { table: layout.id, op, key, cells };
         self.out.append(|out| self.writer.write(effect, out))?;
         self.rows += 1;

@@ -1,13 +1,12 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
 mod pages;
-mod script;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -23,9 +22,10 @@ use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
 use crate::replica::Replica;
-use crate::sandbox::{Sandbox, Visit};
+use crate::runner::{Request, Runner};
+use crate::sandbox::Sandbox;
 use crate::versions::Versions;
-use crate::{Collected, Error, Limits, Result, copy, file};
+use crate::{Error, Limits, Result, copy, file};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -36,8 +36,6 @@ pub struct Local {
     pub row_count: u64,
     /// The inserts of the rows that it updated: of each origin's, only the last.
     pub deps: Vec<Stamp>,
-    /// After a rehearsal of no great size, a hash of the key of each row that it changed.
-    pub touched: Option<Vec<u64>>,
 }
 
 /// Work that the open batch has done.
@@ -181,23 +179,43 @@ impl Database {
         stamp: Stamp,
         limits: &Limits,
     ) -> Result<Local> {
-        self.run_client(stamp, limits, |db| db.run_statements(statements, limits))
+        self.run_client(stamp, limits, None, |runner| runner.statements(statements))
+    }
+
+    /// Like [`run_local`](Self::run_local), for either kind of request.
+    pub fn run_request(
+        &mut self,
+        request: &Request,
+        stamp: Stamp,
+        limits: &Limits,
+    ) -> Result<Local> {
+        self.run_client(stamp, limits, request.cancel(), |runner| runner.request(request))
+    }
+
+    /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
+    /// then merge with it as if it had run on another node.
+    pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
+        let deps = self.replica.inserts_under(&local.rows).map_err(|error| self.undo(error))?;
+        self.apply_rows(stamp, &local.rows)?;
+        Ok(Local { deps, ..local })
     }
 
     fn run_client(
         &mut self,
         stamp: Stamp,
         limits: &Limits,
-        run: impl FnOnce(&mut Self) -> Result<Vec<StatementResult>>,
+        cancel: Option<&Arc<AtomicBool>>,
+        run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone());
-        let results = run(self);
+        let runner = Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, cancel);
+        let results = runner.and_then(|mut runner| run(&mut runner));
         let captured = self.capture.finish();
         let results = match results {
-            Err(Error::Client(error)) if !self.conn.is_autocommit() => {
+            Err(error @ (Error::Client(_) | Error::Slow)) if !self.conn.is_autocommit() => {
                 self.take_back()?;
-                return Err(Error::Client(error));
+                return Err(error);
             }
             Err(error) => return Err(self.undo(error)),
             Ok(results) => results,
@@ -209,26 +227,12 @@ impl Database {
             error => self.undo(error),
         })?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(Local { results, rows, row_count, deps, touched: None })
+        Ok(Local { results, rows, row_count, deps })
     }
 
     fn take_back(&mut self) -> Result<()> {
         self.own("ROLLBACK TO client", &[])?;
         self.own("RELEASE client", &[]).map(drop)
-    }
-
-    fn run_statements(
-        &mut self,
-        statements: &[Statement],
-        limits: &Limits,
-    ) -> Result<Vec<StatementResult>> {
-        let mut visit = self.sandbox.enter(&self.conn, Instant::now() + limits.run_time, None)?;
-        let mut sink = Collected::with_limit(limits.result_bytes);
-        let run = |(index, statement)| {
-            run_statement(&mut visit, &self.capture, statement, &mut sink)
-                .map_err(|error| error.in_statement(index))
-        };
-        statements.iter().enumerate().map(run).collect()
     }
 
     /// Merges a peer's transaction, and gives the number of its row changes.
@@ -397,19 +401,4 @@ impl Drop for Database {
         let closed = checkpointer.close().and_then(|()| file::empty_wal(&self.conn));
         closed.unwrap_or_else(|error| tracing::debug!("the file was not closed cleanly: {error}"));
     }
-}
-
-fn run_statement(
-    visit: &mut Visit,
-    capture: &Capture,
-    statement: &Statement,
-    sink: &mut Collected,
-) -> Result<StatementResult> {
-    let started = Instant::now();
-    let rows_affected = visit
-        .run(statement, |facts| capture.start_statement(facts), sink)
-        .map_err(|error| capture.failure().unwrap_or(error))?;
-    let columns = std::mem::take(&mut sink.columns);
-    let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
-    Ok(StatementResult { rows_affected, time: started.elapsed().as_secs_f64(), columns, rows })
 }

@@ -15,6 +15,10 @@ pub enum Error {
     /// A client's statement was refused. It left no trace, and the batch goes on.
     #[error(transparent)]
     Client(ApiError),
+    /// A client's statements outlasted their turn, and should run again where nobody waits for
+    /// them. They left no trace, and the batch goes on.
+    #[error("the statement outlasted its turn")]
+    Slow,
     /// A peer's transaction cannot be applied. It left no trace, and the batch goes on.
     #[error("cannot apply the transaction: {0}")]
     Unappliable(String),
@@ -112,6 +116,7 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
             Error::Client(error) => error,
+            Error::Slow => Self::new(Code::Timeout, error),
             Error::Unappliable(_) => Self::new(Code::Internal, error),
             Error::Storage(_) | Error::Damaged(_) => Self::new(Code::NotReady, error),
         }

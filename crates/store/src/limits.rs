@@ -10,8 +10,11 @@ pub const MAX_ROW_BYTES: usize = 64 << 20;
 /// Limits on one transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For all of its statements together. The node applies nothing else meanwhile.
+    /// For all of its statements together.
     pub run_time: Duration,
+    /// How long it may go on without changing rows, before it fails with
+    /// [`Error::Slow`](crate::Error::Slow).
+    pub turn: Option<Duration>,
     /// Row changes. A changed key counts twice.
     pub rows: u64,
     /// Its encoded effects.
@@ -24,6 +27,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             run_time: Duration::from_secs(30),
+            turn: None,
             rows: 2_000_000,
             bytes: 256 << 20,
             result_bytes: 64 << 20,

@@ -13,7 +13,8 @@ use rusqlite::{Connection, OpenFlags};
 use crate::durable::beside;
 use crate::sandbox::{Interrupt, Sandbox};
 use crate::script::{Witness, conflict};
-use crate::{Line, Result, RowSink, Seen, Spool, digest, policy, vfs};
+use crate::turn::Turn;
+use crate::{Line, Result, RowSink, Seen, Spool, Step, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 16;
@@ -54,6 +55,23 @@ impl Readers {
         let interrupt = self.interrupt(cancel);
         self.borrow(|Reader { sandbox, conn }| {
             sandbox.enter(conn, deadline, Some(interrupt))?.run(statement, |_| {}, sink).map(drop)
+        })
+        .map_err(ApiError::from)
+    }
+
+    /// Like [`query`](Self::query), on a thread that others need. It also gives up with
+    /// [`Code::Timeout`] at a value so large that one function call could hold the thread.
+    pub fn query_briefly(
+        &self,
+        statement: &Statement,
+        deadline: Instant,
+        sink: &mut dyn RowSink,
+    ) -> Result<(), ApiError> {
+        self.borrow(|Reader { sandbox, conn }| {
+            let mut visit = sandbox.enter(conn, deadline, None)?;
+            // The deadline comes long before the turn's end.
+            visit.take_turn(Turn::new(Duration::from_secs(60), Box::new(|| 0)));
+            visit.run(statement, |_| {}, sink).map(drop)
         })
         .map_err(ApiError::from)
     }
@@ -157,12 +175,14 @@ impl Moment {
     /// Fails with [`Code::Conflict`] unless these reads give at this moment what they gave before.
     pub fn confirm(
         &mut self,
-        reads: &[(Arc<Line>, Seen)],
+        reads: &[Step],
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
     ) -> Result<(), ApiError> {
-        for (index, (line, seen)) in reads.iter().enumerate() {
-            if self.query(line, deadline, cancel, None)? != *seen {
+        for (index, step) in reads.iter().enumerate() {
+            if let Step::Line(line, seen) = step
+                && self.query(line, deadline, cancel, None)? != *seen
+            {
                 return Err(ApiError { statement: Some(index), ..conflict() });
             }
         }

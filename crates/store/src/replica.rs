@@ -94,6 +94,23 @@ impl Replica {
         Ok(deps.into_values().collect())
     }
 
+    /// The inserts of the rows that these effects update: of each origin's, only the last.
+    pub fn inserts_under(&mut self, rows: &[u8]) -> Result<Vec<Stamp>> {
+        let (mut effects, mut deps) = (EffectReader::new(rows), BTreeMap::new());
+        while let Some(effect) = effects.read()? {
+            let table = self.tables.get(&effect.table).filter(|_| effect.op == Op::Update);
+            let Some(table) = table else { continue };
+            table.layout.encode_key(&effect.key, &mut self.key);
+            let known = self.versions.get(&self.key, Stamp::default())?;
+            if let Some(since) = known.map(|it| it.life.since).filter(|it| *it != Stamp::default())
+            {
+                let last = deps.entry(since.origin).or_insert(since);
+                *last = since.max(*last);
+            }
+        }
+        Ok(deps.into_values().collect())
+    }
+
     fn table_for(&mut self, id: TableId, key: &[Value]) -> Result<&mut Table> {
         let table = self.tables.get_mut(&id).filter(|table| table.layout.key.len() == key.len());
         table.ok_or_else(|| Error::Unappliable("a key fits no table".into()))
@@ -118,14 +135,7 @@ impl Replica {
         key: &[Value],
         row: Option<Vec<Value>>,
     ) -> Result<()> {
-        let table = self.table_for(id, key)?;
-        table.write(conn, Op::Delete, key, &[])?;
-        if let Some(row) = row.filter(|row| row.len() == table.layout.columns.len()) {
-            let key = table.layout.key_of(&row);
-            let cells: Vec<_> = table.layout.columns.iter().map(|c| c.id).zip(row).collect();
-            table.write(conn, Op::Insert, &key, &cells)?;
-        }
-        Ok(())
+        self.table_for(id, key)?.set(conn, key, row)
     }
 
     /// Gives effects that stand for all the changes whose versions are still kept.

@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
 use meshrow_schema::RESERVED_PREFIX;
@@ -14,16 +15,20 @@ use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
-use crate::policy;
 use crate::prepared::{Prepared, Run};
-use crate::{Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink};
+use crate::turn::{self, Turn};
+use crate::{
+    Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink, policy,
+};
 
 /// Statements in each of the cache's two generations.
 const CACHED_STATEMENTS: usize = 64;
 /// Longer statements carry their data inline, and do not come again.
 const CACHED_SQL_BYTES: usize = 16 << 10;
-/// SQLite's instructions between looks at the clock: a few dozen microseconds.
-const PROGRESS_STEPS: i32 = 1000;
+/// SQLite's instructions between ticks.
+const TICK_STEPS: i32 = 25;
+/// Ticks between looks at the clock, unless one function call can take long: some microseconds.
+const TICKS: u64 = 16;
 /// SQLite's own limit, which peers' rows and readers get: two writers' columns can merge into a row
 /// that neither could write.
 const MERGED_ROW_BYTES: i32 = 1_000_000_000;
@@ -40,6 +45,8 @@ pub(crate) struct Facts {
     pub assigns: Vec<String>,
     /// It may count a whole table in one instruction, which no deadline can cut short.
     counts_a_table: bool,
+    /// It calls a function that is [quadratic](turn::is_quadratic).
+    quadratic: bool,
 }
 
 /// What SQLite's callbacks share with the sandbox.
@@ -48,9 +55,10 @@ struct Watch {
     /// Set while a client's statement is compiled or run.
     deadline: Option<Instant>,
     interrupt: Option<Interrupt>,
+    turn: Option<Turn>,
     facts: Facts,
     /// Says more than the error that SQLite makes of it.
-    failure: Option<ApiError>,
+    failure: Option<Error>,
     /// Set while a statement is being described.
     description: Option<Description>,
 }
@@ -62,6 +70,8 @@ struct Compiled {
 
 pub(crate) struct Sandbox {
     watch: Arc<Mutex<Watch>>,
+    /// Whether to look at the clock at every tick.
+    careful: Arc<AtomicBool>,
     writing: bool,
     recent: HashMap<String, Compiled>,
     older: HashMap<String, Compiled>,
@@ -74,7 +84,6 @@ pub(crate) struct Sandbox {
 pub(crate) struct Visit<'a> {
     sandbox: &'a mut Sandbox,
     conn: &'a Connection,
-    deadline: Instant,
 }
 
 impl Sandbox {
@@ -87,9 +96,15 @@ impl Sandbox {
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)
         }))?;
-        let shared = watch.clone();
-        conn.progress_handler(PROGRESS_STEPS, Some(move || shared.lock().should_stop()))?;
-        Ok(Self { watch, writing, recent: HashMap::new(), older: HashMap::new(), trigger_prefix })
+        let careful = Arc::new(AtomicBool::new(false));
+        let (shared, always, mut ticks) = (watch.clone(), careful.clone(), 0_u64);
+        let tick = move || {
+            ticks += 1;
+            (ticks.is_multiple_of(TICKS) || always.load(Relaxed)) && shared.lock().should_stop()
+        };
+        conn.progress_handler(TICK_STEPS, Some(tick))?;
+        let (recent, older) = Default::default();
+        Ok(Self { watch, careful, writing, recent, older, trigger_prefix })
     }
 
     /// Drops compiled statements, whose facts a schema change may outdate.
@@ -105,11 +120,8 @@ impl Sandbox {
         deadline: Instant,
         interrupt: Option<Interrupt>,
     ) -> Result<Visit<'a>> {
-        if self.writing {
-            conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES as i32)?;
-        }
         *self.watch.lock() = Watch { deadline: Some(deadline), interrupt, ..Watch::default() };
-        Ok(Visit { sandbox: self, conn, deadline })
+        Ok(Visit { sandbox: self, conn })
     }
 
     fn remember(&mut self, sql: &str, compiled: Compiled) {
@@ -123,6 +135,19 @@ impl Sandbox {
 }
 
 impl Visit<'_> {
+    /// From here on, statements that outlast `turn` fail with [`Error::Slow`].
+    pub fn take_turn(&mut self, turn: Turn) {
+        self.sandbox.watch.lock().turn = Some(turn);
+    }
+
+    /// Runs the store's own SQL.
+    pub fn step_out(&mut self, sql: &str) -> Result<()> {
+        let deadline = self.sandbox.watch.lock().deadline.take();
+        let outcome = self.conn.execute_batch(sql);
+        self.sandbox.watch.lock().deadline = deadline;
+        Ok(outcome?)
+    }
+
     /// Runs one statement to its end, and gives the number of rows that it changed. `starting` is
     /// called once it has compiled.
     pub fn run(
@@ -131,28 +156,46 @@ impl Visit<'_> {
         starting: impl FnOnce(&Facts),
         sink: &mut dyn RowSink,
     ) -> Result<u64> {
-        let (writing, deadline) = (self.sandbox.writing, self.deadline);
-        let run = |compiled: &mut Compiled| {
-            let stall = Duration::from_millis(5) * u32::from(compiled.facts.counts_a_table);
-            if Instant::now() + stall > deadline {
-                return Err(Error::Client(timed_out()));
-            }
-            if !writing && !compiled.prepared.is_read_only() {
+        let result = self.compile_and_run(statement, starting, sink);
+        result.map_err(|error| self.explain(error))
+    }
+
+    fn compile_and_run(
+        &mut self,
+        statement: &Statement,
+        starting: impl FnOnce(&Facts),
+        sink: &mut dyn RowSink,
+    ) -> Result<u64> {
+        let size = self.sandbox.watch.lock().turn.as_mut().map(|turn| turn.admit(statement));
+        let mut fresh = None;
+        if !self.sandbox.recent.contains_key(&statement.sql) {
+            fresh = Some(self.compile(&statement.sql)?);
+        }
+        let Sandbox { watch, careful, writing, recent, .. } = &mut *self.sandbox;
+        let compiled = fresh.as_mut().or_else(|| recent.get_mut(&statement.sql));
+        let Compiled { prepared, facts } = compiled.expect("it is one or the other");
+        let usual = if *writing { MAX_ROW_BYTES } else { MERGED_ROW_BYTES as usize };
+        let limit = size.map_or(usual, |size| turn::value_bytes(size, facts.quadratic).min(usual));
+        let run = || {
+            watch.lock().check(Duration::from_millis(5) * u32::from(facts.counts_a_table))?;
+            if !*writing && !prepared.is_read_only() {
                 let message = "a query cannot write: send this statement to /v1/transactions";
                 return Err(Error::client(Code::Forbidden, message));
             }
-            starting(&compiled.facts);
-            execute(&mut compiled.prepared, &statement.params, sink)
+            starting(facts);
+            careful.store(facts.quadratic, Relaxed);
+            self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, limit as i32)?;
+            execute(prepared, &statement.params, sink)
         };
-        let result = match self.sandbox.recent.get_mut(&statement.sql) {
-            Some(compiled) => run(compiled),
-            None => self.compile(&statement.sql).and_then(|mut compiled| {
-                let result = run(&mut compiled);
-                self.sandbox.remember(&statement.sql, compiled);
-                result
-            }),
-        };
-        result.map_err(|error| self.explain(error))
+        let result = run();
+        self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
+        if let Some(compiled) = fresh {
+            self.sandbox.remember(&statement.sql, compiled);
+        }
+        result.map_err(|error| match error {
+            Error::Client(it) if it.code == Code::TooLarge && limit < usual => Error::Slow,
+            error => error,
+        })
     }
 
     /// Compiles a statement, and does not run it.
@@ -172,7 +215,7 @@ impl Visit<'_> {
 
     fn explain(&self, error: Error) -> Error {
         match (error, self.sandbox.watch.lock().failure.take()) {
-            (Error::Client(_), Some(failure)) => Error::Client(failure),
+            (Error::Client(_), Some(failure)) => failure,
             (error, _) => error,
         }
     }
@@ -209,8 +252,7 @@ impl Visit<'_> {
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
         *self.sandbox.watch.lock() = Watch::default();
-        // Fails only for a negative limit.
-        let _ = self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES);
+        self.sandbox.careful.store(false, Relaxed);
     }
 }
 
@@ -226,7 +268,7 @@ impl Watch {
             return Authorization::Allow;
         }
         if let Some(reason) = policy::refusal(context) {
-            self.failure.get_or_insert(ApiError::new(Code::Forbidden, reason));
+            self.failure.get_or_insert(Error::client(Code::Forbidden, reason));
             return Authorization::Deny;
         }
         if let Some(description) = &mut self.description {
@@ -238,6 +280,9 @@ impl Watch {
                 if table_name.starts_with("sqlite_") => {}
             AuthAction::Insert { .. } => self.facts.inserts = true,
             AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
+            AuthAction::Function { function_name } => {
+                self.facts.quadratic |= turn::is_quadratic(function_name);
+            }
             AuthAction::Update { column_name, .. } => {
                 self.facts.assigns.push(column_name.to_owned());
             }
@@ -246,18 +291,28 @@ impl Watch {
         Authorization::Allow
     }
 
+    /// Fails if the statement must stop, or would be past its deadline after `stall`.
+    fn check(&mut self, stall: Duration) -> Result<()> {
+        let Some(deadline) = self.deadline else { return Ok(()) };
+        let now = Instant::now();
+        if now + stall > deadline {
+            return Err(Error::Client(timed_out()));
+        }
+        if self.turn.as_mut().is_some_and(|turn| turn.is_over(now)) {
+            return Err(Error::Slow);
+        }
+        let interrupted = self.interrupt.as_mut().and_then(|interrupt| interrupt());
+        interrupted.map_or(Ok(()), |error| Err(Error::Client(error)))
+    }
+
     fn should_stop(&mut self) -> bool {
-        let Some(deadline) = self.deadline else { return false };
-        self.failure = if Instant::now() > deadline {
-            Some(timed_out())
-        } else {
-            self.interrupt.as_mut().and_then(|interrupt| interrupt())
-        };
+        self.failure = self.check(Duration::ZERO).err();
         self.failure.is_some()
     }
 }
 
-fn timed_out() -> ApiError {
+/// The error for a statement that is past its deadline.
+pub fn timed_out() -> ApiError {
     ApiError::new(Code::Timeout, "the statement ran past the request's time limit")
 }
 

@@ -1,14 +1,13 @@
 //! A transaction whose client sees each statement's result before it sends the next.
 //!
-//! The writer never waits for such a client. It rehearses the statements so far and takes them
-//! back, and at the end runs them all for good, provided that they still give what the client saw.
+//! The writer never waits for such a client. Its statements are rehearsed in a workspace, and at
+//! the end the writer runs them all for good, provided that they still give what the client saw.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
-use meshrow_schema::Change;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::{Column, Pin, RowSink};
 
@@ -17,6 +16,26 @@ use crate::{Column, Pin, RowSink};
 pub struct Line {
     pub statement: Statement,
     pub pin: Pin,
+    /// With this, the statement runs once for each record, which gives its parameters.
+    pub input: Option<Box<dyn Input>>,
+}
+
+/// Parameters, after the number of the line that they were read from.
+pub type Record = (u64, Vec<Value>);
+
+/// Records that can be read any number of times, and are too many to keep as values.
+pub trait Input: std::fmt::Debug + Send + Sync {
+    fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_>;
+}
+
+/// What a transaction has done so far.
+#[derive(Clone, Debug)]
+pub enum Step {
+    Line(Arc<Line>, Seen),
+    /// The start of statements that were rolled back, and whose results must still hold.
+    Mark,
+    /// Their end.
+    Undo,
 }
 
 /// A hash of a statement's rows, and of how many rows it changed.
@@ -27,21 +46,21 @@ pub struct Seen(u128);
 #[derive(Debug, Default)]
 pub struct Script {
     /// These run first. If one gives another result, the script fails with [`Code::Conflict`].
-    pub seen: Vec<(Arc<Line>, Seen)>,
+    pub steps: Arc<Vec<Step>>,
     /// These run next, and their results are returned.
     pub new: Vec<Arc<Line>>,
-    pub ending: Ending,
     /// Once set, it stops the statement that is running.
     pub cancel: Arc<AtomicBool>,
 }
 
-/// What becomes of a [`Script`]'s changes.
-#[derive(Debug, Default)]
-pub enum Ending {
-    #[default]
-    Commit,
-    /// They are taken back, along with this schema change, which comes before them.
-    Rehearsal(Option<Change>),
+impl Step {
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Line(line, _) => line.statement.size(),
+            Self::Mark | Self::Undo => 0,
+        }
+    }
 }
 
 impl Seen {
@@ -51,6 +70,11 @@ impl Seen {
             row.iter().map(Value::as_ref).for_each(|cell| witness.add(cell));
         }
         witness.finish(result.rows_affected)
+    }
+
+    /// A broken constraint tells a client about the rows too.
+    pub fn of_failure(error: &ApiError) -> Option<Self> {
+        (error.code == Code::Constraint).then(|| Self(xxh3_128(error.error.as_bytes())))
     }
 }
 

@@ -52,6 +52,17 @@ impl Table {
         Ok(prepared.execute(values.map(Value::as_ref))? > 0)
     }
 
+    /// Sets a row to what [`read`](Self::read) gave elsewhere.
+    pub fn set(&mut self, conn: &Connection, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
+        self.write(conn, Op::Delete, key, &[])?;
+        if let Some(row) = row.filter(|row| row.len() == self.layout.columns.len()) {
+            let key = self.layout.key_of(&row);
+            let cells: Vec<_> = self.layout.columns.iter().map(|c| c.id).zip(row).collect();
+            self.write(conn, Op::Insert, &key, &cells)?;
+        }
+        Ok(())
+    }
+
     /// All of a row's stored columns, in the layout's order.
     pub fn read(&mut self, conn: &Connection, key: &[Value]) -> Result<Option<Vec<Value>>> {
         let layout = &self.layout;

@@ -137,3 +137,43 @@ fn a_node_whose_writer_is_behind_refuses_with_a_retry_hint_and_writes_nothing() 
     assert_eq!(node.count(), 3 - refused.len() as u64);
     node.post("/v1/transactions", insert(4)).ok();
 }
+
+#[test]
+fn a_slow_write_holds_up_no_peers_write_and_loses_no_local_one() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    let mut endless = send(&node, "/v1/transactions", json!([endless()]));
+    for id in 1..=20 {
+        let token = peer.write(&format!("INSERT INTO items VALUES ({id}, 0)")).token();
+        assert_eq!(node.rows_after(&token, "SELECT count(*) FROM items"), json!([[id]]));
+    }
+    endless.set_nonblocking(true).unwrap();
+    let still_running = endless.read(&mut [0]).unwrap_err();
+    assert_eq!(still_running.kind(), std::io::ErrorKind::WouldBlock);
+    drop(endless);
+
+    let slow_one = format!("({} SELECT min(i) FROM n)", numbers(300_000));
+    thread::scope(|scope| {
+        for one in [&slow_one, &slow_one, "1", "1"] {
+            let (node, bump) = (&node, format!("UPDATE items SET value = value + {one}"));
+            scope.spawn(move || (0..5).for_each(|_| drop(node.write(&bump).ok())));
+        }
+    });
+    fleet.converge();
+    assert_eq!(peer.rows("SELECT DISTINCT value FROM items"), json!([[20]]));
+}
+
+#[test]
+fn one_function_call_that_takes_hours_neither_outlasts_its_time_limit_nor_stops_the_node() {
+    let fleet = TestFleet::up_with(1, 1, &["--client-threads=1"]);
+    let node = fleet.n(0);
+    let like =
+        |n| format!("SELECT hex(zeroblob({n})) LIKE '%' || hex(zeroblob({n} / 1000)) || 'x'");
+    // These make the query known as a quick one.
+    (0..3).for_each(|_| assert_eq!(node.rows(&like(1)), json!([[0]])));
+    node.query("timeout=0.2", &like(20_000_000)).refused(408, "timeout", "time");
+    let insert = |n| format!("INSERT INTO items VALUES (1, ({}))", like(n));
+    node.write_with("timeout=0.2", &insert(20_000_000)).refused(408, "timeout", "time");
+    node.write(&insert(10_000)).ok();
+    assert_eq!(node.count(), 1);
+}

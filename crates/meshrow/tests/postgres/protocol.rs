@@ -67,7 +67,7 @@ async fn mistakes_have_their_sqlstate_and_leave_the_session_usable() {
         ("SELECT * FROM _meshrow_meta", "42P01 42501"),
         ("ATTACH ':memory:' AS other", "42501"),
         ("PRAGMA journal_mode = OFF", "42501"),
-        ("COPY things FROM STDIN", "0A000"),
+        ("COPY things FROM 'things.csv'", "0A000"),
         ("SET meshrow.strct = on", "42704"),
         ("SET meshrow.strict = maybe", "22023"),
         ("SET meshrow.after = 'soon'", "22023"),

@@ -162,7 +162,7 @@ async fn ddl_in_a_transaction_takes_effect_only_at_the_commit() {
     assert_eq!(state(other.batch_execute("SELECT * FROM things").await), "42P01");
 }
 
-/// Long enough that most writes are rehearsed by themselves.
+/// Long enough that their rehearsals are kept between statements.
 #[tokio::test]
 async fn long_random_transactions_give_what_plain_sqlite_gives() {
     let (_cluster, client) = Cluster::start(1).await;
@@ -283,4 +283,66 @@ async fn a_serializable_read_still_counts_after_its_savepoint_is_rolled_back() {
     send(&cluster.connect("n0").await, "UPDATE accounts SET balance = 0 WHERE id = 1").await;
     let update = "UPDATE accounts SET balance = 101 WHERE id = 1; COMMIT";
     assert_eq!(state(client.batch_execute(update).await), "40001");
+}
+
+#[tokio::test]
+async fn what_a_serializable_transaction_learnt_after_a_rolled_back_write_still_counts() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let write = "UPDATE accounts SET balance = 5 WHERE id = 2";
+    for inner in [
+        format!("{write}; SELECT * FROM total"),
+        format!("{write}; SAVEPOINT b; DELETE FROM things; SELECT * FROM total; ROLLBACK TO b"),
+        "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance".to_owned(),
+        "INSERT INTO accounts VALUES (1, 0)".to_owned(),
+    ] {
+        for is_disturbed in [false, true] {
+            send(&other, "REPLACE INTO accounts VALUES (1, 100), (2, 100); DELETE FROM things")
+                .await;
+            send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a").await;
+            for sql in inner.split(';') {
+                assert_eq!(
+                    client.batch_execute(sql).await.is_err(),
+                    sql.contains("INSERT"),
+                    "{sql}"
+                );
+            }
+            send(&client, "ROLLBACK TO a; INSERT INTO things (id) VALUES ('mark')").await;
+            assert_eq!(text(&client, "SELECT * FROM total").await.len(), 3);
+            send(&client, "ROLLBACK TO a; INSERT INTO things (id) VALUES ('kept')").await;
+            if is_disturbed {
+                // The sum stays, so only what was learnt inside the savepoint is out of date.
+                send(
+                    &other,
+                    "DELETE FROM accounts WHERE id = 1; UPDATE accounts SET balance = 200",
+                )
+                .await;
+                assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{inner}");
+            } else {
+                send(&client, "COMMIT").await;
+                let all = "SELECT group_concat(balance), (SELECT group_concat(id) FROM things) FROM accounts";
+                assert_eq!(text(&other, all).await, "100,100|kept", "{inner}");
+            }
+        }
+    }
+    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a").await;
+    send(&client, "CREATE TABLE t (k PRIMARY KEY); SELECT * FROM total").await;
+    assert_eq!(state(client.batch_execute("ROLLBACK TO a").await), "0A000");
+}
+
+#[tokio::test]
+async fn a_long_transaction_sees_each_commit_of_others_beside_its_own_writes() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    send(&client, "BEGIN").await;
+    for round in 1..=60 {
+        send(&client, "INSERT INTO things (n) SELECT 1 WHERE random() NOT NULL").await;
+        send(&other, "UPDATE accounts SET balance = balance + 1 WHERE id = 1").await;
+        send(&client, "DELETE FROM accounts WHERE balance < 0").await;
+        let seen = text(&client, "SELECT balance FROM accounts WHERE id = 1").await;
+        assert_eq!(seen, (100 + round).to_string());
+    }
+    assert_eq!(text(&client, "SELECT sum(n) FROM things").await, "60");
+    send(&client, "COMMIT").await;
+    assert_eq!(text(&other, "SELECT sum(n) FROM things").await, "60");
 }

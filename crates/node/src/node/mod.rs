@@ -18,7 +18,7 @@ use meshrow_api::{ApiError, Code, Health};
 use meshrow_disk::Disk;
 use meshrow_live::Live;
 use meshrow_net::Transport;
-use meshrow_store::Readers;
+use meshrow_store::{Readers, Rehearsals};
 use parking_lot::RwLock;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -48,6 +48,7 @@ struct Shared {
     gate: watch::Sender<Gate>,
     disk: Disk,
     readers: RwLock<Readers>,
+    rehearsals: RwLock<Rehearsals>,
     live: Live,
     engine: Link,
     transport: Transport,
@@ -77,6 +78,7 @@ impl Node {
             started: Instant::now(),
             gate: watch::Sender::default(),
             readers: RwLock::new(Readers::open(disk.db_path())),
+            rehearsals: RwLock::new(disk.rehearsals()),
             live: Live::new(Readers::open(disk.db_path()), disk.feed().clone()),
             disk,
             engine,
@@ -164,6 +166,7 @@ impl Node {
 
     /// Drops the pooled connections, in case recovery put a new file in the old one's place.
     pub(crate) fn reopen_readers(&self) {
+        *self.0.rehearsals.write() = self.0.disk.rehearsals();
         *self.0.readers.write() = Readers::open(self.0.disk.db_path());
     }
 

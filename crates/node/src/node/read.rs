@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::ids::Stamp;
-use meshrow_store::{Readers, RowSink, Spool};
+use meshrow_store::{Readers, RowSink, Spool, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -14,6 +14,8 @@ use super::pace::{Known, Pace, Shape};
 use super::{Node, allowed, unblock};
 
 const RUN_TIME: Duration = Duration::from_secs(60);
+/// How long after its deadline a query is given up on, if it has not stopped by itself.
+const OVERTIME: Duration = Duration::from_millis(50);
 const TOKEN_WAIT: Duration = Duration::from_secs(10);
 /// How long a query may hold a thread that other clients need. Past it, the query starts over.
 const INLINE_TIME: Duration = Duration::from_millis(1);
@@ -87,7 +89,7 @@ impl Node {
         let shape = Shape::of(&statement.sql);
         if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape) {
             let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
-            let outcome = readers.query(&statement, deadline, None, &mut sink);
+            let outcome = readers.query_briefly(&statement, deadline, &mut sink);
             reads.pace.record(shape, Instant::now() < deadline);
             if !outcome.as_ref().is_err_and(|error| error.code == Code::Timeout) {
                 return outcome.map(|()| sink);
@@ -113,11 +115,12 @@ impl Node {
         let thread = self.0.reads.thread().await?;
         let (node, guard) = (self.clone(), CancelOnDrop::default());
         let (cancel, run_time) = (guard.0.clone(), allowed(timeout, RUN_TIME));
-        unblock(move || {
+        let read = unblock(move || {
             let _thread = thread;
             read(&node.readers()?, Instant::now() + run_time, cancel)
-        })
-        .await
+        });
+        // A function call cannot be stopped, but its client need not wait for it.
+        tokio::time::timeout(run_time + OVERTIME, read).await.unwrap_or_else(|_| Err(timed_out()))
     }
 
     /// Fails unless the node may answer reads.

@@ -7,7 +7,7 @@ use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::{Stamp, TxnId};
 use meshrow_disk::Written;
-use meshrow_store::Script;
+use meshrow_store::{Rehearsals, Script};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Node, allowed, aside_if, is_large};
@@ -66,7 +66,7 @@ impl Node {
         self.save(&options, submit).await
     }
 
-    /// Like [`write`](Self::write), for a script that ends in a commit. It takes no idempotency key.
+    /// Like [`write`](Self::write), for a script. It takes no idempotency key.
     pub async fn commit(
         &self,
         script: Script,
@@ -75,14 +75,10 @@ impl Node {
         self.save(options, |run_time| self.0.disk.run_script(script, run_time)).await
     }
 
-    /// Runs a script that is a rehearsal. Nothing is written.
-    pub async fn rehearse(
-        &self,
-        script: Script,
-        timeout: Option<Duration>,
-    ) -> Result<Written, ApiError> {
-        self.admit_writer()?;
-        self.0.disk.run_script(script, timeout.unwrap_or(Duration::MAX)).await
+    /// Where an open transaction's statements run before its commit. They write nothing there.
+    pub fn rehearsals(&self) -> Result<Rehearsals, ApiError> {
+        self.admit(Gate::admits_writes)?;
+        Ok(self.0.rehearsals.read().clone())
     }
 
     fn admit_writer(&self) -> Result<(), ApiError> {

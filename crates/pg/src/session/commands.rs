@@ -48,6 +48,7 @@ impl Session {
             }
             Command::Ddl(tag) => self.change_schema(&prepared.sql, last).await.map(|()| &**tag)?,
             Command::Catalog => return self.read_catalog(prepared, values, layout).await,
+            Command::Copy(copy) => return self.copy(copy, last).await,
             Command::Show { name, column } => {
                 return self.one_value(column, self.show(&text(name)?)?, layout);
             }

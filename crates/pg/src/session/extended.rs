@@ -16,6 +16,7 @@ use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, is_binary, result_changed};
 use crate::schema::QUICK_SQL_BYTES;
+use crate::sql::Command;
 use crate::types::Field;
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -109,7 +110,7 @@ impl Session {
                 }
                 self.link.wire.send(CloseComplete::new())
             }
-            // A client may send these behind a COPY before it hears the refusal.
+            // A client may send these before it hears that its COPY has failed.
             Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
             _ => Err(Error::fatal(state::PROTOCOL_VIOLATION, "unexpected message")),
         }
@@ -224,10 +225,12 @@ impl Session {
     /// If the portal runs next, its values can decide its types.
     async fn describe_portal(&mut self, name: &str) -> Result<()> {
         let portal = self.extended.portals.get_mut(name).ok_or_else(|| no_portal(name))?;
-        portal.owes_description = matches!(
-            self.link.wire.peek().await?,
-            Request::Execute(next) if next.name.as_deref().unwrap_or_default() == name
-        );
+        // COPY sends messages as it runs, and those must come after its description.
+        portal.owes_description = !matches!(portal.prepared.command, Command::Copy(_))
+            && matches!(
+                self.link.wire.peek().await?,
+                Request::Execute(next) if next.name.as_deref().unwrap_or_default() == name
+            );
         if portal.owes_description {
             return Ok(());
         }

@@ -2,7 +2,9 @@
 
 mod blocks;
 mod commands;
+mod copy;
 mod extended;
+mod lease;
 mod statements;
 mod transaction;
 
@@ -309,7 +311,7 @@ impl Session {
             }
         };
         let writes = unhurried(text, || writes.iter().map(prepare).collect::<Result<Vec<_>>>())?;
-        let lines = writes.iter().map(|it| self.line(it, Vec::new())).collect();
+        let lines = writes.iter().map(|it| Arc::new(self.line(it, Vec::new()))).collect();
         self.check_may(Role::Write)?;
         let results = self.commit(lines).await.inspect_err(|error| {
             // As if a statement had failed, and so the COMMIT had been skipped.

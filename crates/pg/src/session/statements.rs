@@ -1,14 +1,15 @@
 //! Reads, writes and DDL on the node, alone or as part of a [`Transaction`].
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use meshrow_api::{Params, Statement, StatementResult, Value};
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value};
 use meshrow_node::{ReadOptions, Role, WriteOptions};
-use meshrow_store::{Ending, Line, Pin, Script, Seen};
-use parking_lot::Mutex;
+use meshrow_store::{Line, Pin, Script, Seen};
 use pgwire::messages::startup::ParameterStatus;
+use tokio::time::Instant;
 
+use super::lease::Lease;
 use super::transaction::Transaction;
 use super::{Outcome, Session, Tag};
 use crate::error::{Error, Result, fail, state};
@@ -17,8 +18,8 @@ use crate::rows::{Layout, RowWriter};
 use crate::settings::{Isolation, Settings, TOKEN};
 use crate::sql::Command;
 
-/// What a rehearsal showed of its last statement, and the rows that the whole of it changed.
-type Rehearsed = (StatementResult, Option<Vec<u64>>);
+/// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
+const SNAPSHOT_LIFE: Duration = Duration::from_secs(5);
 
 fn statement(prepared: &Prepared, values: Vec<Value>) -> Statement {
     Statement { sql: prepared.sql.clone(), params: Params::Positional(values) }
@@ -54,8 +55,8 @@ impl Session {
         layout: Layout,
         must_hold: bool,
     ) -> Result<Outcome> {
-        let line = self.line(prepared, values);
-        let (result, _) = self.rehearse(Some(&line), true).await?;
+        let line = Arc::new(self.line(prepared, values));
+        let result = self.rehearse(Some(&line)).await??;
         if must_hold {
             self.begin().remember(line, Seen::of(&result))?;
         }
@@ -70,24 +71,24 @@ impl Session {
         values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
-        let line = self.line(prepared, values);
+        let line = Arc::new(self.line(prepared, values));
         let transaction = self.begin();
         let shares = transaction.isolation == Isolation::Serializable;
-        let kept = transaction.moment();
-        let earlier = if shares && kept.is_none() { transaction.seen.clone() } else { Vec::new() };
+        let (kept, ends) = transaction.moment.take().and_then(Lease::take).unzip();
+        let earlier = (shares && kept.is_none()).then(|| transaction.steps.clone());
         let read =
             self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {
-                let fresh = || readers.moment().map(|moment| Arc::new(Mutex::new(moment)));
-                let moment = kept.map_or_else(fresh, Ok)?;
+                let mut moment = kept.map_or_else(|| readers.moment(), Ok)?;
                 let mut writer = RowWriter::new(layout, readers.spool());
-                moment.lock().confirm(&earlier, deadline, &cancel)?;
-                let seen = moment.lock().query(&line, deadline, &cancel, Some(&mut writer))?;
+                moment.confirm(&earlier.unwrap_or_default(), deadline, &cancel)?;
+                let seen = moment.query(&line, deadline, &cancel, Some(&mut writer))?;
                 Ok((moment, line, seen, writer))
             });
         let (moment, line, seen, writer) = self.link.attend(read).await?;
         self.begin().remember(line, seen)?;
         if shares {
-            self.begin().keep_moment(moment);
+            let ends = ends.unwrap_or_else(|| Instant::now() + SNAPSHOT_LIFE);
+            self.begin().moment = Some(Lease::new(moment, ends));
         }
         Ok(Outcome { rows: writer.finish()?, tag: Tag::Select })
     }
@@ -100,23 +101,44 @@ impl Session {
         last: bool,
     ) -> Result<Outcome> {
         self.check_may(Role::Write)?;
-        let line = self.line(prepared, values);
-        let commits = last && !self.transaction.as_deref().is_some_and(|it| it.explicit);
+        let line = Arc::new(self.line(prepared, values));
         // Rows in a promised type may turn out not to fit it, and that must come before the commit.
         let may_not_fit = (layout.announced || layout.formats.contains(&1))
             && prepared.fields.as_ref().is_some_and(|fields| !fields.is_empty());
-        if commits && !may_not_fit {
-            let result = self.commit(vec![line]).await?.pop().unwrap_or_default();
-            return self.outcome(prepared, &result, layout);
-        }
-        if commits {
+        if may_not_fit && self.commits(last) {
             return self.commit_if_it_fits(prepared, line, layout).await;
         }
-        let (result, touched) = self.rehearse_write(prepared, &line).await?;
-        let outcome = self.outcome(prepared, &result, layout)?;
-        self.begin().note_write(prepared, touched);
-        self.begin().remember(line, Seen::of(&result))?;
-        Ok(outcome)
+        let result = self.write_line(prepared, line, last).await?;
+        self.outcome(prepared, &result, layout)
+    }
+
+    /// Whether the transaction ends with a statement that is `last` before the client waits.
+    fn commits(&self, last: bool) -> bool {
+        last && !self.transaction.as_deref().is_some_and(|it| it.explicit)
+    }
+
+    /// Commits a write, or adds it to the open transaction.
+    pub(super) async fn write_line(
+        &mut self,
+        prepared: &Prepared,
+        line: Arc<Line>,
+        last: bool,
+    ) -> Result<StatementResult> {
+        if self.commits(last) {
+            return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
+        }
+        match self.rehearse(Some(&line)).await? {
+            Ok(result) => {
+                self.begin().note_write(prepared);
+                self.begin().remember(line, Seen::of(&result)).map(|()| result)
+            }
+            Err(error) => {
+                if let Some(seen) = Seen::of_failure(&error).filter(|_| !prepared.rolls_back) {
+                    self.begin().remember_failure(line, seen)?;
+                }
+                Err(error.into())
+            }
+        }
     }
 
     async fn commit_if_it_fits(
@@ -125,7 +147,7 @@ impl Session {
         line: Arc<Line>,
         layout: Layout,
     ) -> Result<Outcome> {
-        let (trial, _) = self.rehearse(Some(&line), true).await?;
+        let trial = self.rehearse(Some(&line)).await??;
         self.outcome(prepared, &trial, layout.clone())?;
         let result = self.commit(vec![line]).await?.pop().unwrap_or_default();
         self.outcome(prepared, &result, layout).map_err(|error| {
@@ -136,44 +158,41 @@ impl Session {
         })
     }
 
-    async fn rehearse_write(&mut self, prepared: &Prepared, line: &Arc<Line>) -> Result<Rehearsed> {
-        let footprint = prepared.footprint;
-        if self.begin().may_stand_alone(footprint) {
-            match self.rehearse(Some(line), false).await {
-                Ok((result, touched)) => {
-                    if self.begin().stands_alone(
-                        footprint,
-                        result.rows_affected,
-                        touched.as_deref(),
-                    ) {
-                        return Ok((result, touched));
-                    }
-                }
-                Err(error) if error.state == state::CANCELLED => return Err(error),
-                // An earlier statement may have deleted the row that is in its way.
-                Err(_) => {}
-            }
-        }
-        self.rehearse(Some(line), true).await
-    }
-
-    /// Has the writer run `line`, after the transaction's statements or not, and take it all back.
+    /// Runs `line` where only this transaction's changes are added to what is committed. The inner
+    /// result is the line's own.
     async fn rehearse(
         &mut self,
         line: Option<&Arc<Line>>,
-        after_others: bool,
-    ) -> Result<Rehearsed> {
+    ) -> Result<Result<StatementResult, ApiError>> {
+        let (rehearsals, line) = (self.server.node.rehearsals()?, line.cloned());
         let transaction = self.begin();
-        let script = Script {
-            seen: if after_others { transaction.seen.clone() } else { Vec::new() },
-            new: line.cloned().into_iter().collect(),
-            ending: Ending::Rehearsal(transaction.change()),
-            cancel: Arc::default(),
-        };
-        let cancel = script.cancel.clone();
-        let rehearsal = self.server.node.rehearse(script, self.settings.timeout);
-        let mut written = self.link.attend_writer(&cancel, rehearsal).await?;
-        Ok((written.results.pop().unwrap_or_default(), written.touched))
+        let (steps, change) = (transaction.steps.clone(), transaction.change());
+        let follows = transaction.isolation != Isolation::Serializable;
+        let kept = transaction.rehearsal.take().and_then(Lease::take);
+        let run = self.server.node.read_aside(self.settings.timeout, move |_, deadline, cancel| {
+            let kept = match kept {
+                Some((rehearsal, ends)) if follows => rehearsal.follow()?.map(|it| (it, ends)),
+                kept => kept,
+            };
+            let (mut rehearsal, ends) = match kept {
+                Some(kept) => kept,
+                None => {
+                    let rehearsal =
+                        rehearsals.begin(change.as_deref(), &steps, deadline, &cancel)?;
+                    // However long the transaction grows, beginning again is a small part of it.
+                    let ends = Instant::now() + SNAPSHOT_LIFE + 2 * rehearsal.cost();
+                    (rehearsal, ends)
+                }
+            };
+            let result = line.map(|line| rehearsal.run(&line, deadline, &cancel));
+            let result = result.transpose().map(Option::unwrap_or_default).map_err(ApiError::from);
+            let is_sound = result.as_ref().err().is_none_or(|it| it.code == Code::Constraint);
+            let keeps = is_sound && rehearsal.reserve(steps.len());
+            Ok((result, keeps.then_some((rehearsal, ends))))
+        });
+        let (result, kept) = self.link.attend(run).await?;
+        self.begin().rehearsal = kept.map(|(rehearsal, ends)| Lease::new(rehearsal, ends));
+        Ok(result)
     }
 
     pub(super) async fn change_schema(&mut self, sql: &str, last: bool) -> Result<()> {
@@ -224,15 +243,15 @@ impl Session {
         if changes_schema {
             // The schema and the rows are two commits, so first make sure that the rows will go in.
             if writes {
-                self.rehearse(last.first(), true).await?;
+                self.rehearse(last.first()).await??;
             }
             self.migrate(ddl).await?;
         }
         if !writes {
             return Ok(Vec::new());
         }
-        let seen = self.transaction.as_mut().map(|it| std::mem::take(&mut it.seen));
-        let script = Script { seen: seen.unwrap_or_default(), new: last, ..Script::default() };
+        let steps = self.transaction.as_deref_mut().map(Transaction::finish).unwrap_or_default();
+        let script = Script { steps, new: last, ..Script::default() };
         let Settings { strict, other_region, timeout, .. } = self.settings;
         let options =
             WriteOptions { strict: Some(strict), other_region, timeout, ..Default::default() };
@@ -255,9 +274,9 @@ impl Session {
         self.link.wire.send(ParameterStatus::new(TOKEN.to_owned(), self.token.clone()))
     }
 
-    pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Arc<Line> {
+    pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
         let time = self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time);
-        Arc::new(Line { statement: statement(prepared, values), pin: Pin::at(time) })
+        Line { statement: statement(prepared, values), pin: Pin::at(time), input: None }
     }
 
     pub(super) fn outcome(

@@ -1,31 +1,27 @@
 //! What a session remembers between `BEGIN` and `COMMIT`. It holds nothing that others need.
 //!
-//! A transaction is a list of statements, each with a hash of the result that the client saw. For
-//! each new statement the writer rehearses the list and takes it back. `COMMIT` runs the list for
-//! good, and fails with SQLSTATE 40001 if a result has changed. `journal/postgres-transactions.md`
+//! A transaction is a list of statements, each with a hash of the result that the client saw. They
+//! run in a private rehearsal, which can be made again from the list. `COMMIT` has the writer run the
+//! list for good, and fails with SQLSTATE 40001 if a result has changed. `journal/postgres-transactions.md`
 //! gives the reasons.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
+use std::time::SystemTime;
 
 use meshrow_schema::{Catalog, Change, Draft};
-use meshrow_store::{Line, Moment, Seen};
-use parking_lot::Mutex;
-use tokio::task::{JoinSet, block_in_place};
+use meshrow_store::{Line, Moment, Rehearsal, Seen, Step};
+use tokio::task::block_in_place;
 
+use super::lease::Lease;
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
 use crate::schema::Schema;
 use crate::settings::{Isolation, Settings};
-use crate::sql::{Footprint, Modes};
+use crate::sql::Modes;
 
 const MAX_BYTES: usize = 256 << 20;
 const MAX_SAVEPOINTS: usize = 10_000;
-/// With fewer statements behind it than this, a write is always rehearsed after them all.
-const SHORT: usize = 8;
-/// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
-const MOMENT_LIFE: Duration = Duration::from_secs(5);
 
 pub(super) struct Transaction {
     /// Begun by `BEGIN`, and not just by several statements sent together.
@@ -39,30 +35,35 @@ pub(super) struct Transaction {
     pub settings_before: Settings,
     pub settings_after: Settings,
     /// The writes, and the reads that must still hold at the commit.
-    pub seen: Vec<(Arc<Line>, Seen)>,
-    first_write: Option<usize>,
+    pub steps: Arc<Vec<Step>>,
+    /// How many of them are writes that have not been rolled back.
+    writes: usize,
+    /// Some are writes that have been.
+    has_undone: bool,
     bytes: usize,
     pub ddl: Vec<String>,
+    /// How many steps came before each of those.
+    steps_before_ddl: Vec<usize>,
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
-    moment: Weak<Mutex<Moment>>,
-    /// The one task here owns the moment, so it ends on time even if this session is stuck.
-    moment_keeper: JoinSet<()>,
+    /// The snapshot that a serializable transaction's reads share until it changes something.
+    pub moment: Option<Lease<Moment>>,
+    /// Where all of its steps have been taken.
+    pub rehearsal: Option<Lease<Rehearsal>>,
 }
 
 struct Drafted {
     base: Arc<Schema>,
     draft: Draft,
     schema: Arc<Schema>,
-    change: Change,
+    change: Arc<Change>,
 }
 
 struct Savepoint {
     name: String,
-    seen: usize,
-    /// How long `seen` was at the first change after it.
-    unchanged: Option<usize>,
+    steps: usize,
+    writes: usize,
     ddl: usize,
     settings: Settings,
     settings_after: Settings,
@@ -74,11 +75,6 @@ struct Traces {
     tables: HashSet<String>,
     /// Tables given values that were computed from stored rows.
     computed: HashSet<String>,
-    rows: HashSet<u64>,
-    /// Some write changed too many rows to list.
-    unlisted: bool,
-    added_rows: bool,
-    altered_rows: bool,
 }
 
 impl Transaction {
@@ -91,20 +87,22 @@ impl Transaction {
             time: SystemTime::now(),
             settings_before: settings.clone(),
             settings_after: settings.clone(),
-            seen: Vec::new(),
-            first_write: None,
+            steps: Arc::default(),
+            writes: 0,
+            has_undone: false,
             bytes: 0,
             ddl: Vec::new(),
+            steps_before_ddl: Vec::new(),
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
-            moment: Weak::new(),
-            moment_keeper: JoinSet::new(),
+            moment: None,
+            rehearsal: None,
         }
     }
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
-        if modes.isolation.is_some_and(|level| level != self.isolation) && !self.seen.is_empty() {
+        if modes.isolation.is_some_and(|level| level != self.isolation) && !self.steps.is_empty() {
             fail!(ACTIVE_TRANSACTION, "the isolation level must be set before any query");
         }
         self.isolation = modes.isolation.unwrap_or(self.isolation);
@@ -113,11 +111,11 @@ impl Transaction {
     }
 
     pub fn has_writes(&self) -> bool {
-        self.first_write.is_some()
+        self.writes > 0
     }
 
     pub fn has_changes(&self) -> bool {
-        self.has_writes() || !self.ddl.is_empty()
+        self.has_writes() || self.has_undone || !self.ddl.is_empty()
     }
 
     /// It has neither failed, nor anything but rows to commit, nor a savepoint to return to.
@@ -129,7 +127,9 @@ impl Transaction {
     pub fn affects(&self, read: &Prepared) -> bool {
         let wrote = |table| self.traces.tables.contains(table);
         let serializable = self.isolation == Isolation::Serializable;
-        !self.ddl.is_empty() || self.has_writes() && (serializable || read.reads.iter().any(wrote))
+        !self.ddl.is_empty()
+            || self.has_undone
+            || self.has_writes() && (serializable || read.reads.iter().any(wrote))
     }
 
     /// Whether a read's result must still hold at the commit. In PostgreSQL an updated row stays
@@ -142,73 +142,36 @@ impl Transaction {
 
     pub fn remember(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
         self.bytes += line.statement.size();
+        Arc::make_mut(&mut self.steps).push(Step::Line(line, seen));
         if self.bytes > MAX_BYTES {
             fail!(TOO_LARGE, "a transaction's statements are limited to {} MiB", MAX_BYTES >> 20);
         }
-        self.seen.push((line, seen));
         Ok(())
     }
 
+    /// A write that broke a constraint has read rows too, and the client may go on from a savepoint.
+    pub fn remember_failure(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
+        if self.isolation != Isolation::Serializable {
+            return Ok(());
+        }
+        let outcome = self.remember(line, seen);
+        self.keep_undone(self.steps.len() - 1);
+        outcome
+    }
+
     /// Notes a write that is about to be remembered.
-    pub fn note_write(&mut self, write: &Prepared, touched: Option<Vec<u64>>) {
-        self.first_write.get_or_insert(self.seen.len());
-        self.note_change();
-        self.moment_keeper.abort_all();
-        let (traces, footprint) = (&mut self.traces, write.footprint);
-        traces.unlisted |= touched.is_none();
-        traces.rows.extend(touched.into_iter().flatten());
-        traces.added_rows |= !matches!(footprint, Footprint::Row { .. });
-        traces.altered_rows |= !matches!(footprint, Footprint::Insert(_));
-        traces.tables.extend(write.writes.clone());
-        if !matches!(footprint, Footprint::Insert(_)) && !write.is_delete() {
-            traces.computed.extend(write.writes.clone());
+    pub fn note_write(&mut self, write: &Prepared) {
+        (self.writes, self.moment) = (self.writes + 1, None);
+        self.traces.tables.extend(write.writes.clone());
+        if write.computes {
+            self.traces.computed.extend(write.writes.clone());
         }
     }
 
-    fn note_change(&mut self) {
-        let fresh = self.savepoints.iter_mut().rev().take_while(|it| it.unchanged.is_none());
-        fresh.for_each(|savepoint| savepoint.unchanged = Some(self.seen.len()));
-    }
-
-    /// Whether it is worth rehearsing a write by itself, to keep a long transaction from costing
-    /// the square of its length.
-    pub fn may_stand_alone(&self, footprint: Footprint) -> bool {
-        footprint != Footprint::Wide && self.seen.len() >= SHORT && !self.traces.unlisted
-    }
-
-    /// Whether a write that changed these rows by itself would do the same after the others.
-    pub fn stands_alone(
-        &self,
-        footprint: Footprint,
-        changed: u64,
-        touched: Option<&[u64]>,
-    ) -> bool {
-        let traces = &self.traces;
-        let apart = touched.is_some_and(|rows| rows.iter().all(|row| !traces.rows.contains(row)));
-        // A row that it looked at and left alone is not among those touched.
-        let rest_is_as_stored = match footprint {
-            Footprint::Wide => false,
-            Footprint::Insert(rows) => changed == rows || !traces.altered_rows,
-            Footprint::Upsert(rows) => changed == rows,
-            Footprint::Row { filtered } => changed == 1 || !filtered && !traces.added_rows,
-        };
-        apart && rest_is_as_stored
-    }
-
-    /// The snapshot that its reads share, unless that has been let go.
-    pub fn moment(&self) -> Option<Arc<Mutex<Moment>>> {
-        self.moment.upgrade()
-    }
-
-    pub fn keep_moment(&mut self, moment: Arc<Mutex<Moment>>) {
-        if self.moment.strong_count() == 0 || !self.moment.ptr_eq(&Arc::downgrade(&moment)) {
-            self.moment = Arc::downgrade(&moment);
-            self.moment_keeper = JoinSet::new();
-            self.moment_keeper.spawn(async move {
-                tokio::time::sleep(MOMENT_LIFE).await;
-                drop(moment);
-            });
-        }
+    /// Gives the steps for the commit, and lets go of the rest.
+    pub fn finish(&mut self) -> Arc<Vec<Step>> {
+        (self.moment, self.rehearsal) = (None, None);
+        std::mem::take(&mut self.steps)
     }
 
     /// The schema with this transaction's DDL, if it has any.
@@ -217,7 +180,7 @@ impl Transaction {
     }
 
     /// The change that a rehearsal must make first.
-    pub fn change(&self) -> Option<Change> {
+    pub fn change(&self) -> Option<Arc<Change>> {
         self.draft.as_ref().map(|drafted| drafted.change.clone()).filter(|it| !it.is_empty())
     }
 
@@ -227,12 +190,14 @@ impl Transaction {
             Some(drafted) => (drafted.base, Some(drafted.draft)),
             None => (live.clone(), None),
         };
-        self.note_change();
+        (self.moment, self.rehearsal) = (None, None);
         self.ddl.push(sql.to_owned());
         let added = self.redraft(base.clone(), draft);
         if added.is_err() {
             self.ddl.pop();
             self.redraft(base, None)?;
+        } else {
+            self.steps_before_ddl.push(self.steps.len());
         }
         added
     }
@@ -248,7 +213,8 @@ impl Transaction {
             draft.preview().map(|preview| (draft, preview))
         };
         let (draft, (change, catalog)) = block_in_place(|| build(&base.catalog))?;
-        self.draft = Some(Drafted { base, draft, schema: Schema::new(catalog), change });
+        self.draft =
+            Some(Drafted { base, draft, schema: Schema::new(catalog), change: Arc::new(change) });
         Ok(())
     }
 
@@ -258,8 +224,8 @@ impl Transaction {
         }
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
-            seen: self.seen.len(),
-            unchanged: None,
+            steps: self.steps.len(),
+            writes: self.writes,
             ddl: self.ddl.len(),
             settings: settings.clone(),
             settings_after: self.settings_after.clone(),
@@ -275,23 +241,42 @@ impl Transaction {
     /// Gives the settings as they were at the savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let at = self.find(name)?;
-        self.savepoints.truncate(at + 1);
-        let savepoint = &mut self.savepoints[at];
-        let (settings, ddl) = (savepoint.settings.clone(), savepoint.ddl);
-        self.settings_after = savepoint.settings_after.clone();
-        // A rollback does not make the client forget what it read. Reads that came after a change
-        // cannot be repeated without it.
-        let reads = savepoint.unchanged.take().unwrap_or(self.seen.len());
-        let kept = if self.isolation == Isolation::Serializable { reads } else { savepoint.seen };
-        let dropped = self.seen.drain(kept..);
-        self.bytes -= dropped.map(|(line, _)| line.statement.size()).sum::<usize>();
-        self.first_write = self.first_write.filter(|&first| first < savepoint.seen);
-        self.failed = false;
+        let Savepoint { steps, writes, ddl, .. } = self.savepoints[at];
+        if self.isolation != Isolation::Serializable {
+            let dropped = Arc::make_mut(&mut self.steps).drain(steps..);
+            self.bytes -= dropped.map(|step| step.size()).sum::<usize>();
+        } else if self.steps_before_ddl.get(ddl).is_some_and(|&before| before < self.steps.len()) {
+            fail!(
+                NOT_SUPPORTED,
+                "a serializable transaction cannot roll back a schema change that other \
+                 statements have followed: ROLLBACK all of it"
+            );
+        } else if writes < self.writes {
+            self.keep_undone(steps);
+        }
+        if writes < self.writes || ddl < self.ddl.len() {
+            self.rehearsal = None;
+        }
+        (self.writes, self.failed) = (writes, false);
         if let Some(drafted) = self.draft.take_if(|_| ddl < self.ddl.len()) {
             self.ddl.truncate(ddl);
+            self.steps_before_ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;
         }
-        Ok(settings)
+        self.savepoints.truncate(at + 1);
+        let savepoint = &mut self.savepoints[at];
+        savepoint.steps = self.steps.len();
+        self.settings_after = savepoint.settings_after.clone();
+        Ok(savepoint.settings.clone())
+    }
+
+    /// A rollback does not make the client forget what it saw. So the steps from `first` on are
+    /// still taken and checked, and then undone.
+    fn keep_undone(&mut self, first: usize) {
+        let steps = Arc::make_mut(&mut self.steps);
+        steps.insert(first, Step::Mark);
+        steps.push(Step::Undo);
+        (self.has_undone, self.moment) = (true, None);
     }
 
     fn find(&self, name: &str) -> Result<usize> {

@@ -3,6 +3,7 @@
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 
+use super::Copy;
 use super::dialect::{parameter_number, without_locking};
 use crate::catalog;
 use crate::error::{Error, Result, fail, state};
@@ -21,6 +22,7 @@ pub(crate) enum Command {
     Ddl(String),
     /// A read of PostgreSQL's catalog.
     Catalog,
+    Copy(Box<Copy>),
     Begin(Modes),
     SetTransaction(Modes),
     SetDefaultTransaction(Modes),
@@ -97,7 +99,7 @@ impl Command {
             "DISCARD" if starts_with(rest, &["ALL"]) => Self::DiscardAll,
             "UNLISTEN" => Self::Nothing("UNLISTEN"),
             "CLOSE" if starts_with(rest, &["ALL"]) => Self::Nothing("CLOSE CURSOR ALL"),
-            "COPY" => fail!(NOT_SUPPORTED, "COPY is not supported: use INSERT or SELECT"),
+            "COPY" => Self::Copy(Box::new(Copy::parse(rest)?)),
             "TRUNCATE" => fail!(NOT_SUPPORTED, "TRUNCATE is not supported: use DELETE"),
             verb @ ("LISTEN" | "NOTIFY") => {
                 fail!(NOT_SUPPORTED, "{verb} is not supported: subscribe to a query over HTTP")

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashMap};
 use meshrow_api::Value;
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
-use super::footprint::clause;
 use crate::types::{Type, parse_bool};
 
 /// Words after which a parenthesis opens a group, and not a function's arguments.
@@ -80,6 +79,18 @@ pub(crate) fn without_locking<'t, 'a>(tokens: &'t [Token<'a>]) -> &'t [Token<'a>
     let clause = tokens.windows(2).rposition(locks);
     let at_end = clause.filter(|&at| !tokens[at..].iter().any(|token| token.is(")")));
     &tokens[..at_end.unwrap_or(tokens.len())]
+}
+
+/// What follows `keyword`, up to the first of `enders`, all outside parentheses.
+pub(super) fn clause<'t, 'a>(
+    tokens: &'t [Token<'a>],
+    keyword: &str,
+    enders: &[&str],
+) -> Option<&'t [Token<'a>]> {
+    let (at, _) = outermost(tokens).find(|(_, token)| token.is(keyword))?;
+    let rest = &tokens[at + 1..];
+    let end = outermost(rest).find(|(_, token)| token.is_any(enders));
+    Some(&rest[..end.map_or(rest.len(), |(at, _)| at)])
 }
 
 /// The number of `$1` or `?1`, from 1.
@@ -233,7 +244,7 @@ fn typed_literal(literal: &Token, name: &str) -> Option<String> {
 }
 
 /// Resolves the escapes that drivers write. Any other leaves the `E`, which SQLite refuses.
-fn unescape(literal: &str) -> String {
+pub(super) fn unescape(literal: &str) -> String {
     let (mut plain, mut chars) = (String::new(), literal.chars());
     while let Some(next) = chars.next() {
         plain.push(match (next, if next == '\\' { chars.next() } else { None }) {

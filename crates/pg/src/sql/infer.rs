@@ -4,8 +4,8 @@ use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with,
 use meshrow_schema::{Catalog, Table, View};
 use meshrow_store::Description;
 
+use super::dialect::clause;
 use super::dialect::{operand_start, parameter_number, type_name};
-use super::footprint::clause;
 use crate::types::{Field, Type};
 
 /// Deeper expressions stay untyped.

@@ -107,6 +107,7 @@ fn a_failed_transaction_leaves_no_trace_and_spares_the_rest_of_its_batch() {
         rows: 50,
         bytes: 1 << 20,
         result_bytes: 1 << 20,
+        turn: None,
     };
     let hurried = Limits { run_time: Duration::from_millis(200), ..limits };
     let insert = |select: &str| format!("{ENDLESS} INSERT INTO t (k, a) SELECT {select}");

@@ -8,3 +8,4 @@ mod power;
 mod property;
 mod readers;
 mod sandbox;
+mod workspace;

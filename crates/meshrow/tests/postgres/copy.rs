@@ -1,0 +1,135 @@
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt, TryStreamExt};
+use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Error};
+
+use crate::{Cluster, catch_up, state, text};
+
+const ALL: &str = "SELECT id, quote(n), quote(r), quote(b), quote(ok), quote(at) FROM things";
+
+/// Sends the data a few bytes at a time, so that characters and line ends are cut.
+async fn copy_in(client: &Client, sql: &str, data: &[u8]) -> Result<u64, Error> {
+    let mut sink = pin!(client.copy_in(sql).await?);
+    for piece in data.chunks(3 + data.len() / 100) {
+        sink.send(Bytes::copy_from_slice(piece)).await?;
+    }
+    sink.finish().await
+}
+
+async fn copy_out(client: &Client, sql: &str) -> Vec<u8> {
+    let pieces: Vec<_> = client.copy_out(sql).await.unwrap().try_collect().await.unwrap();
+    pieces.concat()
+}
+
+#[tokio::test]
+async fn awkward_values_come_back_the_same_through_every_format() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let rows = r#"INSERT INTO things (id, n, r, b, ok, at) VALUES
+        ('', NULL, 0.1, x'', 1, ''), ('\N', -9223372036854775807, 1e300, x'005c0a', 0, NULL),
+        ('a,"b";' || char(9, 10, 13) || 'é\', 0, -9e999, NULL, NULL, '\.'), (' x ', 1, 2, NULL, 1, 'NULL')"#;
+    client.batch_execute(rows).await.unwrap();
+    let expected = text(&client, ALL).await;
+    for options in [
+        "",
+        "(FORMAT csv)",
+        "(FORMAT binary)",
+        "WITH (HEADER, DELIMITER '|', NULL 'nothing')",
+        r"CSV HEADER DELIMITER AS E'\t' NULL 'NULL' QUOTE '''' ESCAPE '\'",
+    ] {
+        let data = copy_out(&client, &format!("COPY public.things TO STDOUT {options}")).await;
+        client.batch_execute("DELETE FROM things").await.unwrap();
+        let count = copy_in(&client, &format!("COPY things FROM STDIN {options}"), &data).await;
+        assert_eq!((count.unwrap(), &text(&client, ALL).await), (4, &expected), "{options}");
+    }
+    let query = "COPY (SELECT id, NULL AS z, 'a\"b' AS s FROM accounts) TO STDOUT";
+    let csv = copy_out(&client, &format!("{query} CSV HEADER FORCE QUOTE id, z")).await;
+    assert_eq!(csv, b"id,z,s\n\"1\",,\"a\"\"b\"\n\"2\",,\"a\"\"b\"\n");
+    assert_eq!(copy_out(&client, query).await, b"1\t\\N\ta\"b\n2\t\\N\ta\"b\n");
+}
+
+#[tokio::test]
+async fn a_file_as_people_save_it_gives_what_a_clean_one_gives() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let utf16 = "\u{feff}id,n\r\né,1\r\nz,\r\n".encode_utf16().flat_map(u16::to_le_bytes);
+    for (options, data) in [
+        ("HEADER", "id,n\né,1\nz,\n".as_bytes()),
+        ("HEADER match", "\u{feff}\"ID\",n\r\n\"é\",\"1\"\r\nz,".as_bytes()),
+        ("HEADER false", "\u{feff}é, 1\r\rz,\r\r".as_bytes()),
+        ("FORCE_NULL (n)", "é,1\n\nz,\"\"\n\\.\n".as_bytes()),
+        ("DELIMITER ';', ENCODING 'WIN1252'", b"\xe9;1\r\nz;\r\n"),
+        ("HEADER", &utf16.collect::<Vec<_>>()),
+    ] {
+        let sql = format!("COPY things (id, n) FROM STDIN (FORMAT csv, {options})");
+        assert_eq!(copy_in(&client, &sql, data).await.unwrap(), 2, "{options}");
+        assert_eq!(text(&client, "SELECT id, n FROM things").await, "z|NULL,é|1", "{options}");
+        client.batch_execute("DELETE FROM things").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn bad_data_is_refused_with_its_line_and_nothing_is_written() {
+    let (_cluster, client) = Cluster::start(1).await;
+    for (options, data, code, words) in [
+        ("CSV", &b"3,1\n4,x\n"[..], "22P02", "\"balance\": invalid input syntax for type number"),
+        ("CSV", b"3,1\n\n1,1\n", "23505", "in line 3"),
+        ("CSV", b"3,1\n4,-1\n", "23514", "in line 2"),
+        ("CSV", b"3,1\n4,1,1\n", "22P04", "extra data after last expected column, in line 2"),
+        ("CSV", b"3;1\n", "22P04", "DELIMITER ';'"),
+        ("", b"3,1\n", "22P04", "FORMAT csv"),
+        ("CSV", b"3,1\n4,\"1\n", "22P04", "unterminated"),
+        ("CSV", b"3,1\n\\.\n4,1\n", "22P04", "end marker"),
+        ("CSV HEADER", b"balance,id\n3,4\n", "22P04", "the header has (balance, id)"),
+        ("CSV", b"3,1\n\xe9,1\n", "22021", "near line 2"),
+        ("BINARY", b"3,1\n", "22P04", "signature"),
+        (
+            "BINARY",
+            b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\x7f\0\0\0",
+            "22P04",
+            "unexpected end",
+        ),
+        ("(QUOTE '')", b"", "0A000", "no option QUOTE"),
+        ("CSV WHERE id > 1", b"", "0A000", "no option WHERE"),
+    ] {
+        let outcome = copy_in(&client, &format!("COPY accounts FROM STDIN {options}"), data).await;
+        let message = outcome.as_ref().unwrap_err().as_db_error().unwrap().message().to_owned();
+        assert!(state(outcome) == code && message.contains(words), "{words}: {message}");
+        assert_eq!(text(&client, "SELECT count(*) FROM accounts").await, "2");
+    }
+    {
+        let mut abandoned = pin!(client.copy_in("COPY accounts FROM STDIN").await.unwrap());
+        abandoned.send(Bytes::from("3\t1\n")).await.unwrap();
+    }
+    assert_eq!(text(&client, "SELECT count(*) FROM accounts").await, "2");
+}
+
+#[tokio::test]
+async fn a_large_copy_is_part_of_its_transaction_and_reaches_other_nodes() {
+    let (cluster, client) = Cluster::start(2).await;
+    let data: String = (3..50_003).map(|id| format!("{id}\t1\n")).collect();
+    for (ending, total) in [("ROLLBACK", "200"), ("COMMIT", "50200")] {
+        client.batch_execute("BEGIN").await.unwrap();
+        let count = copy_in(&client, "COPY accounts FROM STDIN", data.as_bytes()).await;
+        assert_eq!(count.unwrap(), 50_000);
+        assert_eq!(copy_out(&client, "COPY total TO STDOUT").await, b"50200\n");
+        client.batch_execute(ending).await.unwrap();
+        let far = cluster.connect("n1").await;
+        catch_up(&far, &client).await;
+        assert_eq!(text(&far, "SELECT * FROM total").await, total);
+    }
+}
+
+#[tokio::test]
+async fn a_drivers_binary_rows_go_in_and_out() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let types = [Type::TEXT, Type::INT8];
+    let sink = client.copy_in("COPY things (id, n) FROM STDIN BINARY").await.unwrap();
+    let mut writer = pin!(BinaryCopyInWriter::new(sink, &types));
+    writer.as_mut().write(&[&"a", &7_i64]).await.unwrap();
+    assert_eq!(writer.finish().await.unwrap(), 1);
+    let stream = client.copy_out("COPY things (id, n) TO STDOUT BINARY").await.unwrap();
+    let row = pin!(BinaryCopyOutStream::new(stream, &types)).next().await.unwrap().unwrap();
+    assert_eq!((row.get::<&str>(0), row.get::<i64>(1)), ("a", 7));
+}

@@ -1,0 +1,144 @@
+//! Cuts `COPY` data into rows of fields.
+
+use std::borrow::Cow;
+
+use super::{Format, Options, SIGNATURE};
+use crate::error::{Result, fail};
+
+pub(super) struct Field<'a> {
+    pub bytes: Cow<'a, [u8]>,
+    /// It is written just as `NULL` is.
+    pub is_null: bool,
+}
+
+pub(super) struct Fields<'a> {
+    rest: &'a [u8],
+    options: &'a Options,
+    /// Where the last row began, from 1. Binary data has a line for each row.
+    pub line: u64,
+    lines_passed: u64,
+}
+
+impl<'a> Fields<'a> {
+    pub fn new(data: &'a [u8], options: &'a Options) -> Self {
+        Self { rest: data, options, line: 0, lines_passed: 0 }
+    }
+
+    pub fn next_row(&mut self) -> Result<Option<Vec<Field<'a>>>> {
+        self.line = self.lines_passed + 1;
+        if self.options.is_binary() {
+            return self.binary_row();
+        }
+        let ends_data = matches!(self.rest, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..]);
+        if ends_data {
+            if !self.rest.get(2..).unwrap_or_default().trim_ascii().is_empty() {
+                fail!(BAD_COPY, "more data follows the end marker \\.: put such a value in quotes");
+            }
+            return Ok(None);
+        }
+        let mut row = Vec::new();
+        loop {
+            row.push(self.field()?);
+            let ending = match self.rest {
+                [b'\r', b'\n', ..] => 2,
+                [b'\r' | b'\n', ..] => 1,
+                [] => 0,
+                [_, rest @ ..] => {
+                    self.rest = rest;
+                    continue;
+                }
+            };
+            (self.rest, self.lines_passed) = (&self.rest[ending..], self.lines_passed + 1);
+            return Ok(Some(row));
+        }
+    }
+
+    /// Reads up to a delimiter or the end of a line.
+    fn field(&mut self) -> Result<Field<'a>> {
+        let Options { format, delimiter, quote, ref null, .. } = *self.options;
+        let special = if format == Format::Csv { quote } else { b'\\' };
+        let stops = |byte: &u8| [delimiter, special, b'\r', b'\n'].contains(byte);
+        let plain = |rest: &[u8]| rest.iter().position(stops).unwrap_or(rest.len());
+        let start = self.rest;
+        let mut bytes = Cow::Borrowed(self.take(plain(self.rest))?);
+        while self.rest.first() == Some(&special) {
+            self.take(1)?;
+            match format {
+                Format::Csv => self.quoted(bytes.to_mut())?,
+                _ => bytes.to_mut().push(self.escaped()?),
+            }
+            bytes.to_mut().extend(self.take(plain(self.rest))?);
+        }
+        Ok(Field { bytes, is_null: start[..start.len() - self.rest.len()] == *null.as_bytes() })
+    }
+
+    /// Reads past the closing quote.
+    fn quoted(&mut self, out: &mut Vec<u8>) -> Result<()> {
+        let Options { quote, escape, .. } = *self.options;
+        loop {
+            let (byte, length) = match *self.rest {
+                [first, next, ..] if first == escape && [quote, escape].contains(&next) => {
+                    (next, 2)
+                }
+                [first, ..] if first == quote => return self.take(1).map(drop),
+                [first, ..] => (first, 1),
+                [] => fail!(BAD_COPY, "unterminated CSV quoted field"),
+            };
+            self.lines_passed += u64::from(byte == b'\n');
+            out.push(byte);
+            self.take(length)?;
+        }
+    }
+
+    /// Reads what follows a backslash.
+    fn escaped(&mut self) -> Result<u8> {
+        let (radix, skipped, longest) = match self.rest {
+            [b'0'..=b'7', ..] => (8, 0, 3),
+            [b'x', digit, ..] if digit.is_ascii_hexdigit() => (16, 1, 2),
+            _ => {
+                let byte = self.take(1)?[0];
+                let named = b"bfnrtv".iter().position(|&it| it == byte);
+                return Ok(named.map_or(byte, |at| b"\x08\x0c\n\r\t\x0b"[at]));
+            }
+        };
+        let digits = self.rest[skipped..].iter().take(longest);
+        let digits = digits.map_while(|&digit| char::from(digit).to_digit(radix));
+        let (value, count) = digits.fold((0, 0), |(sum, count), it| (sum * radix + it, count + 1));
+        self.take(skipped + count).map(|_| value as u8)
+    }
+
+    fn binary_row(&mut self) -> Result<Option<Vec<Field<'a>>>> {
+        if self.lines_passed == 0 {
+            if self.take(SIGNATURE.len()).ok() != Some(SIGNATURE) || self.number(4)? >> 16 != 0 {
+                fail!(BAD_COPY, "COPY file signature not recognized");
+            }
+            let extension = self.number(4)?;
+            self.take(extension)?;
+        }
+        self.lines_passed += 1;
+        let count = if self.rest.is_empty() { 0xffff } else { self.number(2)? };
+        if count == 0xffff {
+            if !self.rest.is_empty() {
+                fail!(BAD_COPY, "received copy data after EOF marker");
+            }
+            return Ok(None);
+        }
+        let field = |_| {
+            let length = self.number(4)?;
+            let is_null = length == u32::MAX as usize;
+            Ok(Field { bytes: self.take(if is_null { 0 } else { length })?.into(), is_null })
+        };
+        (0..count).map(field).collect::<Result<_>>().map(Some)
+    }
+
+    fn number(&mut self, bytes: usize) -> Result<usize> {
+        Ok(self.take(bytes)?.iter().fold(0, |sum, &byte| sum << 8 | usize::from(byte)))
+    }
+
+    fn take(&mut self, length: usize) -> Result<&'a [u8]> {
+        match self.rest.split_off(..length) {
+            Some(taken) => Ok(taken),
+            None => fail!(BAD_COPY, "unexpected end of the COPY data"),
+        }
+    }
+}

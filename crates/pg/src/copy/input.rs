@@ -1,0 +1,179 @@
+//! Keeps the data of `COPY … FROM STDIN`, and reads it as parameters each time its `INSERT` runs.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use encoding_rs::{Decoder, DecoderResult};
+use meshrow_api::{ApiError, Code, Value};
+use meshrow_store::{Input, Record, Spool};
+
+use super::fields::{Field, Fields};
+use super::{Format, Header, Options};
+use crate::error::{Error, Result, fail, state};
+use crate::parameter::Parameter;
+use crate::rows::spool_failed;
+
+/// More than the text of the largest transaction that a node takes, unless most of it is quotes.
+const MAX_BYTES: usize = 1 << 30;
+
+/// A column that is filled.
+#[derive(Debug)]
+pub(crate) struct Target {
+    pub name: String,
+    pub parameter: Parameter,
+}
+
+/// Collects the data as it comes, in UTF-8 unless it is binary.
+pub(crate) struct Receiver {
+    options: Options,
+    spool: Spool,
+    decoder: Decoder,
+    lines: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Data {
+    bytes: Bytes,
+    options: Options,
+    targets: Vec<Target>,
+}
+
+impl Receiver {
+    pub fn new(options: Options, spool: Spool) -> Self {
+        // A byte order mark is dropped, and overrules the encoding.
+        Self { decoder: options.encoding.new_decoder(), options, spool, lines: 0 }
+    }
+
+    pub fn push(&mut self, bytes: &[u8], last: bool) -> Result<()> {
+        if self.spool.len() + bytes.len() > MAX_BYTES {
+            fail!(TOO_LARGE, "COPY is limited to {} GiB: split the file", MAX_BYTES >> 30);
+        }
+        if self.options.is_binary() {
+            return Ok(self.spool.write_all(bytes).map_err(spool_failed)?);
+        }
+        let room = self.decoder.max_utf8_buffer_length_without_replacement(bytes.len());
+        let mut text = String::with_capacity(room.unwrap_or_default());
+        let (outcome, _) =
+            self.decoder.decode_to_string_without_replacement(bytes, &mut text, last);
+        self.lines += text.bytes().filter(|&byte| byte == b'\n').count();
+        if outcome != DecoderResult::InputEmpty || text.contains('\0') {
+            fail!(
+                BAD_ENCODING,
+                "invalid byte sequence for encoding \"{}\" near line {}: save the file as UTF-8, \
+                 or name its encoding, as in ENCODING 'WIN1252'",
+                self.decoder.encoding().name(),
+                self.lines + 1
+            );
+        }
+        Ok(self.spool.write_all(text.as_bytes()).map_err(spool_failed)?)
+    }
+
+    /// Checks that every row can be read.
+    pub fn finish(mut self, targets: Vec<Target>) -> Result<Data> {
+        self.push(&[], true)?;
+        let bytes = self.spool.finish().map_err(spool_failed)?;
+        let data = Data { bytes, options: self.options, targets };
+        data.read().try_for_each(|record| record.map(drop))?;
+        Ok(data)
+    }
+}
+
+impl Data {
+    fn read(&self) -> impl Iterator<Item = Result<Record>> {
+        let mut fields = Fields::new(&self.bytes, &self.options);
+        let mut header = self.options.header;
+        std::iter::from_fn(move || {
+            let values = self.next_values(&mut fields, &mut header).transpose()?;
+            let place = |error: Error| Error {
+                message: format!("{}, in line {}", error.message, fields.line),
+                ..error
+            };
+            Some(values.map(|values| (fields.line, values)).map_err(place))
+        })
+    }
+
+    fn next_values(&self, fields: &mut Fields, header: &mut Header) -> Result<Option<Vec<Value>>> {
+        while let Some(row) = fields.next_row()? {
+            // In a table of one column, an empty line is a value.
+            let is_blank = row.len() == 1 && row[0].bytes.trim_ascii().is_empty();
+            if is_blank && self.targets.len() > 1 && !self.options.is_binary() {
+                continue;
+            }
+            match std::mem::take(header) {
+                Header::Absent => return self.values(row).map(Some),
+                header => self.check_header(&row, header)?,
+            }
+        }
+        Ok(None)
+    }
+
+    /// PostgreSQL ignores a plain header. One that has the columns in another order is a mistake
+    /// that would put values in the wrong ones.
+    fn check_header(&self, row: &[Field], header: Header) -> Result<()> {
+        let is = |field: &Field, target: &Target| {
+            field.bytes.trim_ascii().eq_ignore_ascii_case(target.name.as_bytes())
+        };
+        let pairs = || row.iter().zip(&self.targets);
+        let is_right = match header {
+            Header::Matching => row.len() == self.targets.len() && pairs().all(|(a, b)| is(a, b)),
+            _ => pairs().all(|(a, b)| is(a, b) || !self.targets.iter().any(|other| is(a, other))),
+        };
+        if !is_right {
+            let found: Vec<_> = row.iter().map(|it| String::from_utf8_lossy(&it.bytes)).collect();
+            let wanted: Vec<_> = self.targets.iter().map(|it| it.name.as_str()).collect();
+            let (found, wanted) = (found.join(", "), wanted.join(", "));
+            fail!(
+                BAD_COPY,
+                "the header has ({found}), where the columns are ({wanted}): \
+                 list the file's columns after the table's name"
+            );
+        }
+        Ok(())
+    }
+
+    fn values(&self, row: Vec<Field>) -> Result<Vec<Value>> {
+        if row.len() != self.targets.len() {
+            return Err(self.miscount(&row));
+        }
+        let options = &self.options;
+        let value = |(field, target): (&Field, &Target)| {
+            let is_null = field.is_null && !options.force_not_null.has(&target.name)
+                || *field.bytes == *options.null.as_bytes() && options.force_null.has(&target.name);
+            if is_null {
+                return Ok(Value::Null);
+            }
+            target.parameter.decode(&field.bytes, options.is_binary(), true).map_err(|error| {
+                Error { message: format!("column \"{}\": {}", target.name, error.message), ..error }
+            })
+        };
+        row.iter().zip(&self.targets).map(value).collect()
+    }
+
+    fn miscount(&self, row: &[Field]) -> Error {
+        let mut message = match self.targets.get(row.len()) {
+            Some(target) => format!("missing data for column \"{}\"", target.name),
+            None => "extra data after last expected column".to_owned(),
+        };
+        let separates = |byte: &&u8| {
+            let count = row.iter().flat_map(|it| &*it.bytes).filter(|it| it == byte).count();
+            count > 0 && count + 1 >= self.targets.len()
+        };
+        message += match b";\t|,".iter().find(separates).filter(|_| !self.options.is_binary()) {
+            Some(b',') if self.options.format == Format::Text => {
+                " (if this is CSV, add FORMAT csv)"
+            }
+            Some(b';') => " (if semicolons separate the values, add DELIMITER ';')",
+            Some(b'\t') => " (if tabs separate the values, add DELIMITER E'\\t')",
+            Some(b'|') => " (if bars separate the values, add DELIMITER '|')",
+            _ => "",
+        };
+        Error::new(state::BAD_COPY, message)
+    }
+}
+
+impl Input for Data {
+    fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
+        // It has been read once without an error.
+        Box::new(self.read().map(|it| it.map_err(|it| ApiError::new(Code::Internal, it.message))))
+    }
+}

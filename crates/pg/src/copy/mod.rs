@@ -1,0 +1,80 @@
+//! The data of `COPY … FROM STDIN` and `COPY … TO STDOUT`, in text, CSV and binary.
+
+mod fields;
+mod input;
+mod output;
+
+pub(crate) use input::{Receiver, Target};
+pub(crate) use output::Encoder;
+
+/// It begins binary data, before the flags and the length of an extension.
+const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Format {
+    #[default]
+    Text,
+    Csv,
+    Binary,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Header {
+    #[default]
+    Absent,
+    Present,
+    /// It must name the columns.
+    Matching,
+}
+
+/// The columns that an option applies to.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Columns {
+    Named(Vec<String>),
+    All,
+}
+
+impl Columns {
+    fn has(&self, column: &str) -> bool {
+        match self {
+            Self::Named(names) => names.iter().any(|name| name.eq_ignore_ascii_case(column)),
+            Self::All => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Options {
+    pub format: Format,
+    pub header: Header,
+    pub delimiter: u8,
+    pub null: String,
+    pub quote: u8,
+    pub escape: u8,
+    pub encoding: &'static encoding_rs::Encoding,
+    pub force_quote: Columns,
+    pub force_null: Columns,
+    pub force_not_null: Columns,
+}
+
+impl Options {
+    pub fn of(format: Format) -> Self {
+        let (delimiter, null) = if format == Format::Csv { (b',', "") } else { (b'\t', "\\N") };
+        Self {
+            format,
+            header: Header::Absent,
+            delimiter,
+            null: null.to_owned(),
+            quote: b'"',
+            escape: b'"',
+            encoding: encoding_rs::UTF_8,
+            force_quote: Columns::Named(Vec::new()),
+            force_null: Columns::Named(Vec::new()),
+            force_not_null: Columns::Named(Vec::new()),
+        }
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.format == Format::Binary
+    }
+}

@@ -1,0 +1,130 @@
+//! The messages of `COPY`. Its work is done by an ordinary `INSERT` or `SELECT`.
+
+use std::sync::Arc;
+
+use meshrow_node::Role;
+use meshrow_schema::lexer::{quote, tokenize};
+use meshrow_store::Line;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
+use tokio::task::block_in_place;
+
+use super::{Outcome, Session};
+use crate::copy::{Encoder, Options, Receiver, Target};
+use crate::error::{Error, Result, fail, state};
+use crate::prepared::Prepared;
+use crate::rows::Layout;
+use crate::sql::{Command, Copy, CopyKind};
+
+impl Session {
+    pub(super) async fn copy(&mut self, copy: &Copy, last: bool) -> Result<Outcome> {
+        let count = match &copy.kind {
+            CopyKind::From(table, columns) => {
+                self.copy_from(table, columns, &copy.options, last).await?
+            }
+            CopyKind::To(table, columns) => {
+                let columns = self.columns_of(table, columns).await?;
+                let list = if columns.is_empty() { "*".to_owned() } else { quoted(&columns) };
+                self.copy_to(&format!("SELECT {list} FROM {}", quote(table)), &copy.options).await?
+            }
+            CopyKind::Query(query) => self.copy_to(query, &copy.options).await?,
+        };
+        Ok(Outcome::done(format!("COPY {count}")))
+    }
+
+    /// The listed columns, or else the table's. A view has none.
+    async fn columns_of(&mut self, table: &str, listed: &[String]) -> Result<Vec<String>> {
+        let schema = self.schema().await?;
+        let Some(table) = schema.catalog.table(table).filter(|_| listed.is_empty()) else {
+            return Ok(listed.to_vec());
+        };
+        let stored = table.columns.iter().filter(|column| column.generated.is_none());
+        Ok(stored.map(|column| column.name.clone()).collect())
+    }
+
+    async fn prepare_own(&mut self, sql: &str) -> Result<Prepared> {
+        let (schema, tokens) = (self.schema().await?, tokenize(sql));
+        Prepared::parse(sql, &tokens, &schema)?.describe(&tokens, &[], &schema)
+    }
+
+    async fn copy_from(
+        &mut self,
+        table: &str,
+        columns: &[String],
+        options: &Options,
+        last: bool,
+    ) -> Result<u64> {
+        self.check_may(Role::Write)?;
+        let columns = self.columns_of(table, columns).await?;
+        if columns.is_empty() {
+            return Err(Error::new("42P01", format!("no such table: {table}")));
+        }
+        let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
+        let (table, list, values) = (quote(table), quoted(&columns), values.join(", "));
+        let insert = format!("INSERT INTO {table} ({list}) VALUES ({values})");
+        let insert = self.prepare_own(&insert).await?;
+
+        let (format, count) = (i8::from(options.is_binary()), columns.len());
+        self.link.wire.send(CopyInResponse::new(
+            format,
+            count as i16,
+            vec![format.into(); count],
+        ))?;
+        self.link.wire.flush().await?;
+        let receiver = self.receive_data(options).await?;
+        let target = |(name, &parameter)| Target { name, parameter };
+        let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
+        let data = block_in_place(|| receiver.finish(targets))?;
+
+        let line = Line { input: Some(Box::new(data)), ..self.line(&insert, Vec::new()) };
+        let result = self.write_line(&insert, Arc::new(line), last).await?;
+        Ok(result.rows_affected)
+    }
+
+    async fn receive_data(&mut self, options: &Options) -> Result<Receiver> {
+        let mut receiver = Receiver::new(options.clone(), self.server.node.spool());
+        loop {
+            match self.receive().await? {
+                Request::CopyData(piece) => receiver.push(&piece.data, false)?,
+                Request::CopyDone(_) => return Ok(receiver),
+                Request::CopyFail(it) => fail!(CANCELLED, "COPY from stdin failed: {}", it.message),
+                // Drivers send these behind any statement, before they learn that it is a COPY.
+                Request::Flush(_) | Request::Sync(_) => {}
+                _ => {
+                    return Err(Error::fatal(
+                        state::PROTOCOL_VIOLATION,
+                        "COPY was left unfinished",
+                    ));
+                }
+            }
+        }
+    }
+
+    async fn copy_to(&mut self, query: &str, options: &Options) -> Result<u64> {
+        let read = self.prepare_own(query).await?;
+        if !matches!(read.command, Command::Read { .. } | Command::Catalog) || read.bound > 0 {
+            fail!(NOT_SUPPORTED, "COPY takes only a SELECT that has no parameters");
+        }
+        let (announced, format) = (options.is_binary(), i8::from(options.is_binary()));
+        let layout =
+            Layout { expected: read.fields.clone(), announced, formats: vec![format.into()] };
+        let mut rows = self.execute(&read, Vec::new(), layout, false).await?.rows;
+        let (fields, count, wire) = (rows.fields.clone(), rows.count, &mut self.link.wire);
+        let formats = vec![format.into(); fields.len()];
+        wire.send(CopyOutResponse::new(format, fields.len() as i16, formats))?;
+
+        let data = |bytes: Vec<u8>| CopyData::new(bytes.into());
+        let mut encoder = Encoder::new(options, &fields);
+        encoder.header().map(|header| wire.send(data(header))).transpose()?;
+        while rows.count > 0 {
+            wire.send(data(encoder.row(&rows.take(1).0)))?;
+            wire.make_room().await?;
+        }
+        encoder.trailer().map(|trailer| wire.send(data(trailer))).transpose()?;
+        wire.send(CopyDone::new()).map(|()| count)
+    }
+}
+
+fn quoted(names: &[String]) -> String {
+    names.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ")
+}

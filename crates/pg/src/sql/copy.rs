@@ -1,0 +1,191 @@
+//! The syntax of `COPY`, with its options in parentheses or in the older form without them.
+
+use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with, tokenize};
+
+use super::dialect::unescape;
+use crate::copy::{Columns, Format, Header, Options};
+use crate::error::{Result, fail};
+use crate::types::parse_bool;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Copy {
+    pub kind: CopyKind,
+    pub options: Options,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum CopyKind {
+    /// A table and its columns. If none is listed, all that are not generated.
+    From(String, Vec<String>),
+    To(String, Vec<String>),
+    Query(String),
+}
+
+/// An option's name in capitals, and its value.
+type Setting<'t, 'a> = (String, &'t [Token<'a>]);
+
+impl Copy {
+    /// `tokens` follow the word `COPY`.
+    pub fn parse(mut tokens: &[Token]) -> Result<Self> {
+        if starts_with(tokens, &["public", "."]) || starts_with(tokens, &["\"public\"", "."]) {
+            tokens = &tokens[2..];
+        }
+        let table = tokens.first().filter(|it| it.is_name()).map(Token::unquoted);
+        let (list, rest) = group(&tokens[usize::from(table.is_some())..]);
+        let kind = match (table, rest) {
+            (Some(table), [from, stdin, ..]) if from.is("FROM") && stdin.is("STDIN") => {
+                CopyKind::From(table, names(list)?)
+            }
+            (table, [to, stdout, ..]) if to.is("TO") && stdout.is("STDOUT") => match table {
+                Some(table) => CopyKind::To(table, names(list)?),
+                None => CopyKind::Query(render(list)),
+            },
+            (_, [way, _, ..]) if way.is_any(&["FROM", "TO"]) => fail!(
+                NOT_SUPPORTED,
+                "COPY takes only a table FROM STDIN, or a table or query TO STDOUT: \
+                 for a file, use psql's \\copy"
+            ),
+            _ => {
+                fail!(SYNTAX, "syntax error: write COPY table FROM STDIN, or COPY table TO STDOUT")
+            }
+        };
+        let options = options(&rest[2 + usize::from(starts_with(&rest[2..], &["WITH"]))..])?;
+        if options.encoding != encoding_rs::UTF_8 && !matches!(kind, CopyKind::From(..)) {
+            fail!(NOT_SUPPORTED, "COPY TO writes only UTF-8");
+        }
+        Ok(Self { kind, options })
+    }
+}
+
+/// What is inside the parentheses that `tokens` begin with, if they do, and what follows.
+fn group<'t, 'a>(tokens: &'t [Token<'a>]) -> (&'t [Token<'a>], &'t [Token<'a>]) {
+    match closing(tokens, 0).filter(|_| tokens[0].is("(")) {
+        Some(close) => (&tokens[1..close], &tokens[close + 1..]),
+        None => (&[], tokens),
+    }
+}
+
+fn names(list: &[Token]) -> Result<Vec<String>> {
+    let name = |item: &[Token]| match item {
+        [name] if name.is_name() => Ok(name.unquoted()),
+        _ => fail!(SYNTAX, "syntax error in COPY's list of columns"),
+    };
+    if list.is_empty() { Ok(Vec::new()) } else { items(list).into_iter().map(name).collect() }
+}
+
+fn options(tokens: &[Token]) -> Result<Options> {
+    let settings = match group(tokens) {
+        (list, []) => {
+            let items = items(list).into_iter().filter_map(<[_]>::split_first);
+            items.map(|(name, value)| (name.text.to_ascii_uppercase(), value)).collect()
+        }
+        _ => older_settings(tokens),
+    };
+    let format = match settings.iter().find(|(name, _)| name == "FORMAT") {
+        None => Format::Text,
+        Some((_, value)) => match text(value)?.to_ascii_lowercase().as_str() {
+            "text" => Format::Text,
+            "csv" => Format::Csv,
+            "binary" => Format::Binary,
+            other => fail!(BAD_SETTING, "COPY format \"{other}\" not recognized"),
+        },
+    };
+    let mut options = Options::of(format);
+    settings.iter().try_for_each(|(name, value)| set(&mut options, name, value))?;
+    if settings.iter().all(|(name, _)| name != "ESCAPE") {
+        options.escape = options.quote;
+    }
+    let is_taken = match format {
+        Format::Csv => options.delimiter == options.quote,
+        _ => matches!(options.delimiter, b'\\' | b'.' | b'0'..=b'9' | b'a'..=b'z'),
+    };
+    if is_taken || options.null.bytes().any(|it| [options.delimiter, b'\r', b'\n'].contains(&it)) {
+        fail!(BAD_SETTING, "COPY's delimiter could be mistaken for a quote, an escape or NULL");
+    }
+    Ok(options)
+}
+
+/// As in `CSV HEADER DELIMITER AS ';' FORCE QUOTE a, b`.
+fn older_settings<'t, 'a>(mut tokens: &'t [Token<'a>]) -> Vec<Setting<'t, 'a>> {
+    let mut settings = Vec::new();
+    while let [word, rest @ ..] = tokens {
+        let (mut name, mut rest) = (word.text.to_ascii_uppercase(), rest);
+        while ["FORCE", "FORCE_NOT"].contains(&name.as_str())
+            && let Some(next) = rest.split_off_first()
+        {
+            name = format!("{name}_{}", next.text.to_ascii_uppercase());
+        }
+        rest = &rest[usize::from(starts_with(rest, &["AS"]))..];
+        let length = match name.as_str() {
+            "CSV" | "BINARY" | "HEADER" | "FREEZE" => 0,
+            _ if name.starts_with("FORCE") => {
+                1 + 2 * rest.iter().skip(1).step_by(2).take_while(|it| it.is(",")).count()
+            }
+            _ => 1 + usize::from(starts_with(rest, &["E"])),
+        };
+        let (value, after) = rest.split_at(length.min(rest.len()));
+        settings.push(match word.is_any(&["CSV", "BINARY"]) {
+            true => ("FORMAT".to_owned(), &tokens[..1]),
+            false => (name, value),
+        });
+        tokens = after;
+    }
+    settings
+}
+
+fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
+    let byte = || match *text(value)?.as_bytes() {
+        [byte] if byte != b'\r' && byte != b'\n' => Ok(byte),
+        _ => fail!(NOT_SUPPORTED, "COPY {name} must be a single one-byte character"),
+    };
+    let columns = || match group(value) {
+        ([], [star]) if star.is("*") => Ok(Columns::All),
+        (list, []) | ([], list) => names(list).map(Columns::Named),
+        _ => fail!(SYNTAX, "syntax error after {name}"),
+    };
+    let (is_csv, is_text) = (options.format == Format::Csv, !options.is_binary());
+    match name {
+        "FORMAT" | "FREEZE" => {}
+        "HEADER" if is_text => options.header = header(value)?,
+        "DELIMITER" if is_text => options.delimiter = byte()?,
+        "NULL" if is_text => options.null = text(value)?,
+        "ENCODING" if is_text => options.encoding = encoding(&text(value)?)?,
+        "QUOTE" if is_csv => options.quote = byte()?,
+        "ESCAPE" if is_csv => options.escape = byte()?,
+        "FORCE_QUOTE" if is_csv => options.force_quote = columns()?,
+        "FORCE_NULL" if is_csv => options.force_null = columns()?,
+        "FORCE_NOT_NULL" if is_csv => options.force_not_null = columns()?,
+        _ => fail!(NOT_SUPPORTED, "COPY has no option {name} in this format"),
+    }
+    Ok(())
+}
+
+fn header(value: &[Token]) -> Result<Header> {
+    let word = if value.is_empty() { "on".to_owned() } else { text(value)? };
+    Ok(match parse_bool(&word) {
+        Some(true) => Header::Present,
+        Some(false) => Header::Absent,
+        None if word.eq_ignore_ascii_case("match") => Header::Matching,
+        None => fail!(SYNTAX, "HEADER requires a Boolean value or \"match\""),
+    })
+}
+
+fn encoding(name: &str) -> Result<&'static encoding_rs::Encoding> {
+    // PostgreSQL's WIN1252 is everyone else's windows-1252.
+    let labels = [name.to_owned(), name.to_ascii_lowercase().replace("win", "windows-")];
+    let known = |label: &String| encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
+    match labels.iter().find_map(known) {
+        Some(encoding) => Ok(encoding),
+        None => fail!(BAD_SETTING, "COPY does not know the encoding \"{name}\""),
+    }
+}
+
+fn text(value: &[Token]) -> Result<String> {
+    match value {
+        [only] => Ok(only.unquoted()),
+        [mark, string] if mark.is("E") && string.kind == Kind::String => {
+            Ok(tokenize(&unescape(string.text)).iter().map(Token::unquoted).collect())
+        }
+        _ => fail!(SYNTAX, "syntax error: each of these options of COPY takes one value"),
+    }
+}

@@ -1,0 +1,160 @@
+//! Runs a client's transaction in the sandbox, on the writer's connection or in a workspace.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult};
+use rusqlite::Connection;
+
+use crate::capture::Capture;
+use crate::sandbox::{Interrupt, Sandbox, Visit};
+use crate::script::{Witness, conflict};
+use crate::turn::Turn;
+use crate::{Collected, Error, Limits, Line, Result, RowSink, Script, Seen, Step};
+
+/// A client's transaction.
+#[derive(Debug)]
+pub enum Request {
+    Statements(Vec<Statement>),
+    Script(Script),
+}
+
+impl Request {
+    /// About how much memory it takes that its client does not hold anyway.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Statements(statements) => statements.iter().map(Statement::size).sum(),
+            Self::Script(script) => script.new.iter().map(|it| it.statement.size()).sum(),
+        }
+    }
+
+    /// The flag by which its client can stop it, if it has one.
+    pub fn cancel(&self) -> Option<&Arc<AtomicBool>> {
+        match self {
+            Self::Statements(_) => None,
+            Self::Script(script) => Some(&script.cancel),
+        }
+    }
+}
+
+pub(crate) struct Runner<'a> {
+    visit: Visit<'a>,
+    capture: &'a Capture,
+    result_bytes: usize,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(
+        sandbox: &'a mut Sandbox,
+        conn: &'a Connection,
+        capture: &'a Capture,
+        limits: &Limits,
+        cancel: Option<&Arc<AtomicBool>>,
+    ) -> Result<Self> {
+        let interrupt = cancel.cloned().map(|cancel| {
+            let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
+            Box::new(move || cancel.load(Relaxed).then(cancelled)) as Interrupt
+        });
+        let mut visit = sandbox.enter(conn, Instant::now() + limits.run_time, interrupt)?;
+        if let Some(length) = limits.turn {
+            let capture = capture.clone();
+            visit.take_turn(Turn::new(length, Box::new(move || capture.rows())));
+        }
+        Ok(Self { visit, capture, result_bytes: limits.result_bytes })
+    }
+
+    pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
+        match request {
+            Request::Statements(statements) => self.statements(statements),
+            Request::Script(script) => {
+                self.repeat(&script.steps)?;
+                self.each(&script.new, |runner, line, sink| runner.run_line(line, sink))
+            }
+        }
+    }
+
+    pub fn statements(&mut self, statements: &[Statement]) -> Result<Vec<StatementResult>> {
+        self.each(statements, Self::run)
+    }
+
+    pub fn line(&mut self, line: &Line) -> Result<StatementResult> {
+        let results = self.each(&[line], |runner, line, sink| runner.run_line(line, sink));
+        Ok(results?.pop().unwrap_or_default())
+    }
+
+    /// Fails with [`Code::Conflict`] unless every statement gives what it gave before.
+    pub fn repeat(&mut self, steps: &[Step]) -> Result<()> {
+        let mut marks = 0_usize;
+        for (index, step) in steps.iter().enumerate() {
+            let (sql, change) = match step {
+                Step::Line(line, seen) => {
+                    self.confirm(line, *seen, marks > 0)
+                        .map_err(|error| error.in_statement(index))?;
+                    continue;
+                }
+                Step::Mark => ("SAVEPOINT mark", 1),
+                Step::Undo => ("ROLLBACK TO mark; RELEASE mark", -1),
+            };
+            self.visit.step_out(sql)?;
+            marks = marks.saturating_add_signed(change);
+            self.capture.pause(marks > 0);
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, line: &Line, seen: Seen, undone: bool) -> Result<()> {
+        let mut witness = Witness::new(None);
+        match self.run_line(line, &mut witness) {
+            Ok(changed) if witness.finish(changed) == seen => Ok(()),
+            Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => Ok(()),
+            // The client has rolled this statement back, so its failure would make no sense to it.
+            Err(Error::Client(error)) if error.code == Code::Constraint && undone => {
+                Err(Error::Client(conflict()))
+            }
+            Ok(_) => Err(Error::Client(conflict())),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn each<T>(
+        &mut self,
+        items: &[T],
+        run: impl Fn(&mut Self, &T, &mut dyn RowSink) -> Result<u64>,
+    ) -> Result<Vec<StatementResult>> {
+        let mut sink = Collected::with_limit(self.result_bytes);
+        let result = |(index, item)| {
+            let started = Instant::now();
+            let rows_affected = run(self, item, &mut sink).map_err(|it| it.in_statement(index))?;
+            let columns = std::mem::take(&mut sink.columns);
+            let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
+            let time = started.elapsed().as_secs_f64();
+            Ok(StatementResult { rows_affected, time, columns, rows })
+        };
+        items.iter().enumerate().map(result).collect()
+    }
+
+    fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
+        line.pin.during(|| {
+            let Some(input) = &line.input else { return self.run(&line.statement, sink) };
+            let (mut statement, mut changed) = (line.statement.clone(), 0);
+            for record in input.records() {
+                let (place, values) = record.map_err(Error::Client)?;
+                statement.params = Params::Positional(values);
+                changed += self.run(&statement, sink).map_err(|error| match error {
+                    Error::Client(error) if error.code == Code::Constraint => {
+                        Error::client(error.code, format!("{error}, in line {place}"))
+                    }
+                    error => error,
+                })?;
+            }
+            Ok(changed)
+        })
+    }
+
+    fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {
+        let capture = self.capture;
+        let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
+        outcome.map_err(|error| capture.failure().unwrap_or(error))
+    }
+}

@@ -1,0 +1,65 @@
+//! How long a client's statements may keep a thread that others are waiting for.
+
+use std::time::{Duration, Instant};
+
+use meshrow_api::Statement;
+
+/// Every node spends time on a changed row, so the origin may too.
+const TIME_FOR_ROW: Duration = Duration::from_micros(25);
+/// Compiling and binding, for each byte of a statement.
+const TIME_FOR_BYTE: Duration = Duration::from_nanos(50);
+
+/// Nothing can stop a function call, so during a turn values are kept this small.
+const VALUE_BYTES: usize = 1 << 20;
+/// The same, for functions whose time is the product of their arguments' lengths.
+const QUADRATIC_VALUE_BYTES: usize = 8 << 10;
+const QUADRATIC: &[&str] = &[
+    "glob",
+    "instr",
+    "json_patch",
+    "jsonb_patch",
+    "like",
+    "ltrim",
+    "replace",
+    "rtrim",
+    "trim",
+    "unhex",
+];
+
+pub(crate) fn is_quadratic(function: &str) -> bool {
+    QUADRATIC.iter().any(|name| name.eq_ignore_ascii_case(function))
+}
+
+/// The largest value that a statement of `size` bytes may handle during a turn.
+pub(crate) fn value_bytes(size: usize, quadratic: bool) -> usize {
+    if quadratic { QUADRATIC_VALUE_BYTES } else { VALUE_BYTES + size }
+}
+
+/// Time that runs out unless rows are changed.
+pub(crate) struct Turn {
+    length: Duration,
+    ends: Instant,
+    rows: Box<dyn Fn() -> u64 + Send>,
+    rows_counted: u64,
+}
+
+impl Turn {
+    /// `rows` tells how many have been changed so far.
+    pub fn new(length: Duration, rows: Box<dyn Fn() -> u64 + Send>) -> Self {
+        Self { length, ends: Instant::now() + length, rows, rows_counted: 0 }
+    }
+
+    /// Allows for the size of a statement that is about to run, and gives that size.
+    pub fn admit(&mut self, statement: &Statement) -> usize {
+        let size = statement.size();
+        self.ends = self.ends.min(Instant::now() + self.length) + TIME_FOR_BYTE * size as u32;
+        size
+    }
+
+    pub fn is_over(&mut self, now: Instant) -> bool {
+        let rows = (self.rows)();
+        let earned = TIME_FOR_ROW * (rows - std::mem::replace(&mut self.rows_counted, rows)) as u32;
+        self.ends = self.ends.max((self.ends + earned).min(now + self.length));
+        now > self.ends
+    }
+}

@@ -1,0 +1,107 @@
+//! A private, writable view of the database, for clients' work that must not hold the writer.
+//!
+//! Opening one copies nothing. It reads the pages of one commit, and keeps those that it changes
+//! to itself. Meanwhile the write-ahead log cannot start over, as with any open read.
+
+mod layer;
+mod overlay;
+mod rehearsal;
+mod snapshot;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use meshrow_api::StatementResult;
+use meshrow_schema::{Catalog, Change};
+use rusqlite::Connection;
+
+pub use self::rehearsal::{Rehearsal, Rehearsals};
+use self::snapshot::Snapshot;
+use crate::capture::Capture;
+use crate::layout::Layout;
+use crate::runner::{Request, Runner};
+use crate::sandbox::Sandbox;
+use crate::{Error, Limits, Local, Result};
+
+pub struct Workspace {
+    // This holds statements, so it comes before the connection and is dropped first.
+    sandbox: Sandbox,
+    conn: Connection,
+    capture: Capture,
+    overlay: layer::Shared,
+    dir: Arc<Path>,
+    layouts: Vec<Arc<Layout>>,
+    /// SQLite's number for the file's schema, unless this has changed its own.
+    schema: Option<u32>,
+}
+
+impl Workspace {
+    /// A view of the latest commit to the file at `path`.
+    pub fn open(path: &Path) -> Result<Self> {
+        let dir: Arc<Path> = path.parent().unwrap_or(Path::new(".")).into();
+        let (mut conn, overlay) = layer::connect(&dir)?;
+        overlay.lock().base = Some(Snapshot::open(path)?);
+        let schema = Some(overlay.lock().renew()?);
+        conn.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
+        let (sandbox, capture) = (Sandbox::install(&mut conn, true)?, Capture::install(&mut conn)?);
+        let catalog = Catalog::load(&conn)?;
+        let layouts = Vec::new();
+        let mut workspace = Self { sandbox, conn, capture, overlay, dir, layouts, schema };
+        workspace.adopt(&catalog).map(|()| workspace)
+    }
+
+    /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
+    pub fn run(
+        &mut self,
+        request: &Request,
+        limits: &Limits,
+        cancel: &Arc<AtomicBool>,
+    ) -> Result<Local> {
+        self.attempt(limits, cancel, |runner| runner.request(request))
+    }
+
+    /// Keeps all that `run` does, or after an error nothing.
+    fn attempt(
+        &mut self,
+        limits: &Limits,
+        cancel: &Arc<AtomicBool>,
+        run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
+    ) -> Result<Local> {
+        self.own("BEGIN")?;
+        self.capture.start(*limits, self.dir.clone());
+        let runner =
+            Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, Some(cancel));
+        let results = runner.and_then(|mut runner| run(&mut runner));
+        let captured = self.capture.finish();
+        if !self.conn.is_autocommit() {
+            self.own(if results.is_ok() { "COMMIT" } else { "ROLLBACK" })?;
+        }
+        let (results, (rows, row_count)) = (results?, captured?);
+        Ok(Local { results, rows, row_count, ..Local::default() })
+    }
+
+    /// Starts again from the latest commit. Says `false` if the schema is no longer the same.
+    fn renew(&mut self) -> Result<bool> {
+        Ok(Some(self.overlay.lock().renew()?) == self.schema)
+    }
+
+    fn change_schema(&mut self, change: &Change) -> Result<()> {
+        self.schema = None;
+        self.capture.detach(&self.conn)?;
+        self.own("BEGIN")?;
+        let catalog = meshrow_schema::apply(&self.conn, change)?;
+        self.own("COMMIT")?;
+        self.adopt(&catalog)
+    }
+
+    fn adopt(&mut self, catalog: &Catalog) -> Result<()> {
+        self.layouts = Layout::all(catalog)?;
+        self.sandbox.forget();
+        self.capture.attach(&self.conn, &self.layouts, &self.sandbox.trigger_prefix)
+    }
+
+    fn own(&self, sql: &str) -> Result<(), Error> {
+        Ok(self.conn.prepare_cached(sql)?.execute([]).map(drop)?)
+    }
+}

@@ -1,0 +1,135 @@
+//! A private file: a snapshot's pages, if any, under whatever has been written over them.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use foldhash::HashMap;
+
+use super::snapshot::Snapshot;
+use crate::Result;
+
+/// Written blocks past this much go to a nameless file.
+const MEMORY_BYTES: usize = 1 << 20;
+const JOURNAL_BLOCK_BYTES: u64 = 4 << 10;
+
+/// Fields of a SQLite file's header.
+const VERSIONS: Range<usize> = 18..20;
+const CHANGE_COUNT: Range<usize> = 24..28;
+const PAGE_COUNT: Range<usize> = 28..32;
+const PAGE_COUNT_VALID_FOR: Range<usize> = 92..96;
+
+pub(super) struct Overlay {
+    dir: PathBuf,
+    pub base: Option<Snapshot>,
+    pub len: u64,
+    /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
+    places: HashMap<u64, u64>,
+    memory: Vec<u8>,
+    spill: Option<File>,
+    change_count: u32,
+}
+
+impl Overlay {
+    pub fn new(dir: PathBuf) -> Self {
+        let (places, memory) = (HashMap::default(), Vec::new());
+        Self { dir, base: None, len: 0, places, memory, spill: None, change_count: 0 }
+    }
+
+    /// Forgets what was written, and lets go of the snapshot.
+    pub fn clear(&mut self) -> Result<()> {
+        if self.len > 0 {
+            let mut count = [0; 4];
+            self.read(CHANGE_COUNT.start as u64, &mut count)?;
+            self.change_count = u32::from_be_bytes(count);
+        }
+        (self.len, self.places, self.spill) = (0, HashMap::default(), None);
+        self.memory.clear();
+        self.base.as_mut().map_or(Ok(()), Snapshot::end)
+    }
+
+    /// Becomes a copy of the latest commit, and gives SQLite's number for its schema.
+    pub fn renew(&mut self) -> Result<u32> {
+        self.clear()?;
+        let Some(base) = &mut self.base else { return Ok(0) };
+        let (schema, pages) = (base.begin()?, base.pages);
+        self.len = u64::from(pages) * base.page_bytes;
+        let mut header = [0; 100];
+        self.read(0, &mut header)?;
+        // The copy has no write-ahead log. A new count makes SQLite drop the pages in its cache.
+        let count = self.change_count.wrapping_add(1).to_be_bytes();
+        header[VERSIONS].fill(1);
+        header[CHANGE_COUNT].copy_from_slice(&count);
+        header[PAGE_COUNT].copy_from_slice(&pages.to_be_bytes());
+        header[PAGE_COUNT_VALID_FOR].copy_from_slice(&count);
+        self.write(0, &header)?;
+        Ok(schema)
+    }
+
+    /// Gives zeros where there is nothing.
+    pub fn read(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
+        for (block, offset, part) in pieces(at, out.len(), self.block_bytes()) {
+            let out = &mut out[part];
+            match (self.places.get(&block).map(|place| place + offset), &self.spill, &self.base) {
+                (Some(at), ..) if at < MEMORY_BYTES as u64 => {
+                    out.copy_from_slice(&self.memory[at as usize..][..out.len()]);
+                }
+                (Some(at), Some(spill), _) => spill.read_exact_at(out, at)?,
+                (None, _, Some(base)) if block < base.pages.into() => {
+                    base.read(block as u32 + 1, offset, out)?;
+                }
+                _ => out.fill(0),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        let size = self.block_bytes();
+        for (block, offset, part) in pieces(at, bytes.len(), size) {
+            if let Some(place) = self.places.get(&block) {
+                self.store(place + offset, &bytes[part])?;
+                continue;
+            }
+            let (mut whole, place) = (vec![0; size as usize], self.places.len() as u64 * size);
+            if part.len() < whole.len() {
+                self.read(block * size, &mut whole)?;
+            }
+            whole[offset as usize..][..part.len()].copy_from_slice(&bytes[part]);
+            self.store(place, &whole)?;
+            self.places.insert(block, place);
+        }
+        self.len = self.len.max(at + bytes.len() as u64);
+        Ok(())
+    }
+
+    fn store(&mut self, place: u64, bytes: &[u8]) -> io::Result<()> {
+        if place < MEMORY_BYTES as u64 {
+            let end = place as usize + bytes.len();
+            self.memory.resize(end.max(self.memory.len()), 0);
+            self.memory[place as usize..end].copy_from_slice(bytes);
+            return Ok(());
+        }
+        match &self.spill {
+            Some(spill) => spill,
+            None => self.spill.insert(tempfile::tempfile_in(&self.dir)?),
+        }
+        .write_all_at(bytes, place)
+    }
+
+    fn block_bytes(&self) -> u64 {
+        self.base.as_ref().map_or(JOURNAL_BLOCK_BYTES, |base| base.page_bytes)
+    }
+}
+
+/// Cuts `len` bytes from `at` where blocks end. Gives each piece's block, its offset there, and
+/// its range in the bytes.
+fn pieces(at: u64, len: usize, size: u64) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
+    let end = at + len as u64;
+    (at / size..end.div_ceil(size)).map(move |block| {
+        let (from, to) = (at.max(block * size), end.min((block + 1) * size));
+        (block, from % size, (from - at) as usize..(to - at) as usize)
+    })
+}

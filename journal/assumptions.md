@@ -28,8 +28,8 @@ generated columns refuses the least integer in its numeric columns: one value re
 - **Values of tens of megabytes pass the memory target**; see below.
 - **`SERIALIZABLE` does not check a read** that came after a write in the same rolled-back savepoint. The manual says so.
 - **Mending follows the majority** (read). If two nodes copy a flipped bit by snapshot, they can outvote a right row.
-- **An unreadable sector ends the process** with `SIGBUS` (read), since pages are mapped.
-- **SQLite's temporary files go to the system's folder** (read). If a write fills that, it counts as a failed disk.
+- **An unreadable sector ends the process** (read), since pages are mapped. It says which file.
+- **A query's sort has no limit but its time,** so it can fill the data directory's disk until it fails.
 
 ## SQLite
 

@@ -41,8 +41,7 @@ impl Directory {
         }
         let dir = Self { path, lock };
         Identity::load(&dir)?;
-        remove_if_there(&dir.scratch()).map_err(unusable)?;
-        fs::create_dir(dir.scratch()).map_err(unusable)?;
+        make_empty(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);
         Ok(dir)
     }
@@ -105,6 +104,16 @@ impl Directory {
         paths.sort();
         Ok(paths)
     }
+}
+
+/// Keeps the folder itself, for which a full disk may have no room again.
+fn make_empty(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    for entry in dir.read_dir()? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+    }
+    Ok(())
 }
 
 fn move_state(from: &Path, to: &Path) -> io::Result<()> {

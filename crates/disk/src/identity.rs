@@ -107,11 +107,11 @@ impl Identity {
     pub fn mismatch(
         &self,
         dir: &Directory,
-        replica: &Replica,
+        log_id: u64,
         applied: Position,
     ) -> io::Result<Option<&'static str>> {
         let files = Files::of(dir, fs::metadata(dir.path().join(FILE))?)?;
-        Ok(if files != self.files || replica.log.id() != self.log {
+        Ok(if files != self.files || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
         } else if applied < self.durable {
             Some("data.db is older than it was")

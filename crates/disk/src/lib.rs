@@ -13,6 +13,7 @@ mod batch;
 mod directory;
 mod error;
 mod founding;
+mod full;
 mod handle;
 mod identity;
 mod queue;
@@ -38,7 +39,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::Budget;
-use meshrow_store::Limits;
+use meshrow_store::{Limits, Readers};
 
 pub use directory::Directory;
 pub use error::Error;
@@ -80,10 +81,12 @@ impl Default for Options {
 /// What the disk tells its host, in order.
 #[derive(Debug)]
 pub enum Notice {
-    /// Start a fresh engine from this, in place of any other, and open readers afresh.
+    /// Start a fresh engine from this, in place of any other.
     Opened(Box<Opened>),
     /// Storage failed. Drop the engine: reads may go on, and `Opened` comes once the disk works.
     Failed(String),
+    /// The disk is too full to start, and these read all that this member ever showed.
+    AsFound(Readers),
     /// For the engine of the latest `Opened`.
     Event(Event),
 }
@@ -93,6 +96,8 @@ pub enum Notice {
 pub struct Opened {
     /// Takes the new engine's actions.
     pub run: Run,
+    /// They are withdrawn before their file is set aside.
+    pub readers: Readers,
     pub member: MemberId,
     /// Whether `member` was drawn just now, and so has never voted.
     pub new_member: bool,

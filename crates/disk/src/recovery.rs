@@ -69,7 +69,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     replay(&mut replica)?;
 
     let doubt = match &identity {
-        Some(identity) => identity.mismatch(dir, &replica, applied)?,
+        Some(identity) => identity.mismatch(dir, replica.log.id(), applied)?,
         None => (!replica.ledger.is_empty()).then_some("the identity file is missing or damaged"),
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);

@@ -40,7 +40,13 @@ pub struct Frozen {
 impl Bookmarks {
     /// Gives `None` for a file that has never been tied to a log.
     pub fn read(db: &Database) -> Result<Option<Self>, Error> {
-        let (Some(applied), Some(saved)) = (db.meta(APPLIED)?, db.meta(LEDGER)?) else {
+        Self::from_meta(|key| db.meta(key))
+    }
+
+    pub fn from_meta(
+        meta: impl Fn(&str) -> meshrow_store::Result<Option<Vec<u8>>>,
+    ) -> Result<Option<Self>, Error> {
+        let (Some(applied), Some(saved)) = (meta(APPLIED)?, meta(LEDGER)?) else {
             return Ok(None);
         };
         let (applied, saved) = (postcard::from_bytes(&applied)?, postcard::from_bytes(&saved)?);

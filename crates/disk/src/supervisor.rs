@@ -5,13 +5,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::OriginId;
+use meshrow_store::Readers;
 
 use crate::queue::{Queue, Status};
 use crate::recovery::{self, Recovered};
 use crate::shared::Shared;
 use crate::snapshot::{self, Context};
 use crate::writer::Writer;
-use crate::{Directory, Error, Notice, Opened, Run, audit, random_id, server, stranded, vote};
+use crate::{
+    Directory, Error, Notice, Opened, Run, audit, full, random_id, server, stranded, vote,
+};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
@@ -22,35 +25,65 @@ const ROOM: usize = 4 << 20;
 /// Runs on the writer's thread until the disk is stopped.
 pub fn run(dir: &Directory, shared: &Arc<Shared>) {
     let (mut failure, mut retry) = (None, FIRST_RETRY);
-    while !shared.is_stopping() {
+    let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
+    loop {
+        if !has_opened {
+            full::await_room(dir, shared, room_to_start(dir, failure.is_some()));
+        }
+        if shared.is_stopping() {
+            return;
+        }
         let began = Instant::now();
-        let Err(error) = open(dir, shared, failure.as_ref()).and_then(|r| serve(dir, shared, r))
-        else {
+        let opened = open(dir, shared, failure.as_ref(), &mut readers);
+        has_opened |= opened.is_ok();
+        let Err(error) = opened.and_then(|it| serve(dir, shared, it, readers.renewed())) else {
             failure = None;
             continue;
         };
-        let reason = error.to_string();
+        announce_failure(shared, error.to_string());
         failure = Some(error);
         retry = if began.elapsed() > SLOWEST_RETRY { FIRST_RETRY } else { retry };
-        shared.queue.lock().close(Status::Failed(reason.clone()));
-        shared.announce(None, Notice::Failed(reason));
-
-        let failed = |queue: &mut Queue| matches!(queue.status, Status::Failed(_));
-        shared.wake.wait_while_for(&mut shared.queue.lock(), failed, retry);
+        pause(shared, retry);
         retry = SLOWEST_RETRY.min(retry * 2);
     }
 }
 
-fn open(dir: &Directory, shared: &Shared, failure: Option<&Error>) -> Result<Recovered, Error> {
+pub fn announce_failure(shared: &Shared, reason: String) {
+    shared.queue.lock().close(Status::Failed(reason.clone()));
+    shared.announce(None, Notice::Failed(reason));
+}
+
+/// Waits after a failure, unless the disk is stopped.
+pub fn pause(shared: &Shared, time: Duration) {
+    let failed = |queue: &mut Queue| matches!(queue.status, Status::Failed(_));
+    shared.wake.wait_while_for(&mut shared.queue.lock(), failed, time);
+}
+
+/// Recovery journals the pages in the WAL. Most of that file is usually stale, so it counts only
+/// once a recovery has failed.
+fn room_to_start(dir: &Directory, has_failed: bool) -> u64 {
+    let wal = dir.path().join("data.db-wal").metadata().ok().filter(|_| has_failed);
+    ROOM as u64 + wal.map_or(0, |wal| wal.len())
+}
+
+fn open(
+    dir: &Directory,
+    shared: &Shared,
+    failure: Option<&Error>,
+    readers: &mut Readers,
+) -> Result<Recovered, Error> {
     let options = &shared.options.log;
     let has_peers = shared.committed.lock().ledger.members().nth(1).is_some();
-    let mut recovered = match failure {
+    let in_place = match failure {
         // The only member of a fleet has nowhere to get a better copy.
-        Some(Error::Damaged(reason)) if has_peers => {
-            return recovery::start_over(dir, options, reason);
-        }
-        _ => recovery::recover(dir, options)?,
+        Some(Error::Damaged(reason)) if has_peers => Err(Error::Damaged(reason.clone())),
+        _ => recovery::recover_in_place(dir, options),
     };
+    if let Err(Error::Damaged(reason)) = in_place {
+        std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
+        return recovery::start_over(dir, options, &reason);
+    }
+    let mut recovered = in_place?;
     if failure.is_some() {
         recovered.replica.log.probe(ROOM)?;
     }
@@ -58,7 +91,12 @@ fn open(dir: &Directory, shared: &Shared, failure: Option<&Error>) -> Result<Rec
 }
 
 /// Runs one origin, until the disk stops, fails, or takes a new identity.
-fn serve(dir: &Directory, shared: &Arc<Shared>, recovered: Recovered) -> Result<(), Error> {
+fn serve(
+    dir: &Directory,
+    shared: &Arc<Shared>,
+    recovered: Recovered,
+    readers: Readers,
+) -> Result<(), Error> {
     let Recovered { mut replica, member, new_member, warning } = recovered;
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
@@ -82,7 +120,7 @@ fn serve(dir: &Directory, shared: &Arc<Shared>, recovered: Recovered) -> Result<
             queue.failure = None;
             drop(queue);
             let run = run.clone();
-            let opened = Opened { run, member, new_member, origin, ledger, vote, warning };
+            let opened = Opened { run, readers, member, new_member, origin, ledger, vote, warning };
             shared.announce(Some(origin), Notice::Opened(Box::new(opened)));
             writer.work()
         };

@@ -74,6 +74,12 @@ impl Log {
         Ok(Some((log, scanned.findings)))
     }
 
+    /// The id and the end of the log that `open` would find. This writes nothing.
+    pub fn peek(dir: &Path) -> Result<Option<(u64, Position)>, Error> {
+        let newest = scan::scan(dir)?.and_then(|mut scanned| scanned.parts.pop());
+        Ok(newest.map(|part| (part.segment.log_id, part.end())))
+    }
+
     fn resume(dir: &Path, options: Options, parts: Vec<Part>) -> Self {
         let newest = &parts[parts.len() - 1];
         let (active, len) = (newest.segment.clone(), newest.len);

@@ -27,6 +27,11 @@ impl Gate {
         self.caught_up = false;
     }
 
+    /// The disk is too full to start, and its file holds all that the node ever showed.
+    pub fn found_intact(&mut self) {
+        self.caught_up = true;
+    }
+
     pub fn failed(&mut self, cause: String) {
         self.engine = None;
         self.failure = Some(cause);

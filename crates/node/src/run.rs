@@ -73,7 +73,8 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
 ) -> Result<()> {
     let interrupted = interruption()?;
     let directory = Directory::lock(&config.dir)?;
-    let founds = directory.is_empty()? && config.secret.is_none() && config.seeds.is_empty();
+    meshrow_store::keep_temporary_files_in(&directory.scratch())?;
+    let founds = config.secret.is_none() && config.seeds.is_empty() && directory.is_empty()?;
     if founds {
         secret::provide(&config)?;
     }

@@ -1,10 +1,12 @@
 //! Opening and laying out the file. `docs/formats.md` describes it.
 
+use std::ffi::CString;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, OptionalExtension};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
 use crate::{Error, Result, durable, versions, vfs};
 
@@ -24,6 +26,16 @@ const SMALL_CACHE: &str = "PRAGMA cache_size = -512; PRAGMA threads = 0";
 pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) const PUT_META: &str = "INSERT OR REPLACE INTO _meshrow_meta VALUES (?, ?)";
+
+/// Where the whole process's SQLite puts what overflows its memory, such as a large sort. Call it
+/// before any other thread uses SQLite.
+#[allow(unsafe_code)]
+pub fn keep_temporary_files_in(dir: &Path) -> std::io::Result<()> {
+    let dir = CString::new(dir.as_os_str().as_bytes())?;
+    // SAFETY: the format takes one string, SQLite owns the copy, and nobody else is reading it yet.
+    unsafe { ffi::sqlite3_temp_directory = ffi::sqlite3_mprintf(c"%s".as_ptr(), dir.as_ptr()) };
+    Ok(())
+}
 
 /// Opens the writer's connection, and creates the file if there is none.
 pub(crate) fn open(path: &Path) -> Result<Connection> {

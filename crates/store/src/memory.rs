@@ -14,6 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
 pub fn configure() {
+    crate::unreadable::explain_bus_errors();
     let methods = ffi::sqlite3_mem_methods {
         xMalloc: Some(malloc),
         xFree: Some(mi::mi_free),

@@ -14,7 +14,7 @@ use crate::durable::beside;
 use crate::sandbox::{Interrupt, Sandbox};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Line, Result, RowSink, Seen, Spool, Step, digest, policy, vfs};
+use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 16;
@@ -30,6 +30,8 @@ struct Reader {
 struct Pool {
     path: PathBuf,
     dir: Arc<Path>,
+    connect: fn(&Path) -> Result<Connection>,
+    withdrawn: Arc<AtomicBool>,
     idle: Mutex<Vec<Reader>>,
 }
 
@@ -37,11 +39,54 @@ struct Pool {
 #[derive(Clone)]
 pub struct Readers(Arc<Pool>);
 
+impl std::fmt::Debug for Readers {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Readers").field(&self.0.path).finish()
+    }
+}
+
 impl Readers {
     /// Connections open as they are needed, so the file need not exist yet.
     pub fn open(path: &Path) -> Self {
-        let dir = path.parent().unwrap_or(Path::new(".")).into();
-        Self(Arc::new(Pool { path: path.to_owned(), dir, idle: Mutex::default() }))
+        Self::with_pool(path, connect, Arc::default())
+    }
+
+    /// Readers that need no room on the disk, of a file that nothing writes to. Withdraw them
+    /// before anything does.
+    pub fn as_found(path: &Path) -> Result<Self> {
+        crate::repair(path)?;
+        Ok(Self::with_pool(path, vfs::connect_unshared, Arc::default()))
+    }
+
+    /// Readers with fresh connections, which are withdrawn together with these.
+    pub fn renewed(&self) -> Self {
+        Self::with_pool(&self.0.path, self.0.connect, self.0.withdrawn.clone())
+    }
+
+    fn with_pool(
+        path: &Path,
+        connect: fn(&Path) -> Result<Connection>,
+        withdrawn: Arc<AtomicBool>,
+    ) -> Self {
+        let (dir, idle) = (path.parent().unwrap_or(Path::new(".")).into(), Mutex::default());
+        Self(Arc::new(Pool { path: path.to_owned(), dir, connect, withdrawn, idle }))
+    }
+
+    /// Fails every read that has not ended yet. Call it before another file takes this one's name,
+    /// since a connection may be opened at any time.
+    pub fn withdraw(&self) {
+        self.0.withdrawn.store(true, Ordering::SeqCst);
+        self.0.idle.lock().clear();
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.0.withdrawn.load(Ordering::SeqCst)
+    }
+
+    /// Call it after the read that gave `result`.
+    fn vouch<T>(&self, result: Result<T>) -> Result<T> {
+        let reason = "this node is not ready: it is opening its data directory again";
+        if self.is_withdrawn() { Err(Error::client(Code::NotReady, reason)) } else { result }
     }
 
     /// Runs a client's read-only statement, until it ends, `deadline` passes or `cancel` is set.
@@ -84,9 +129,9 @@ impl Readers {
     /// Opens a read that goes on seeing this moment. It keeps the write-ahead log from starting
     /// over, so drop it soon.
     pub fn moment(&self) -> Result<Moment> {
-        let idle = self.0.idle.lock().pop();
-        let reader = idle.map_or_else(|| Reader::open(&self.0.path), Ok)?;
-        reader.conn.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0")?;
+        let reader = self.take()?;
+        let began = reader.conn.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0");
+        self.vouch(began.map_err(Error::from))?;
         Ok(Moment { reader: Some(reader), readers: self.clone() })
     }
 
@@ -97,7 +142,7 @@ impl Readers {
     /// A read-only connection for the caller to keep, and for statements that the sandbox has
     /// compiled. It guards only against pragmas, which a statement can reach as it runs.
     pub fn connect(&self) -> Result<Connection> {
-        let mut conn = connect(&self.0.path)?;
+        let mut conn = (self.0.connect)(&self.0.path)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
             _ => Authorization::Allow,
@@ -116,11 +161,19 @@ impl Readers {
     }
 
     fn borrow<T>(&self, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
-        let idle = self.0.idle.lock().pop();
-        let mut reader = idle.map_or_else(|| Reader::open(&self.0.path), Ok)?;
+        let mut reader = self.take()?;
         let result = read(&mut reader);
         self.give_back(reader);
-        result
+        self.vouch(result)
+    }
+
+    fn take(&self) -> Result<Reader> {
+        self.vouch(Ok(()))?;
+        if let Some(reader) = self.0.idle.lock().pop() {
+            return Ok(reader);
+        }
+        let mut conn = (self.0.connect)(&self.0.path)?;
+        Ok(Reader { sandbox: Sandbox::install(&mut conn, false)?, conn })
     }
 
     fn give_back(&self, reader: Reader) {
@@ -168,7 +221,7 @@ impl Moment {
         let mut visit =
             sandbox.enter(conn, deadline, Some(self.readers.interrupt(Some(cancel.clone()))))?;
         let mut witness = Witness::new(sink);
-        line.pin.during(|| visit.run(&line.statement, |_| {}, &mut witness))?;
+        self.readers.vouch(line.pin.during(|| visit.run(&line.statement, |_| {}, &mut witness)))?;
         Ok(witness.finish(0))
     }
 
@@ -202,11 +255,4 @@ impl Drop for Moment {
 
 fn connect(path: &Path) -> Result<Connection> {
     vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
-}
-
-impl Reader {
-    fn open(path: &Path) -> Result<Self> {
-        let mut conn = connect(path)?;
-        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn })
-    }
 }

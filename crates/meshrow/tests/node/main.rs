@@ -2,6 +2,7 @@
 
 mod access;
 mod catch_up;
+mod disks;
 mod file;
 mod harness;
 mod limits;

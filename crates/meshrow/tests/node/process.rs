@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::thread::JoinHandle;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::{Value, json};
@@ -11,12 +12,14 @@ use crate::harness::{BINARY, Http, ITEMS, eventually};
 
 /// A node on free ports, which it tells in its log.
 pub struct Process {
-    child: Child,
+    pub child: Child,
+    /// What it logs after that, once it has ended.
+    pub log: Option<JoinHandle<String>>,
     pub http: Http,
     peer: String,
 }
 
-fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
+pub fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.args([verb, "--http=127.0.0.1:0", "--peer=127.0.0.1:0", "--dir"]).arg(dir).args(args);
     command
@@ -24,17 +27,20 @@ fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
 
 impl Process {
     pub fn start(dir: &Path, args: &[&str]) -> Self {
-        let mut command = meshrow("node", dir, args);
+        Self::of(meshrow("node", dir, args))
+    }
+
+    pub fn of(mut command: Command) -> Self {
         let mut child = command.arg("--log-format=json").stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
         let listening = lines.by_ref().find(|line| line.contains("listening")).unwrap();
-        std::thread::spawn(move || lines.for_each(|line| eprintln!("{line}")));
+        let log = std::thread::spawn(move || lines.inspect(|line| eprintln!("{line}")).collect());
         let listening: Value = listening.parse().unwrap();
         let http = Http::new(listening["http"].as_str().unwrap());
-        Self { child, http, peer: listening["peer"].as_str().unwrap().into() }
+        Self { child, log: Some(log), http, peer: listening["peer"].as_str().unwrap().into() }
     }
 
-    fn pid(&self) -> Pid {
+    pub fn pid(&self) -> Pid {
         Pid::from_child(&self.child)
     }
 }

@@ -151,6 +151,10 @@ impl Host {
                 self.running = None;
                 self.node.change_gate(|gate| gate.failed(cause));
             }
+            Input::Disk(Notice::AsFound(readers)) => {
+                self.node.use_readers(readers);
+                self.node.change_gate(Gate::found_intact);
+            }
             Input::Seeds(seeds) => {
                 self.seeds.clone_from(&seeds);
                 self.feed(Event::Seeds(seeds));
@@ -165,7 +169,7 @@ impl Host {
     }
 
     fn on_opened(&mut self, opened: Opened) {
-        let Opened { run, member, origin, ledger, vote, warning, new_member } = opened;
+        let Opened { run, readers, member, origin, ledger, vote, warning, new_member } = opened;
         if new_member {
             self.node.change_gate(Gate::start_over);
         }
@@ -173,7 +177,7 @@ impl Host {
             tracing::warn!(warning, "recovered the data directory");
         }
         tracing::info!(%member, %origin, "opened the data directory");
-        self.node.reopen_readers();
+        self.node.use_readers(readers);
         self.node.change_gate(Gate::opened);
         let boot = Boot {
             member,

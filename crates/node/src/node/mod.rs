@@ -164,10 +164,13 @@ impl Node {
         (heard.elapsed() < ESTRANGED_MEMORY).then_some(warning)
     }
 
-    /// Drops the pooled connections, in case recovery put a new file in the old one's place.
-    pub(crate) fn reopen_readers(&self) {
+    /// Takes the disk's new readers. After withdrawn ones, the node must catch up to answer again.
+    pub(crate) fn use_readers(&self, readers: Readers) {
+        if self.0.readers.read().is_withdrawn() {
+            self.change_gate(Gate::start_over);
+        }
         *self.0.rehearsals.write() = self.0.disk.rehearsals();
-        *self.0.readers.write() = Readers::open(self.0.disk.db_path());
+        *self.0.readers.write() = readers;
     }
 
     fn admit(&self, admits: impl FnOnce(&Gate) -> bool) -> Result<(), ApiError> {
@@ -177,8 +180,10 @@ impl Node {
 
     /// The readers, if the node may answer.
     fn readers(&self) -> Result<Readers, ApiError> {
-        self.admit(Gate::admits_reads)?;
-        Ok(self.0.readers.read().clone())
+        // In this order, since the gate closes before readers of a new file come.
+        let readers = self.0.readers.read().clone();
+        self.admit(|gate| gate.admits_reads() && !readers.is_withdrawn())?;
+        Ok(readers)
     }
 
     fn not_ready(&self) -> ApiError {

@@ -22,6 +22,7 @@ use std::path::Path;
 use std::sync::Once;
 use std::{ptr, slice};
 
+use rusqlite::config::DbConfig;
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
@@ -30,24 +31,40 @@ use crate::Result;
 use crate::mapped::Mapped;
 
 const NAME: &CStr = c"meshrow";
+const UNSHARED_NAME: &CStr = c"meshrow-unshared";
 /// SQLite may read this far past the end of a damaged page.
 const OVERREAD: usize = 256;
 const WRITE_LOCK: c_int = 0;
 
 pub(crate) fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
+    connect_through(NAME, path, flags)
+}
+
+/// A read-only connection that needs no room on the disk, since it keeps its index of the log in
+/// memory. It learns of no commit, so nothing may write to the file while it is in use.
+pub(crate) fn connect_unshared(path: &Path) -> Result<Connection> {
+    let conn = connect_through(UNSHARED_NAME, path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    conn.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+    Ok(conn)
+}
+
+fn connect_through(layer: &CStr, path: &Path, flags: OpenFlags) -> Result<Connection> {
     static REGISTER: Once = Once::new();
     // SAFETY: the default layer lasts for ever, and so does the copy.
     REGISTER.call_once(|| unsafe {
-        let vfs = sqlite3_vfs {
-            zName: NAME.as_ptr(),
-            xOpen: Some(open),
-            xCurrentTimeInt64: Some(crate::pin::current_time),
-            ..*default_vfs()
-        };
-        ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+        for name in [NAME, UNSHARED_NAME] {
+            let vfs = sqlite3_vfs {
+                zName: name.as_ptr(),
+                xOpen: Some(open),
+                xCurrentTimeInt64: Some(crate::pin::current_time),
+                ..*default_vfs()
+            };
+            ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+        }
     });
     let conn =
-        Connection::open_with_flags_and_vfs(path, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX, NAME)?;
+        Connection::open_with_flags_and_vfs(path, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX, layer)?;
     // Any size turns mapped reads on.
     conn.execute_batch("PRAGMA mmap_size = 1")?;
     Ok(conn)
@@ -77,7 +94,7 @@ unsafe fn state<'a>(file: *mut sqlite3_file) -> &'a mut State {
 }
 
 unsafe extern "C" fn open(
-    _: *mut sqlite3_vfs,
+    layer: *mut sqlite3_vfs,
     name: *const c_char,
     file: *mut sqlite3_file,
     flags: c_int,
@@ -114,6 +131,9 @@ unsafe extern "C" fn open(
             methods.xUnfetch = Some(unfetch);
             methods.xFileControl = Some(control);
             methods.xShmLock = Some(lock);
+            if CStr::from_ptr((*layer).zName) == UNSHARED_NAME {
+                methods.xLock = Some(lock_as_reader);
+            }
         }
         let state = State { methods, real, mapped, twin, pending: Pending::default() };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();
@@ -204,6 +224,12 @@ unsafe extern "C" fn lock(
         }
         real!(state(file), xShmLock(file, first, count, flags))
     }
+}
+
+/// SQLite keeps the log's index in memory only once it believes that it has the file to itself.
+unsafe extern "C" fn lock_as_reader(file: *mut sqlite3_file, _: c_int) -> c_int {
+    // SAFETY: the file is passed on as it came.
+    unsafe { real!(state(file), xLock(file, ffi::SQLITE_LOCK_SHARED)) }
 }
 
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {

@@ -81,9 +81,18 @@ impl Endpoint {
         let uri = |path| format!("{}{path}", url.trim_end_matches('/')).parse();
         let uris = PATHS.into_iter().map(uri).collect::<Result<_, _>>();
         let uris = uris.with_context(|| format!("`{url}` is not a URL"))?;
+        Ok(Self::at(uris))
+    }
+
+    /// The same node, over connections of its own.
+    pub fn separate(&self) -> Self {
+        Self::at(self.uris.clone())
+    }
+
+    fn at(uris: Vec<Uri>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        Ok(Self { client: Client::builder(TokioExecutor::new()).build(connector), uris })
+        Self { client: Client::builder(TokioExecutor::new()).build(connector), uris }
     }
 
     /// Sends a request and returns as soon as the reply's head is in.

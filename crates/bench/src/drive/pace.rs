@@ -4,8 +4,10 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 use std::time::Duration;
 
-use tokio::runtime::Handle;
+use anyhow::{Result, anyhow};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// Requests kept ready, so that building a large one makes no other late.
@@ -40,4 +42,26 @@ where
         }
     });
     finished
+}
+
+/// Runs a future on a runtime that has one thread and nothing else to do. Dropping the result
+/// stops it.
+pub(super) async fn on_own_thread<T: Send + 'static, F: Future<Output = Result<T>>>(
+    work: impl FnOnce() -> F + Send + 'static,
+) -> Result<T> {
+    let (mut answer, answered) = oneshot::channel();
+    thread::Builder::new().name("lane".into()).spawn(move || {
+        let outcome = || {
+            Builder::new_current_thread().enable_all().build()?.block_on(async {
+                tokio::select! {
+                    outcome = work() => outcome,
+                    () = answer.closed() => Err(anyhow!("interrupted")),
+                }
+            })
+        };
+        let outcome = outcome();
+        // Nobody listens once the run is interrupted.
+        let _ = answer.send(outcome);
+    })?;
+    answered.await?
 }

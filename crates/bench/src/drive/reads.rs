@@ -7,17 +7,22 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use meshrow_api::Value;
+use meshrow_net::shaping::FineTimer;
 use meshrow_workload::{Read, ReadKind, Reads};
+use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 use super::{Run, pace};
 use crate::check::Problems;
-use crate::http::{self, Route};
+use crate::http::{self, Endpoint, Route};
 use crate::report::Percentiles;
 
 /// Where a resolved hostname's rows have their service's id and status.
 const SERVICE_COLUMN: usize = 4;
 const STATUS_COLUMN: usize = 9;
+/// Reads a second that keep one thread about a fifth busy.
+const LANE_RATE: f64 = 5000.0;
+const MOST_LANES: u64 = 16;
 
 /// Times in milliseconds of the reads due after the warm-up, and problems from the whole run.
 #[derive(Default)]
@@ -41,6 +46,17 @@ impl Log {
         Percentiles::of(reads.filter(|read| during.contains(read.0)).map(|read| *read.1))
     }
 
+    fn joined(logs: Vec<Self>) -> Self {
+        let mut total = Self::default();
+        for log in logs {
+            total.due.extend(log.due);
+            total.latency_ms.extend(log.latency_ms);
+            total.lateness_ms.extend(log.lateness_ms);
+            total.problems.absorb(log.problems);
+        }
+        total
+    }
+
     fn add(&mut self, run: &Run, record: Option<Record>) {
         let Some(Record { due, started, ended, problem }) = record else { return };
         self.problems.extend(problem);
@@ -53,36 +69,39 @@ impl Log {
 }
 
 /// The workload's mix, on the observed nodes.
+///
+/// Each lane has its share of the reads, and one thread that times, sends and checks them. A read
+/// that is handed from thread to thread waits for a core each time, which would count as the node's.
 pub(crate) async fn open_loop(run: Arc<Run>) -> Result<Log> {
-    let (generator, sender) = (run.clone(), run.clone());
-    let mut finished = pace::open_loop(
-        run.start,
-        move |schedule| generate(&generator, &schedule),
-        move |(node, read)| {
-            let run = sender.clone();
-            async move {
-                let started = run.now();
-                let _slot = run.fleet.members[node].read_slots.acquire().await;
-                send(&run, node, &read, started).await
-            }
-        },
-    );
-    let mut log = Log::default();
-    while let Some(record) = finished.recv().await {
-        log.add(&run, record);
-    }
-    Ok(log)
+    let count = run.options.read_nodes.unwrap_or(usize::MAX).min(run.observers.len());
+    let rate = run.options.read_rate * count as f64;
+    let lanes = ((rate / LANE_RATE).ceil() as u64).min(MOST_LANES);
+    let lane = |number: u64| {
+        let (run, seed) = (run.clone(), run.seed.wrapping_sub(number));
+        pace::on_own_thread(move || lane(run, count, seed, rate / lanes as f64))
+    };
+    Ok(Log::joined(try_join_all((0..lanes).map(lane)).await?))
 }
 
-fn generate(run: &Run, schedule: &pace::Schedule<(usize, Read)>) {
-    let count = run.options.read_nodes.unwrap_or(usize::MAX).min(run.observers.len());
-    let mut rng = fastrand::Rng::with_seed(run.seed);
-    let reads = Reads::new(&run.data, run.seed, run.options.read_rate * count as f64);
-    for read in reads.take_while(|read| read.due <= run.end()) {
-        if schedule.send((read.due, (run.observers[rng.usize(..count)], read))).is_err() {
-            return;
+async fn lane(run: Arc<Run>, count: usize, seed: u64, rate: f64) -> Result<Log> {
+    let separate = |&node: &usize| (node, Arc::new(run.fleet.members[node].http.separate()));
+    let nodes: Vec<_> = run.observers[..count].iter().map(separate).collect();
+    let (timer, mut rng) = (FineTimer::new()?, fastrand::Rng::with_seed(seed));
+    let (mut log, mut sent) = (Log::default(), JoinSet::new());
+    for read in Reads::new(&run.data, seed, rate).take_while(|read| read.due <= run.end()) {
+        timer.sleep_until(run.start + read.due).await?;
+        let (shared, (node, http)) = (run.clone(), nodes[rng.usize(..count)].clone());
+        sent.spawn(async move {
+            let started = shared.now();
+            let _slot = shared.fleet.members[node].read_slots.acquire().await;
+            send(&shared, node, &http, &read, started).await
+        });
+        while let Some(record) = sent.try_join_next() {
+            log.add(&run, record?);
         }
     }
+    sent.join_all().await.into_iter().for_each(|record| log.add(&run, record));
+    Ok(log)
 }
 
 /// Point reads on the first observed node, each sent when its connection's last one is answered.
@@ -95,7 +114,8 @@ pub(super) async fn closed_loop(run: Arc<Run>) -> Result<Log> {
             sleep_until(run.start).await;
             while run.now() < run.end() {
                 let read = Read { due: run.now(), ..reads.point() };
-                let record = send(&run, run.observers[0], &read, read.due).await;
+                let node = run.observers[0];
+                let record = send(&run, node, &run.fleet.members[node].http, &read, read.due).await;
                 if record.is_none() {
                     sleep_until(run.start + read.due + Duration::from_millis(10)).await;
                 }
@@ -104,19 +124,20 @@ pub(super) async fn closed_loop(run: Arc<Run>) -> Result<Log> {
             log
         })
     };
-    let mut total = Log::default();
-    for log in try_join_all((0..run.options.point_reads).map(connection)).await? {
-        total.latency_ms.extend(log.latency_ms);
-        total.problems.absorb(log.problems);
-    }
-    Ok(total)
+    Ok(Log::joined(try_join_all((0..run.options.point_reads).map(connection)).await?))
 }
 
 /// `None` where a fault had the node down and no wrong answer came.
-async fn send(run: &Run, node: usize, read: &Read, started: Duration) -> Option<Record> {
+async fn send(
+    run: &Run,
+    node: usize,
+    http: &Endpoint,
+    read: &Read,
+    started: Duration,
+) -> Option<Record> {
     let member = &run.fleet.members[node];
     let uptime = member.uptime()?;
-    let reply = member.http.send(Route::Query, http::json(&read.statement())).await;
+    let reply = http.send(Route::Query, http::json(&read.statement())).await;
     let ended = run.now();
     let rows = reply.and_then(|reply| http::rows(&reply.ok()?));
     let verdict = rows.map(|rows| check(read, &rows));

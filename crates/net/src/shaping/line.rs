@@ -94,11 +94,11 @@ fn travel_time(conditions: &Conditions, bytes: usize, rng: &mut fastrand::Rng) -
 }
 
 /// Tokio's timers fire up to 2 ms late, which is eight times the delay inside a region.
-struct FineTimer(AsyncFd<OwnedFd>);
+pub struct FineTimer(AsyncFd<OwnedFd>);
 
 impl FineTimer {
     #[allow(unsafe_code)]
-    fn new() -> io::Result<FineTimer> {
+    pub fn new() -> io::Result<FineTimer> {
         let timer = timerfd_create(
             TimerfdClockId::Monotonic,
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
@@ -107,7 +107,7 @@ impl FineTimer {
         Ok(FineTimer(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
     }
 
-    async fn sleep_until(&self, due: Instant) -> io::Result<()> {
+    pub async fn sleep_until(&self, due: Instant) -> io::Result<()> {
         while let Some(left) =
             due.checked_duration_since(Instant::now()).filter(|left| !left.is_zero())
         {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use file::{Cut, InvalidLinks, LinksFile};
 pub(crate) use line::DelayLine;
+pub use line::FineTimer;
 
 use crate::{Lane, handshake::Identity, lock};
 use bandwidth::Port;

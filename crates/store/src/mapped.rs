@@ -83,10 +83,11 @@ impl Mapped {
         Ok(len)
     }
 
-    /// Wraps anything that may shorten the file, since touching a map past its end is fatal.
-    pub fn shrink<T>(&self, truncate: impl FnOnce() -> T) -> T {
+    /// Wraps anything that may shorten the file to `len`, since touching a map past its end is
+    /// fatal. Readers of what stays do not wait for it.
+    pub fn shrink<T>(&self, len: usize, truncate: impl FnOnce() -> T) -> T {
         let _measuring = self.0.maps.lock();
-        self.0.len.store(0, Ordering::Release);
+        self.0.len.fetch_min(len, Ordering::Release);
         truncate()
     }
 

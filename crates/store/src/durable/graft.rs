@@ -139,7 +139,7 @@ impl Drop for Graft {
     fn drop(&mut self) {
         if let Some(len) = self.found_len.filter(|len| self.len > *len) {
             // If it fails, a later checkpoint does it.
-            let _ = self.main.shrink(|| self.main.file().set_len(len));
+            let _ = self.main.shrink(len as usize, || self.main.file().set_len(len));
         }
     }
 }

@@ -165,7 +165,7 @@ fn mend(
 }
 
 fn discard_wal(path: &Path, wal: &Mapped) -> io::Result<()> {
-    wal.shrink(|| wal.file().set_len(0))?;
+    wal.shrink(0, || wal.file().set_len(0))?;
     // A program that opened the file first has indexed that log. This makes it look again.
     let index = if_there(File::options().write(true).open(beside(path, "-shm")))?;
     index.map_or(Ok(()), |index| index.write_all_at(&[0; WAL_INDEX_HEADER], 0))

@@ -236,10 +236,18 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
     // SAFETY: SQLite's arguments are passed on as they came.
     unsafe {
         match (flush(file), state(file)) {
-            (SQLITE_OK, state) => state.mapped.shrink(|| real!(state, xTruncate(file, len))),
+            // Every full checkpoint asks for this, and the kernel would stop page faults for it.
+            (SQLITE_OK, state) if has_len(state.mapped.file(), len) => SQLITE_OK,
+            (SQLITE_OK, state) => {
+                state.mapped.shrink(len as usize, || real!(state, xTruncate(file, len)))
+            }
             (code, _) => code,
         }
     }
+}
+
+fn has_len(file: &std::fs::File, len: i64) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.len() == len as u64)
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {

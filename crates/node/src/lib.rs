@@ -13,6 +13,7 @@ mod http;
 mod lag;
 mod listen;
 mod node;
+mod prompt;
 mod run;
 mod secret;
 mod seeds;

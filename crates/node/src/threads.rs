@@ -11,6 +11,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
+use crate::prompt;
+
 pub(crate) struct ClientThreads {
     most: usize,
     /// It also accepts the connections.
@@ -22,6 +24,8 @@ pub(crate) struct ClientThreads {
 /// Unlike a current-thread runtime, this one allows `block_in_place`.
 fn start_one() -> io::Result<(Runtime, Arc<()>)> {
     let mut builder = Builder::new_multi_thread();
+    // Only the worker parks. The same pool's other threads do slow work, and stay ordinary.
+    builder.on_thread_park(|| prompt::set(true));
     Ok((builder.worker_threads(1).thread_name("clients").enable_all().build()?, Arc::default()))
 }
 

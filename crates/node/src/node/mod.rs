@@ -29,6 +29,7 @@ pub use self::write::WriteOptions;
 use crate::config::Config;
 use crate::gate::Gate;
 use crate::host::Link;
+use crate::prompt;
 use crate::threads::ClientThreads;
 
 /// The longest that any request may ask to run or wait.
@@ -211,7 +212,7 @@ impl Node {
 pub(crate) async fn unblock<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    tokio::task::spawn_blocking(work).await.map_err(internal)?
+    tokio::task::spawn_blocking(|| unhurried(work)).await.map_err(internal)?
 }
 
 fn internal(error: impl std::fmt::Display) -> ApiError {
@@ -231,5 +232,10 @@ pub(crate) fn is_large(mut sizes: impl Iterator<Item = usize>) -> bool {
 
 /// Runs `work`, and if it is `slow` lets another thread serve this one's clients meanwhile.
 pub(crate) fn aside_if<T>(slow: bool, work: impl FnOnce() -> T) -> T {
-    if slow { tokio::task::block_in_place(work) } else { work() }
+    if slow { tokio::task::block_in_place(|| unhurried(work)) } else { work() }
+}
+
+fn unhurried<T>(work: impl FnOnce() -> T) -> T {
+    prompt::set(false);
+    work()
 }

@@ -3,10 +3,13 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const SLOTS: usize = 4096;
-/// The low bits of a slot count the quick runs that its query still owes.
-const OWED: u64 = 0xff;
-/// Quick runs that a query must show after a slow one.
-const PROBATION: u64 = 4;
+/// The low bits of a slot hold its query's credit, of which each quick run earns one.
+const CREDIT: u64 = 0xff;
+/// The credit that a query needs to run inline.
+const ENOUGH: u64 = 4;
+/// What a slow run costs. Any run may look slow because its thread lost the core, and sending a
+/// busy query to other threads for that would make the machine busier still.
+const PENALTY: u64 = 32;
 
 /// A lossy table: a collision or a race only sends a query the slower way, or tries it the quick way.
 pub(super) struct Pace(Box<[AtomicU64]>);
@@ -33,7 +36,7 @@ impl Shape {
                 hash = (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
             }
         }
-        Self(hash & !OWED)
+        Self(hash & !CREDIT)
     }
 }
 
@@ -48,24 +51,27 @@ impl Pace {
         &self.0[(shape.0 >> 32) as usize % SLOTS]
     }
 
-    fn owed(&self, shape: Shape) -> Option<u64> {
+    fn credit(&self, shape: Shape) -> Option<u64> {
         let entry = self.slot(shape).load(Relaxed);
-        (entry & !OWED == shape.0).then_some(entry & OWED)
+        (entry & !CREDIT == shape.0).then_some(entry & CREDIT)
     }
 
     pub fn known(&self, shape: Shape) -> Known {
-        match self.owed(shape) {
-            Some(0) => Known::Quick,
+        match self.credit(shape) {
+            Some(ENOUGH..) => Known::Quick,
             Some(_) => Known::Slow,
             None => Known::Unseen,
         }
     }
 
     pub fn record(&self, shape: Shape, quick: bool) {
-        let before = self.owed(shape);
-        let owed = if quick { before.unwrap_or(0).saturating_sub(1) } else { PROBATION };
-        if before != Some(owed) {
-            self.slot(shape).store(shape.0 | owed, Relaxed);
+        let before = self.credit(shape);
+        let credit = match quick {
+            true => before.map_or(ENOUGH, |credit| CREDIT.min(credit + 1)),
+            false => before.unwrap_or(0).saturating_sub(PENALTY),
+        };
+        if before != Some(credit) {
+            self.slot(shape).store(shape.0 | credit, Relaxed);
         }
     }
 }
@@ -88,10 +94,20 @@ mod tests {
         pace.record(shape, true);
         assert_eq!(pace.known(shape), Known::Quick);
         pace.record(shape, false);
-        for _ in 0..PROBATION {
+        for _ in 0..ENOUGH {
             assert_eq!(pace.known(shape), Known::Slow);
             pace.record(shape, true);
         }
         assert_eq!(pace.known(shape), Known::Quick);
+    }
+
+    #[test]
+    fn a_query_that_has_long_been_quick_is_forgiven_one_slow_run_but_not_many() {
+        let (pace, shape) = (Pace::default(), Shape::of("SELECT 1"));
+        (0..1000).for_each(|_| pace.record(shape, true));
+        pace.record(shape, false);
+        assert_eq!(pace.known(shape), Known::Quick);
+        (0..7).for_each(|_| pace.record(shape, false));
+        assert_eq!(pace.known(shape), Known::Slow);
     }
 }

@@ -9,7 +9,7 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
-use crate::{Backup, Error, Rows, Subscription};
+use crate::{Backup, Error, Rows, Subscription, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for what a node answers from memory, and beyond the node's own time limit.
@@ -71,7 +71,7 @@ impl Client {
         let base = base.ok_or_else(|| Error::Url(url.to_owned()))?;
         // A node is near its clients, and a proxy meant for the internet could not reach it.
         let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
-        let http = http.tls_backend_preconfigured(tls_config(&base)).build();
+        let http = http.tls_backend_preconfigured(tls::config(base.scheme() == "https")).build();
         Ok(Self { http: http.map_err(|error| Error::transport(&base, &error))?, base, token: None })
     }
 
@@ -253,20 +253,6 @@ impl Client {
         let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
         tokio::time::timeout(patience, exchange).await.unwrap_or_else(|_| Err(silence()))
     }
-}
-
-fn tls_config(base: &Url) -> rustls::ClientConfig {
-    let mut roots = rustls::RootCertStore::empty();
-    if base.scheme() == "https" {
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    }
-    rustls::ClientConfig::builder_with_provider(
-        rustls::crypto::aws_lc_rs::default_provider().into(),
-    )
-    .with_safe_default_protocol_versions()
-    .expect("the provider supports the default versions")
-    .with_root_certificates(roots)
-    .with_no_client_auth()
 }
 
 fn flag(name: &str, set: bool) -> (&str, Option<String>) {

@@ -12,6 +12,9 @@ pub enum Error {
     /// The request was never sent.
     #[error("cannot reach a node at {url}: {cause}")]
     Unreachable { url: String, cause: String },
+    /// The request was never sent, and trying again will not help.
+    #[error("no secure connection to {url}: {cause}")]
+    Tls { url: String, cause: String },
     /// The request may have been carried out, but its reply did not arrive whole.
     #[error("no complete reply from {url}: {cause}")]
     Interrupted { url: String, cause: String },
@@ -50,6 +53,9 @@ impl Error {
     }
 
     pub(crate) fn transport(url: &reqwest::Url, error: &reqwest::Error) -> Self {
+        if let Some(cause) = crate::tls::complaint(error).filter(|_| error.is_connect()) {
+            return Self::Tls { url: origin(url), cause };
+        }
         let root = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
         let cause = root.last().map(ToString::to_string).unwrap_or_default();
         match error.is_connect() || error.is_builder() {

@@ -24,6 +24,7 @@ mod error;
 mod lines;
 mod rows;
 mod subscription;
+mod tls;
 
 pub use backup::Backup;
 pub use client::{Client, QueryOptions, WriteOptions};

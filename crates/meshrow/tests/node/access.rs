@@ -110,3 +110,39 @@ fn the_sample_configuration_is_accepted() {
         init.current_dir(&dir).args(["init", "--config=meshrow.toml", "--dir=data"]).output();
     assert!(init.as_ref().unwrap().status.success(), "{init:?}");
 }
+
+#[test]
+fn a_self_signed_authoritys_certificate_works_for_a_client_that_trusts_that_very_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let make = |file: &str, names: &[&str], last_year| {
+        let names: Vec<_> = names.iter().map(ToString::to_string).collect();
+        let mut params = rcgen::CertificateParams::new(names).unwrap();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let (key, path) = (rcgen::KeyPair::generate().unwrap(), dir.path().join(file));
+        fs::write(&path, params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(path.with_extension("key"), key.serialize_pem()).unwrap();
+        path.display().to_string()
+    };
+    let status = |url: &str, trusted: &str| {
+        let mut command = Command::new(BINARY);
+        let output = command.args(["status", "--url", url]).env("SSL_CERT_FILE", trusted).output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let other = make("other", &["127.0.0.1"], 4000);
+    for (file, names, last_year, complaint) in [
+        ("named", &["127.0.0.1"][..], 4000, ""),
+        ("nameless", &[], 4000, ""),
+        ("misnamed", &["elsewhere.example"], 4000, "not valid for name"),
+        ("expired", &["127.0.0.1"], 2000, "expired"),
+    ] {
+        let cert = make(file, names, last_year);
+        let flags = ["--tls-cert", &cert, "--tls-key", &format!("{cert}.key")];
+        let node = Process::start(&dir.path().join(format!("{file}.node")), &flags);
+        let said = status(&node.http.url, &cert);
+        assert!(said.contains(complaint) && said.is_empty() == complaint.is_empty(), "{said}");
+        let said = status(&node.http.url, &other);
+        assert!(said.contains("SSL_CERT_FILE") || file == "expired", "{said}");
+        assert!(said.contains("no secure connection") && !said.contains("Start one"), "{said}");
+    }
+}

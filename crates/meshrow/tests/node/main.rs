@@ -15,3 +15,4 @@ mod proxy;
 mod restarts;
 mod shapes;
 mod strict;
+mod unit;

@@ -31,13 +31,24 @@ impl Process {
     }
 
     pub fn of(mut command: Command) -> Self {
-        let mut child = command.arg("--log-format=json").stderr(Stdio::piped()).spawn().unwrap();
+        command.arg("--log-format=json");
+        Self::spawn(command)
+    }
+
+    /// The node must log as JSON.
+    pub fn spawn(mut command: Command) -> Self {
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
         let listening = lines.by_ref().find(|line| line.contains("listening")).unwrap();
         let log = std::thread::spawn(move || lines.inspect(|line| eprintln!("{line}")).collect());
         let listening: Value = listening.parse().unwrap();
         let http = Http::new(listening["http"].as_str().unwrap());
         Self { child, log: Some(log), http, peer: listening["peer"].as_str().unwrap().into() }
+    }
+
+    pub fn terminate(&mut self) -> std::process::ExitStatus {
+        kill_process(self.pid(), Signal::TERM).unwrap();
+        self.child.wait().unwrap()
     }
 
     pub fn pid(&self) -> Pid {
@@ -69,7 +80,7 @@ fn a_bare_node_founds_a_fleet_that_another_joins_by_name_with_its_secret() {
 
     let seed = format!("--seed={}", first.peer.replace("127.0.0.1", "localhost"));
     fails_with(meshrow("node", &dir.path().join("b"), &[&seed]), "secret");
-    let wrong = Process::start(&dir.path().join("b"), &[&seed, "--secret=wrong"]);
+    let wrong = Process::start(&dir.path().join("b"), &[&seed, "--secret=the wrong secret for it"]);
     eventually("it is told why", || wrong.http.get("/v1/health").body.contains("secret"));
     assert_eq!(wrong.http.query("", "SELECT 1").status, 503);
     drop(wrong);
@@ -145,4 +156,13 @@ fn a_node_that_founded_its_own_fleet_by_mistake_says_so() {
             node.http.status()["warnings"].to_string().contains("another fleet")
         });
     }
+}
+
+#[test]
+fn a_short_secret_is_refused_before_a_fleet_is_founded() {
+    let dir = tempfile::tempdir().unwrap();
+    for verb in ["init", "node"] {
+        fails_with(meshrow(verb, dir.path(), &["--secret=hunter2"]), "at least 16 characters");
+    }
+    assert!(meshrow("init", dir.path(), &[]).status().unwrap().success());
 }

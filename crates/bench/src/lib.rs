@@ -11,11 +11,12 @@ mod fleet;
 mod http;
 mod load;
 mod options;
-pub mod progress;
 mod report;
 mod run;
 mod target;
 mod usage;
+
+use meshrow_progress as progress;
 
 pub use load::portable_schema;
 pub use options::{Action, Options, Scenario};

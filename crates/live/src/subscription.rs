@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshrow_api::{ApiError, ChangeKind, Code, QueryEvent, Statement};
 use meshrow_core::rows::TableId;
+use meshrow_store::bound;
 
 use crate::changes::Changes;
 use crate::error::{Result, Stop, start_over};
@@ -13,7 +14,7 @@ use crate::lines::{self, Lines, line};
 use crate::plan::Plan;
 use crate::query::Query;
 use crate::stream::{Joiner, Stream};
-use crate::view::{View, bound, select_by_key};
+use crate::view::{View, select_by_key};
 use crate::watches::Watched;
 
 /// A subscription keeps about as many bytes of changes as its result has, within these bounds. To

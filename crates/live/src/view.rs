@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_store::Readers;
-use rusqlite::types::ValueRef;
+use meshrow_store::{Readers, bound, owned};
 use rusqlite::{Connection, Row};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -120,22 +119,5 @@ pub fn key_condition(table: &Table, alias: &str, skipped: usize) -> String {
 }
 
 pub fn values(row: &Row<'_>, columns: std::ops::Range<usize>) -> Vec<Value> {
-    let value = |index| match row.get_ref_unwrap(index) {
-        ValueRef::Null => Value::Null,
-        ValueRef::Integer(number) => Value::Integer(number),
-        ValueRef::Real(number) => Value::Real(number),
-        ValueRef::Text(bytes) => Value::Text(bytes.to_vec()),
-        ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
-    };
-    columns.map(value).collect()
-}
-
-pub fn bound(value: &Value) -> ValueRef<'_> {
-    match value {
-        Value::Null => ValueRef::Null,
-        Value::Integer(number) => ValueRef::Integer(*number),
-        Value::Real(number) => ValueRef::Real(*number),
-        Value::Text(bytes) => ValueRef::Text(bytes),
-        Value::Blob(bytes) => ValueRef::Blob(bytes),
-    }
+    columns.map(|index| owned(row.get_ref_unwrap(index))).collect()
 }

@@ -4,7 +4,6 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use meshrow_bench::progress;
 use meshrow_client::api::words::size;
 use tempfile::NamedTempFile;
 
@@ -31,7 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     target.run(async |client| {
         let mut backup = client.backup().await?;
         let bytes = backup.total_bytes();
-        let bar = progress::stage("Downloading the backup".into(), Some(bytes));
+        let bar = meshrow_progress::stage("Downloading the backup".into(), Some(bytes));
         while let Some(chunk) = backup.next().await? {
             draft.write_all(&chunk).with_context(unwritable)?;
             bar.inc(chunk.len() as u64);

@@ -18,7 +18,7 @@ use rusqlite::types::{Null, ValueRef};
 
 use crate::layout::Layout;
 use crate::sandbox::Facts;
-use crate::{Error, Limits, Result, Spool};
+use crate::{Error, Limits, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
 /// A function takes fewer arguments than a table has columns, so a wide row takes several calls.
@@ -272,14 +272,4 @@ fn check_stable(layout: &Layout, row: &[Value]) -> Result<()> {
         return Err(Error::client(Code::Constraint, message));
     }
     Ok(())
-}
-
-fn owned(value: ValueRef<'_>) -> Value {
-    match value {
-        ValueRef::Null => Value::Null,
-        ValueRef::Integer(number) => Value::Integer(number),
-        ValueRef::Real(number) => Value::Real(number),
-        ValueRef::Text(bytes) => Value::Text(bytes.to_vec()),
-        ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
-    }
 }

@@ -8,6 +8,7 @@
 //! all of SQLite's locks on it.
 
 mod capture;
+mod cells;
 mod copy;
 mod database;
 mod describe;
@@ -39,6 +40,7 @@ mod versions;
 mod vfs;
 mod workspace;
 
+pub use cells::{bound, owned};
 pub use copy::{WriteBehind, copy_to_file, for_each_remembered};
 pub use database::{Database, Local};
 pub use describe::{Describer, Description};

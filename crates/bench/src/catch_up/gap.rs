@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use indicatif::ProgressBar;
+use meshrow_progress::ProgressBar;
 use meshrow_workload::{Dataset, Table, Write, WriteConfig, WriteKind, Writes};
 use tokio::time::Instant;
 

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meshrow_bench::progress;
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement, WriteOptions};
 use meshrow_schema::{Catalog, quote};
@@ -42,7 +41,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         create_missing(&client, &source, &live).await?;
         let total = source.tables.iter().map(|table| table.rows).sum();
-        let bar = progress::stage(format!("Importing {}", count(total, "row")), Some(total));
+        let bar =
+            meshrow_progress::stage(format!("Importing {}", count(total, "row")), Some(total));
         let verb = if args.replace { "REPLACE" } else { "INSERT" };
         for table in &source.tables {
             bar.set_message(table.name.clone());

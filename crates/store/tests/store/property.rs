@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use meshrow_core::ids::Stamp;
-use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_core::rows::{Effect, Op};
 use meshrow_schema::{Catalog, Table};
-use meshrow_store::Limits;
+use meshrow_store::{Limits, bound};
 use rusqlite::Connection;
-use rusqlite::types::ValueRef;
 
 use crate::node::{Node, Txn, fleet, rows, seeds, statements};
 
@@ -100,7 +99,7 @@ impl Plain {
         }
         for effect in txns.flat_map(Txn::effects) {
             let sql = effect_sql(self.catalog.table_by_id(effect.table).unwrap(), &effect);
-            let values = effect.cells.iter().map(|cell| &cell.1).chain(&effect.key).map(parameter);
+            let values = effect.cells.iter().map(|cell| &cell.1).chain(&effect.key).map(bound);
             self.conn
                 .prepare_cached(&sql)
                 .unwrap()
@@ -145,16 +144,6 @@ fn effect_sql(table: &Table, effect: &Effect) -> String {
             format!("UPDATE {} SET {} = ? WHERE {filter}", table.name, cells.join(" = ?, "))
         }
         Op::Delete => format!("DELETE FROM {} WHERE {filter}", table.name),
-    }
-}
-
-fn parameter(value: &Value) -> ValueRef<'_> {
-    match value {
-        Value::Null => ValueRef::Null,
-        Value::Integer(number) => ValueRef::Integer(*number),
-        Value::Real(number) => ValueRef::Real(*number),
-        Value::Text(bytes) => ValueRef::Text(bytes),
-        Value::Blob(bytes) => ValueRef::Blob(bytes),
     }
 }
 

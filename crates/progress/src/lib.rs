@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use indicatif::ProgressBar;
+use indicatif::{ProgressFinish, ProgressStyle};
 
 /// A stage with `total` steps, or with no known end. The bar goes when it is dropped.
 pub fn stage(title: String, total: Option<u64>) -> ProgressBar {

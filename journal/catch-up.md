@@ -73,5 +73,9 @@ takes, which grows with the data. Writing only the pages that differ would not h
 
 Two busy nodes never hold the same transactions, so their hashes differ all the time. Comparing only at a common prune point stops
 working when an absent member holds pruning back. Instead, a row counts as diverged only when both nodes remember the same stamps for it above
-the same prune point, and still differ. That needs no quiet moment and no exchange of ledgers. A node mends only itself, and only when two
-peers agree, so one bad copy cannot spread this way. A snapshot does copy its donor's faults, and two bad copies can outvote a good one.
+the same prune point, and still differ. That needs no quiet moment and no exchange of ledgers. A node mends only itself.
+
+At first two agreeing peers were enough. But a snapshot copies its donor's faults, and both witnesses came from the node's own region,
+which is where such copies are. Counting a donor and its copies as one vote does not work: every node descends from the founder, and
+once versions are pruned nobody knows whether a row is older than a copy. So the panel is now wider and spread over regions, and since
+no vote can tell two copies of a fault from the truth in a fleet of three, the overwritten row is synced to `mended.sql` first.

@@ -11,6 +11,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_store::{Rehearsals, Request, Script};
 use parking_lot::Mutex;
 
+use crate::audit::undo;
 use crate::queue::{Status, Work};
 use crate::replies::Key;
 use crate::shared::Shared;
@@ -131,6 +132,7 @@ impl Disk {
         Stats {
             queued,
             stuck: hung.or_else(|| self.shared.committed.lock().unappliable()),
+            mended: undo::warning(&undo::path(&self.shared.db_path)),
             ..stats
         }
     }

@@ -148,6 +148,8 @@ pub struct Stats {
     pub rows_mended: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
+    /// Where mended rows' earlier contents wait for an operator.
+    pub mended: Option<String>,
 }
 
 /// A fresh id. Never zero, which means none.

@@ -65,9 +65,19 @@ pub struct Shown {
     pub row: Option<Vec<Value>>,
 }
 
+impl Shown {
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.history == other.history && self.hash != other.hash
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.hash.is_some() == self.row.is_some()
+    }
+}
+
 /// Which changes made a row. Nodes with one prune point have one history up to it, so where this
 /// is equal the rows must be, whatever else is on its way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     prune_point: Micros,
     life: Option<Stamp>,

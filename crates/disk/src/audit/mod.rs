@@ -3,12 +3,15 @@
 //! Replication cannot see a flipped bit or a direct write to the file. So each node walks through
 //! its tables, a range every few seconds, comparing hashes with one peer. Rows differ all the time
 //! because changes are on their way; a row has diverged only if the same changes made it. It is
-//! mended when two peers agree against this node.
+//! mended when a panel of peers overrules this node, and what it held is kept.
 
 mod message;
+mod panel;
+pub mod undo;
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -19,6 +22,7 @@ use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
 use self::message::{Answer, BUCKETS, Key, MAX_ROWS, Message, Question, Shown, Subject};
+use self::panel::{SEATS, Verdict};
 use crate::replica::Replica;
 use crate::stranded::describe::literal;
 use crate::{Error, Run};
@@ -31,8 +35,8 @@ const SHORT_REST: Duration = Duration::from_millis(20);
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
-/// How many peers may be asked for a second opinion.
-const WITNESSES: usize = 3;
+/// About the most that one mend adds to `mended.sql`.
+const MAX_UNDO_BYTES: usize = 8 << 20;
 
 pub enum Input {
     Frame(SocketAddr, Bytes),
@@ -43,8 +47,8 @@ struct Audit<'a> {
     run: &'a Run,
     inputs: Receiver<Input>,
     readers: Readers,
-    /// Other members, those of this region first. The first is kept for as long as it answers.
-    peers: Vec<SocketAddr>,
+    /// Other members and their regions, this one's first. The first is kept while it answers.
+    peers: Vec<(SocketAddr, String)>,
     stopped: bool,
     /// What this pass has found and could not settle.
     unsettled: Option<String>,
@@ -128,12 +132,13 @@ impl Audit<'_> {
         let mut cards: Vec<_> =
             cards.filter(|c| me.is_some_and(|me| me.address != c.address)).collect();
         fastrand::shuffle(&mut cards);
-        let kept = self.peers.first();
+        let kept = self.peers.first().map(|(peer, _)| peer);
         cards.sort_by_key(|c| {
             (me.is_some_and(|me| me.region != c.region), Some(&c.address) != kept)
         });
         let mut seen = HashSet::new();
-        self.peers = cards.iter().map(|card| card.address).filter(|at| seen.insert(*at)).collect();
+        cards.retain(|card| seen.insert(card.address));
+        self.peers = cards.iter().map(|card| (card.address, card.region.clone())).collect();
     }
 
     /// Gives `None` if the peer did not answer, or has another schema.
@@ -143,7 +148,7 @@ impl Audit<'_> {
         name: &str,
         after: &Bound,
     ) -> Result<Option<Compared>, Error> {
-        let peer = self.peers[0];
+        let peer = self.peers[0].0;
         let question = Question::Sums { after: after.clone() };
         let Some(Answer::Sums { until, sums }) = self.ask(peer, subject, question) else {
             return Ok(None);
@@ -169,43 +174,48 @@ impl Audit<'_> {
         Ok(Some(Compared { until, mended }))
     }
 
-    /// Mends those of these rows on which two peers agree against this node, and gives their count.
+    /// Mends those of these rows on which the peers overrule this node, and gives their count.
     fn settle(&mut self, subject: Subject, name: &str, keys: Vec<Key>) -> Result<u64, Error> {
-        let peer = self.peers[0];
+        let peer = self.peers[0].0;
         let Some(theirs) = self.ask_to_show(peer, subject, &keys) else { return Ok(0) };
         let (keys, own) = self
             .run
             .on_writer(move |w| Ok((message::show(&mut w.replica, subject, &keys), keys)))
             .map(|(own, keys)| (keys, own.unwrap_or_default()))?;
-        let rows = keys.into_iter().zip(theirs).zip(own);
-        let (keys, theirs): (Vec<_>, Vec<_>) =
-            rows.filter(|((_, theirs), own)| contradicts(theirs, own)).map(|row| row.0).unzip();
+        let rows = keys.into_iter().zip(theirs.into_iter().zip(own));
+        let (keys, (theirs, own)): (Vec<_>, (Vec<_>, Vec<_>)) =
+            rows.filter(|(_, (theirs, own))| theirs.contradicts(own)).unzip();
         let Some(first) = keys.first() else { return Ok(0) };
         let key = first.iter().map(literal).collect::<Vec<_>>().join(", ");
         let found = format!("{} rows of {name} differ from {peer}'s, first at ({key})", keys.len());
 
-        let witnesses: Vec<_> = self.peers.iter().skip(1).take(WITNESSES).copied().collect();
-        let third = witnesses.into_iter().find_map(|other| self.ask_to_show(other, subject, &keys));
-        let Some(third) = third else {
-            self.report(found);
-            return Ok(0);
-        };
-        let agreed = keys.into_iter().zip(theirs).zip(third).filter(|((_, theirs), third)| {
-            theirs.history == third.history && theirs.hash == third.hash
-        });
-        let agreed: Vec<_> = agreed.map(|row| row.0).collect();
-        let outvoted = !agreed.is_empty();
-        let mended =
-            self.run.on_writer(move |writer| mend(&mut writer.replica, subject, agreed))?;
-        if mended > 0 {
-            tracing::warn!(
-                "{found}, for no change that explains it; mended {mended} from two peers"
-            );
-            self.run.shared.stats.lock().rows_mended += mended;
-        } else if outvoted {
-            self.report(found);
+        let seats = self.peers.len().min(SEATS);
+        let witnesses = panel::across_regions(&self.peers).into_iter().skip(1).take(2 * SEATS);
+        let answers = witnesses.filter_map(|other| self.ask_to_show(other, subject, &keys));
+        let answers: Vec<_> = [theirs].into_iter().chain(answers).take(seats).collect();
+        let (mut overruled, mut disputed) = (Vec::new(), false);
+        for (at, (key, own)) in keys.into_iter().zip(&own).enumerate() {
+            let opinions: Vec<_> = answers.iter().filter_map(|answer| answer.get(at)).collect();
+            match panel::judge(own, &opinions, seats) {
+                Verdict::Overruled(by) => overruled.push((key, opinions[by].clone())),
+                Verdict::Disputed => disputed = true,
+                Verdict::Upheld => {}
+            }
         }
-        Ok(mended)
+        let mended = if overruled.is_empty() { None } else { Some(self.mend(subject, overruled)?) };
+        if disputed || mended == Some(0) {
+            self.report(found.clone());
+        }
+        if let Some(mended @ 1..) = mended {
+            tracing::warn!("{found}, for no change that explains it; mended {mended} from peers");
+            self.run.shared.stats.lock().rows_mended += mended;
+        }
+        Ok(mended.unwrap_or(0))
+    }
+
+    fn mend(&self, subject: Subject, rows: Vec<(Key, Shown)>) -> Result<u64, Error> {
+        let undo = undo::path(&self.run.shared.db_path);
+        self.run.on_writer(move |writer| mend(&mut writer.replica, subject, rows, &undo))
     }
 
     fn report(&mut self, found: String) {
@@ -267,18 +277,41 @@ impl Audit<'_> {
     }
 }
 
-fn contradicts(a: &Shown, b: &Shown) -> bool {
-    a.history == b.history && a.hash != b.hash
+/// This node's row, if it contradicts `right`.
+fn contrary(replica: &mut Replica, subject: Subject, key: &Key, right: &Shown) -> Option<Shown> {
+    let own = message::show(replica, subject, std::slice::from_ref(key))?.pop();
+    own.filter(|own| own.contradicts(right))
 }
 
 /// Runs on the writer. A mend is not logged: if a power cut undoes it, it is found again.
-fn mend(replica: &mut Replica, subject: Subject, rows: Vec<(Key, Shown)>) -> Result<u64, Error> {
+fn mend(
+    replica: &mut Replica,
+    subject: Subject,
+    rows: Vec<(Key, Shown)>,
+    undo: &Path,
+) -> Result<u64, Error> {
+    let catalog = replica.db.catalog().clone();
+    let Some(table) = catalog.table_by_id(subject.table) else { return Ok(0) };
+    let (mut wrong, mut lines) = (Vec::new(), String::new());
+    for (key, right) in rows {
+        let Some(own) = contrary(replica, subject, &key, &right) else { continue };
+        if own.is_whole() && right.is_whole() && lines.len() < MAX_UNDO_BYTES {
+            undo::describe(&mut lines, table, &key, own.row.as_deref());
+            wrong.push((key, right));
+        }
+    }
+    if wrong.is_empty() {
+        return Ok(0);
+    }
+    if let Err(error) = undo::keep(undo, &lines) {
+        tracing::warn!("cannot keep rows in {}, so none is mended: {error}", undo.display());
+        return Ok(0);
+    }
     let mut mended = 0;
     replica.begin()?;
-    for (key, right) in rows {
-        let own = message::show(replica, subject, std::slice::from_ref(&key)).unwrap_or_default();
-        let is_whole = right.hash.is_some() == right.row.is_some();
-        if is_whole && own.first().is_some_and(|own| contradicts(own, &right)) {
+    for (key, right) in wrong {
+        // Two spellings of a key can name one row.
+        if contrary(replica, subject, &key, &right).is_some() {
             replica.db.mend(subject.table, &key, right.row)?;
             mended += 1;
         }

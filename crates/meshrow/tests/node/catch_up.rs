@@ -1,6 +1,7 @@
 //! Snapshots, stranded writes and mending, on real processes.
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -271,6 +272,33 @@ fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
     );
     let sums = fleet.n(1).rows("SELECT count(*), sum(value) FROM items");
     assert_eq!(sums, json!([[6000, 200 * bumps]]));
+}
+
+#[test]
+fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'it''s' || char(10) || 'right'), (2, 0.1)").ok();
+    fleet.converge();
+    let right = node.rows("SELECT * FROM items");
+    let fault =
+        "UPDATE items SET value = 'wrong' WHERE id = 1; UPDATE items SET id = 3 WHERE id = 2";
+    fleet.partition("n0").unwrap();
+    for name in ["n1", "n2"] {
+        Connection::open(db_path(&fleet, name)).unwrap().execute_batch(fault).unwrap();
+    }
+    fleet.heal().unwrap();
+    eventually("the rows are overwritten", || counter(&node, "rows_mended") == 3);
+    assert!(node.status()["warnings"].to_string().contains("mended.sql"));
+
+    let undo = db_path(&fleet, "n0").with_file_name("mended.sql");
+    let mut exec = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    exec.args(["exec", "--url", &fleet.node("n0").unwrap().http, "--file"]).arg(&undo);
+    assert!(exec.output().unwrap().status.success());
+    fleet.converge();
+    assert_eq!(fleet.n(2).rows("SELECT * FROM items"), right);
+    std::fs::remove_file(undo).unwrap();
+    assert!(!node.status()["warnings"].to_string().contains("mended.sql"));
 }
 
 #[test]

@@ -35,6 +35,7 @@ impl Node {
             snapshot: disk.catch_up.map(Into::into),
             warnings: (self.estranged_warning().into_iter())
                 .chain(disk.divergence)
+                .chain(disk.mended)
                 .chain(disk.snapshot_error)
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)

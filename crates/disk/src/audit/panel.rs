@@ -1,0 +1,85 @@
+//! Who is asked about a row that differs, and when their word overrules this node's.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use super::message::Shown;
+
+/// The most peers whose word is taken.
+pub const SEATS: usize = 7;
+
+/// Orders peers so that each region comes once before any comes twice. Nodes of one region often
+/// took the same snapshot.
+pub fn across_regions(peers: &[(SocketAddr, String)]) -> Vec<SocketAddr> {
+    let mut seen = HashMap::<&str, usize>::new();
+    let mut ranked: Vec<_> = (peers.iter())
+        .map(|(peer, region)| (*seen.entry(region).and_modify(|n| *n += 1).or_default(), *peer))
+        .collect();
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, peer)| peer).collect()
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Take the row of the opinion with this index.
+    Overruled(usize),
+    /// Only one peer differs, and it will find that out itself.
+    Upheld,
+    Disputed,
+}
+
+/// Judges one row by the opinions of up to `seats` peers. Those whose row other changes made
+/// abstain. It takes a majority of the whole panel, and twice as many as side with this node.
+pub fn judge(own: &Shown, opinions: &[&Shown], seats: usize) -> Verdict {
+    let votes = |side: &Shown| {
+        opinions.iter().filter(|it| it.history == own.history && it.hash == side.hash).count()
+    };
+    let rivals = opinions.iter().enumerate().filter(|(_, it)| it.contradicts(own));
+    let Some((index, against)) = rivals.map(|(at, it)| (at, votes(it))).max_by_key(|it| it.1)
+    else {
+        return Verdict::Upheld;
+    };
+    let with = 1 + votes(own);
+    if against >= 2 * with && 2 * against > seats + 1 {
+        Verdict::Overruled(index)
+    } else if against == 1 && with > 1 {
+        Verdict::Upheld
+    } else {
+        Verdict::Disputed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// This node holds row 0.
+    fn verdict(rows: &[u64], seats: usize) -> Verdict {
+        let shown = |hash| Shown { history: Default::default(), hash: Some(hash), row: None };
+        let opinions: Vec<_> = rows.iter().copied().map(shown).collect();
+        judge(&shown(0), &Vec::from_iter(&opinions), seats)
+    }
+
+    #[test]
+    fn a_node_that_stands_alone_is_overruled() {
+        assert!(matches!(verdict(&[1, 1], 2), Verdict::Overruled(_)));
+        assert!(matches!(verdict(&[1, 0, 1, 1, 1, 1, 1], 7), Verdict::Overruled(_)));
+    }
+
+    #[test]
+    fn a_few_copies_of_one_fault_overrule_nobody() {
+        assert_eq!(verdict(&[1, 1, 0, 0], 4), Verdict::Disputed);
+        assert_eq!(verdict(&[1, 1, 1, 0], 4), Verdict::Disputed);
+        assert_eq!(verdict(&[1, 1, 1, 1], 7), Verdict::Disputed, "the rest are silent");
+        assert_eq!(verdict(&[1], 1), Verdict::Disputed);
+        assert_eq!(verdict(&[1, 0], 2), Verdict::Upheld);
+    }
+
+    #[test]
+    fn each_region_is_asked_before_any_is_asked_twice() {
+        let peer = |(port, region): (u16, &str)| (([127, 0, 0, 1], port).into(), region.to_owned());
+        let peers = [(1, "a"), (2, "a"), (3, "b"), (4, "b"), (5, "c")].map(peer);
+        let ports = across_regions(&peers).into_iter().map(|peer| peer.port());
+        assert_eq!(Vec::from_iter(ports), [1, 3, 5, 2, 4]);
+    }
+}

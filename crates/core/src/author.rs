@@ -79,6 +79,9 @@ impl Author {
                 deps.push(record.joined);
             }
             Control::Join { member, .. } if ledger.member(*member).is_some() => return None,
+            // The newcomer then knows every decree that its sponsor's reports followed.
+            Control::Join { .. } => deps.push(ledger.decree_stamp()),
+            Control::Report(report) => deps.extend(ledger.vouched(report.heard)),
             Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
             Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {
                 return None;
@@ -99,8 +102,20 @@ impl Author {
             return None;
         }
         deps.retain(|dep| dep.time > 0);
+        if let Control::Report(_) = control {
+            deps = self.undeclared(ledger, deps);
+        }
         let txn = Txn::of_control(self.next_id(ledger), stamp.time, deps, control);
         (ledger.check(&txn) == Verdict::Ready).then_some(txn)
+    }
+
+    /// What a report must name: what this origin has not declared, and what nobody has claimed.
+    fn undeclared(&mut self, ledger: &Ledger, deps: Vec<Stamp>) -> Vec<Stamp> {
+        let mut named = self.declare(ledger, deps.iter().copied());
+        let unclaimed = |dep: &Stamp| ledger.is_unclaimed(dep.origin) && !named.contains(dep);
+        let again: Vec<_> = deps.into_iter().filter(unclaimed).collect();
+        named.extend(again);
+        named
     }
 
     fn stamp_after(&self, ledger: &Ledger, wall: Micros) -> Stamp {

@@ -47,12 +47,13 @@ pub enum Control {
 
 /// How far a member has got. Reports from all members allow a [`Seal`].
 ///
-/// A report also depends on whatever its author holds of ended origins that nobody has vouched
-/// for yet, so a node that holds everyone's reports holds all of those origins that anyone does.
+/// A report also depends on what its author holds of ended origins, so a node that holds
+/// everyone's reports holds all of those origins that anyone does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The number of the latest retirement that the author knew. Older reports do not count.
-    pub epoch: u64,
+    /// The number of the latest decree that the author knew. `heard` counts until the next
+    /// retirement or reopening, and `settled` until the next decree.
+    pub decree: u64,
     /// The author holds a transaction this late from every member.
     pub heard: Micros,
     /// The author holds every member's report of having heard this far. So it holds all that
@@ -77,6 +78,11 @@ pub enum Decree {
         heir: MemberId,
     },
     Seal(Seal),
+    /// Voids all reports, so that members may take transactions that they had promised not to.
+    /// It is wanted only straight after decree number `after`.
+    Reopen {
+        after: u64,
+    },
 }
 
 impl Decree {

@@ -58,6 +58,29 @@ pub enum Message {
         member: MemberId,
         retired: bool,
     },
+    Withheld(Withheld),
+    /// Answers `Withheld`: the sender holds this much of those origins, and has kept its promises.
+    /// So the decree after number `decree` cannot leave that out.
+    Vouch {
+        decree: u64,
+        held: Vec<(OriginId, u64)>,
+    },
+}
+
+/// Tells a peer that it holds what the sender has promised not to take, and that no decree has
+/// come to release it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Withheld {
+    /// The sender's latest decree.
+    pub decree: u64,
+    pub promise: Micros,
+    pub origins: Vec<OriginId>,
+    /// The peer, as the sender took it to be.
+    pub member: MemberId,
+    /// What the sender holds of that member's origins, if it knows the member.
+    pub known: Option<Vec<(OriginId, u64)>>,
+    /// Nobody has vouched for them either, so a peer that cannot must start again.
+    pub is_final: bool,
 }
 
 /// How far a summary's sender can be relied on.

@@ -34,6 +34,8 @@ pub struct Past {
     pub shown: Holdings,
     /// It has answered clients as this member.
     pub served: bool,
+    /// The newest transaction of each origin that it held when it first did.
+    pub came_with: Vec<Stamp>,
     /// It was rolled back or copied, so it may hold what the fleet has closed out.
     pub tampered: bool,
 }

@@ -5,9 +5,10 @@
 //! take the ledger's word for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use meshrow_core::control::Decree;
-use meshrow_core::ids::{MemberId, OriginId, Stamp, TxnId};
+use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::rows::{Effect, Op, Row, RowKey, Tables, Value};
 
 use crate::schema::{Schema, WITNESSES};
@@ -114,6 +115,10 @@ pub struct History {
     pub lost: BTreeSet<u64>,
     /// For each member, the members and disks that recorded it.
     pub sponsors: BTreeMap<MemberId, Vec<(MemberId, u64)>>,
+    /// Disks that came back from the past without their nodes' knowing.
+    pub rolled_back: BTreeSet<u64>,
+    /// Each origin's member, and the time of its first transaction.
+    pub starts: BTreeMap<OriginId, (MemberId, Micros)>,
 }
 
 impl Write {
@@ -139,10 +144,50 @@ impl History {
         let (mut line, mut seen) = (vec![member], BTreeSet::new());
         while let Some(member) = line.pop() {
             for (sponsor, lineage) in self.sponsors.get(&member).into_iter().flatten() {
-                if self.retired.contains(sponsor) || self.lost.contains(lineage) {
+                let unsound = self.lost.contains(lineage) || self.rolled_back.contains(lineage);
+                if unsound || self.retired.contains(sponsor) {
                     return true;
                 }
                 line.extend(seen.insert(*sponsor).then_some(*sponsor));
+            }
+        }
+        false
+    }
+
+    /// Whether any seal that was passed leaves a transaction out of the fleet's history.
+    pub fn is_sealed_off(&self, stamp: Stamp) -> bool {
+        let last = |digest: &&u64| self.decrees.values().all(|next| next.after != **digest);
+        self.decrees.keys().filter(last).any(|digest| self.is_left_out(stamp, *digest))
+    }
+
+    /// Lowers `floor` to what the seals among the decrees up to `digest` have not left out.
+    pub fn drop_sealed_off(&self, floor: &mut Holdings, digest: u64) {
+        for write in self.writes.values() {
+            if write.is_in(floor) && self.is_left_out(write.stamp, digest) {
+                floor.insert(write.id.origin, write.serial - 1);
+            }
+        }
+    }
+
+    /// It goes by the decrees' text alone, not by any node's ledger.
+    fn is_left_out(&self, stamp: Stamp, digest: u64) -> bool {
+        let Some(&(member, started)) = self.starts.get(&stamp.origin) else { return false };
+        let latest = self.decrees.get(&digest);
+        let decrees: Vec<_> = successors(latest, |next| self.decrees.get(&next.after)).collect();
+        let (mut retired, mut born) = (false, false);
+        for passed in decrees.into_iter().rev() {
+            match &passed.decree {
+                Decree::Retire { member: gone, .. } => retired |= *gone == member,
+                Decree::Seal(seal) => {
+                    if let Some(end) = seal.ends.iter().find(|end| end.origin == stamp.origin) {
+                        return end.time < stamp.time;
+                    }
+                    born |= seal.born.iter().any(|first| first.origin == stamp.origin);
+                    if retired || started <= seal.point && !born {
+                        return true;
+                    }
+                }
+                _ => {}
             }
         }
         false

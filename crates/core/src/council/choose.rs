@@ -42,18 +42,12 @@ pub fn desired_voters(current: &BTreeSet<MemberId>, members: &[Candidate]) -> BT
     let mut taken = BTreeMap::<&str, usize>::new();
     let mut voters = BTreeSet::new();
     while voters.len() < seats {
-        pool.sort_by_cached_key(|m| {
+        let rank = |m: &Candidate| {
             let crowding = taken.get(m.region).copied().unwrap_or(0);
-            let rank = (
-                m.presence == Presence::Gone,
-                crowding,
-                !current.contains(&m.id),
-                m.presence,
-                m.id,
-            );
-            std::cmp::Reverse(rank)
-        });
-        let Some(best) = pool.pop() else { break };
+            (m.presence == Presence::Gone, crowding, !current.contains(&m.id), m.presence, m.id)
+        };
+        let Some(best) = (0..pool.len()).min_by_key(|at| rank(pool[*at])) else { break };
+        let best = pool.swap_remove(best);
         *taken.entry(best.region).or_default() += 1;
         voters.insert(best.id);
     }

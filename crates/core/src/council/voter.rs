@@ -112,7 +112,8 @@ impl Voter {
         others.remove(&out.me);
         let needed = (voters.len() - majority(voters.len()) + 1).min(others.len());
         let mut canvass = match self.recovery.take() {
-            Some(canvass) => canvass,
+            // Members may have joined since.
+            Some(canvass) => Canvass { asked: others.clone(), ..canvass },
             None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
         };
         while canvass.answers.len() >= needed {

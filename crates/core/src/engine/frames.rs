@@ -48,6 +48,9 @@ impl Engine {
                 if ask.is_some() || ask_back {
                     self.send_summary(from, ask_back, ask);
                 }
+                if !self.durable.is_retired(member) {
+                    self.reconcile(steady, (from, member), &summary);
+                }
                 self.on_summary(now, from, member, summary, fresh);
             }
             Message::Disowned { member: disowned, retired } => {
@@ -55,6 +58,9 @@ impl Engine {
                     self.on_disowned(now, from, retired);
                 }
             }
+            Message::Withheld(_) | Message::Vouch { .. } if self.durable.is_retired(member) => {}
+            Message::Withheld(withheld) => self.on_withheld(from, &withheld),
+            Message::Vouch { decree, held } => self.inbox.on_vouch(decree, &held),
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
                 let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
@@ -82,7 +88,7 @@ impl Engine {
                 }
             }
             Message::Council(message) => {
-                if self.is_ready() && member != self.member {
+                if self.has_voice() && member != self.member {
                     self.council.on_message(steady, member, message, &self.durable);
                 }
             }

@@ -36,6 +36,7 @@ pub enum Passage {
 #[derive(Debug)]
 pub struct Gate {
     me: MemberId,
+    origin: OriginId,
     /// How long it may wait for a peer before it serves alone. An intact member holds all that
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
@@ -48,6 +49,7 @@ pub struct Gate {
     quiet_since: Micros,
     looked_at: Micros,
     refused_since: Option<Micros>,
+    started_early: bool,
 }
 
 #[derive(Debug)]
@@ -60,7 +62,13 @@ struct Target {
 }
 
 impl Gate {
-    pub fn new(now: Micros, me: MemberId, ledger: &Ledger, has_seeds: bool) -> Self {
+    pub fn new(
+        now: Micros,
+        me: MemberId,
+        origin: OriginId,
+        ledger: &Ledger,
+        has_seeds: bool,
+    ) -> Self {
         let others = ledger.members().filter(|(id, _)| *id != me).count();
         let intact = ledger.member(me).is_some_and(|member| member.started.is_some());
         let patience = match (others, has_seeds) {
@@ -70,6 +78,7 @@ impl Gate {
         };
         Self {
             me,
+            origin,
             patience: intact.then_some(patience),
             others,
             brought: Summary::of(ledger, Standing::Outsider).held,
@@ -78,6 +87,7 @@ impl Gate {
             quiet_since: now,
             looked_at: now,
             refused_since: None,
+            started_early: false,
         }
     }
 
@@ -159,11 +169,24 @@ impl Gate {
     }
 
     /// Whether another copy of this disk has run as this member. That copy's reports may already
-    /// allow a seal that leaves out what only this one holds. Any peer that took it now would be
-    /// closed out too, so this disk is held to the same rule as one that is not a member.
+    /// allow a seal that leaves out what only this one holds, so this disk is held to the same
+    /// rule as one that is not a member.
     fn had_a_double(&self, held: &Ledger) -> bool {
         let mut own = held.origins().iter().filter(|(_, origin)| origin.member == self.me);
-        own.any(|(id, _)| self.brought.iter().all(|brought| brought.0 != *id))
+        own.any(|(id, _)| *id != self.origin && self.brought.iter().all(|brought| brought.0 != *id))
+    }
+
+    /// Whether the node may start its origin and vote before it answers. It must hold every decree
+    /// that its peers do. From then on its origin's start no longer opens the gate.
+    pub fn lets_start_early(&mut self, held: &Ledger) -> bool {
+        let has_decrees = |target: &Target| target.latest.decree <= held.decree_number();
+        let may = !self.targets.is_empty() && self.targets.values().all(has_decrees);
+        self.started_early |= may;
+        may
+    }
+
+    pub fn started_early(&self) -> bool {
+        self.started_early
     }
 
     /// Whether no running peer has answered for a long while.
@@ -187,14 +210,18 @@ impl Gate {
         let lacks = |target: &Target, (origin, version): &(OriginId, u64)| {
             target.latest.version(*origin) < *version
         };
+        let fixed: Vec<_> = held.fixed_holdings().collect();
         let sponsors: Vec<_> = self
             .running()
-            .filter(|(_, target)| !self.brought.iter().any(|brought| lacks(target, brought)))
+            .filter(|(_, target)| !self.brought.iter().chain(&fixed).any(|it| lacks(target, it)))
             .map(|(peer, _)| *peer)
             .collect();
-        let refused = self.brought.iter().any(|brought| {
-            held.is_ended(brought.0) && self.running().all(|(_, target)| lacks(target, brought))
-        });
+        let ended = self.brought.iter().filter(|brought| held.is_ended(brought.0));
+        // A peer with a later seal leaves what that closed out of its summary.
+        let in_step = self.running().all(|(_, it)| it.latest.decree <= held.decree_number());
+        let fixed = fixed.iter().filter(|_| in_step);
+        let refused =
+            ended.chain(fixed).any(|it| self.running().all(|(_, target)| lacks(target, it)));
         self.refused_since = refused.then(|| self.refused_since.unwrap_or(now));
         if self.refused_since.is_some_and(|since| since + HANDOVER <= now) {
             return Passage::Outcast;

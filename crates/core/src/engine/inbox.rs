@@ -9,8 +9,9 @@ use std::net::SocketAddr;
 
 use super::assembly::Assembly;
 use super::outbox::Outbox;
+use super::restraint::Restraint;
 use super::{Action, Want};
-use crate::control::{Control, Decree, Seal};
+use crate::control::{Control, Decree};
 use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
@@ -45,8 +46,7 @@ pub struct Inbox {
     assembly: Assembly,
     /// Something changed that may let a waiting transaction go.
     stirred: bool,
-    /// Whether the node answers clients.
-    pub running: bool,
+    restraint: Restraint,
 }
 
 #[derive(Debug)]
@@ -64,7 +64,7 @@ struct Queue {
 pub type Needs = BTreeMap<OriginId, (Micros, Option<SocketAddr>)>;
 
 impl Inbox {
-    pub fn new(ledger: Ledger) -> Self {
+    pub fn new(ledger: Ledger, restraint: Restraint) -> Self {
         Self {
             admitted: ledger,
             queues: BTreeMap::new(),
@@ -74,12 +74,22 @@ impl Inbox {
             arrears_bytes: 0,
             assembly: Assembly::default(),
             stirred: false,
-            running: false,
+            restraint,
         }
     }
 
     pub fn admitted(&self) -> &Ledger {
         &self.admitted
+    }
+
+    /// The restraint, with the ledger that it goes by.
+    pub fn restraint(&mut self) -> (&mut Restraint, &Ledger) {
+        (&mut self.restraint, &self.admitted)
+    }
+
+    pub fn on_vouch(&mut self, decree: u64, held: &[(OriginId, u64)]) {
+        self.restraint.on_vouch(decree, held, &self.admitted);
+        self.stirred = true;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -217,6 +227,7 @@ impl Inbox {
                     self.is_writer_busy()
                         || late && self.is_in_arrears()
                         || is_ended(txn, &self.admitted) && !needed()
+                        || self.restraint.withholds(now, txn, &self.admitted)
                 }
                 Verdict::Held | Verdict::Refused => false,
             };
@@ -243,7 +254,7 @@ impl Inbox {
             self.queues.values().filter(|queue| !queue.is_ended(&self.admitted)).collect();
         while let Some(queue) = waiting.pop() {
             let Some(head) = queue.txns.values().next() else { continue };
-            for dep in self.unmet(head).into_iter().filter(|dep| !self.comes_too_late(head, *dep)) {
+            for dep in self.unmet(head) {
                 if !needs.contains_key(&dep.origin) {
                     waiting.extend(self.queues.get(&dep.origin));
                 }
@@ -252,17 +263,6 @@ impl Inbox {
             }
         }
         needs
-    }
-
-    /// Whether `head` is the start of a rolled-back disk, and asks for more of an origin that the
-    /// reports already allow a seal to close. That seal may be on its way, and would cast out
-    /// every node that took more. A starting node takes it anyway, as the seal may need its vote.
-    fn comes_too_late(&self, head: &Txn, dep: Stamp) -> bool {
-        let closes = |seal: Seal| seal.ends.iter().any(|end| end.origin == dep.origin);
-        self.running
-            && matches!(head.control(), Some(Control::Start { .. }))
-            && self.admitted.is_ended(dep.origin)
-            && self.admitted.next_seal().is_some_and(closes)
     }
 
     fn unmet(&self, txn: &Txn) -> Vec<Stamp> {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use super::gate::Passage;
+use super::gate::{Gate, Passage};
 use super::{Action, CHORE, Engine, Now, State};
-use crate::control::Control;
+use crate::control::{Control, Decree};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::wire::Message;
 
@@ -54,6 +54,7 @@ impl Engine {
         if self.timers.chores_at <= steady {
             self.inbox.expire(steady, &mut self.out);
             self.review_state(now);
+            self.ask_to_reopen(steady);
             if self.is_ready() {
                 self.do_chores(steady);
             }
@@ -89,14 +90,29 @@ impl Engine {
         self.correct_clock();
         let behind = || self.repair.behind(&self.inbox);
         if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
-            self.out.act(Action::Author(report));
+            let (restraint, ledger) = self.inbox.restraint();
+            let report = restraint.bind(now, report, ledger);
+            self.out.act(Action::Author(Control::Report(report).into()));
         }
         let is_alive = |peer| self.overlay.is_alive(peer);
         if self.council.is_idle()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
         {
-            self.council.propose(now, CHORE, decree, CHORE_TIMEOUT);
+            self.propose_chore(now, decree);
         }
+    }
+
+    pub(super) fn propose_chore(&mut self, now: Micros, decree: Decree) {
+        self.council.propose(now, CHORE, decree, CHORE_TIMEOUT);
+    }
+
+    /// Whether it takes part in decrees.
+    pub(super) fn has_voice(&self) -> bool {
+        self.is_ready() || self.gate.is_some() && self.has_started()
+    }
+
+    fn has_started(&self) -> bool {
+        self.durable.origins().contains_key(&self.origin)
     }
 
     /// Keeps a wild wall clock out of new stamps.
@@ -120,7 +136,7 @@ impl Engine {
             || ledger.is_closed(self.origin);
         let state = if outcast {
             State::Outcast
-        } else if ledger.origins().contains_key(&self.origin) {
+        } else if self.has_started() && !self.gate.as_ref().is_some_and(Gate::started_early) {
             State::Ready
         } else {
             self.approach(now.steady)
@@ -131,7 +147,6 @@ impl Engine {
     pub(super) fn move_to(&mut self, state: State) {
         if state != self.state {
             self.state = state;
-            self.inbox.running = state == State::Ready;
             self.out.act(Action::State(state));
             if matches!(state, State::Ready | State::Outcast) {
                 self.gate = None;
@@ -155,17 +170,22 @@ impl Engine {
                 }
                 State::Joining
             }
+            Passage::Open { alone } if self.has_started() => {
+                self.alone = alone;
+                State::Ready
+            }
             Passage::Open { alone } => {
-                if self.timers.start_at <= now {
-                    self.timers.start_at = now + ENTRY_RETRY;
-                    self.start_origin(alone);
-                }
+                self.start_origin(now, alone);
                 self.state
             }
         }
     }
 
-    fn start_origin(&mut self, alone: bool) {
+    pub(super) fn start_origin(&mut self, now: Micros, alone: bool) {
+        if now < self.timers.start_at {
+            return;
+        }
+        self.timers.start_at = now + ENTRY_RETRY;
         self.alone = alone && self.durable.members().nth(1).is_some();
         // A member votes only once it has started, so one that never has can have lost no vote.
         if self.durable.member(self.member).is_some_and(|me| me.started.is_none()) {

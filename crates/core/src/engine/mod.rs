@@ -11,7 +11,9 @@ mod inbox;
 mod io;
 mod lifecycle;
 mod outbox;
+mod reopen;
 mod repair;
+mod restraint;
 mod serve;
 mod strict;
 mod upkeep;
@@ -25,6 +27,7 @@ use self::inbox::Inbox;
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
+use self::restraint::Restraint;
 use self::serve::Server;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
@@ -87,11 +90,11 @@ impl Engine {
             origin,
             state: State::Waiting,
             alone: false,
-            gate: Some(Gate::new(now.steady, member, &ledger, has_seeds)),
+            gate: Some(Gate::new(now.steady, member, origin, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             pushes: 0,
             duplicate_pushes: 0,
-            inbox: Inbox::new(ledger.clone()),
+            inbox: Inbox::new(ledger.clone(), Restraint::new(member, origin, &ledger)),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
             strict: Strict::default(),
@@ -176,7 +179,11 @@ impl Engine {
             // Repair brings it again, and meanwhile nothing else must wait for it to commit.
             Event::Skipped => self.inbox.reset(&self.durable),
             Event::LeftOut => self.move_to(State::Outcast),
-            Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
+            Event::SnapshotFailed => {
+                let (restraint, ledger) = self.inbox.restraint();
+                restraint.on_snapshot_failed(steady, ledger);
+                self.repair.on_snapshot_ended(steady);
+            }
             Event::Served { request, found } => {
                 self.server.on_served(request, found, &mut self.out)
             }
@@ -242,9 +249,9 @@ impl Engine {
         self.state == State::Ready
     }
 
-    /// A node that is not ready takes no part in decrees, but its earlier requests must still end.
+    /// A node that has not started takes no part in decrees, but its earlier requests must still end.
     fn council_deadline(&self) -> Option<Micros> {
-        self.council.deadline().filter(|_| self.is_ready() || !self.council.is_idle())
+        self.council.deadline().filter(|_| self.has_voice() || !self.council.is_idle())
     }
 
     fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
@@ -321,6 +328,8 @@ impl Engine {
         self.review_state(now);
         if self.is_ready() {
             self.strict.tell(now.steady, &self.durable, &mut self.out);
+        }
+        if self.has_voice() {
             self.council.tick(now.steady, &self.durable);
         }
     }

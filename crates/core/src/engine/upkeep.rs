@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use crate::author::Draft;
-use crate::control::{Card, Control, Decree, Report};
+use crate::control::{Card, Decree, Report};
 use crate::council::{Candidate, Presence, desired_voters};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
@@ -13,6 +12,11 @@ use crate::ledger::Ledger;
 const VOTER_GONE: Micros = 60 * SECOND;
 /// Transactions of an ended origin spread only once a report vouches for them.
 const CLAIM_WITHIN: Micros = 500 * MILLI;
+/// A decree that is on its way has this long to free what is withheld.
+pub const REOPEN_AFTER: Micros = SECOND;
+/// How long a replacement waits for each that is ahead of it and passes no decree, and at most.
+const TURN: Micros = 2 * SECOND;
+const LONGEST_TURN: Micros = 30 * SECOND;
 
 /// How often members report while something awaits a seal. A marker goes about four periods
 /// after its delete. Up to 900 members, the fleet's reports stay near twenty a second.
@@ -25,15 +29,26 @@ pub struct Upkeep {
     me: MemberId,
     retire_after: Option<Micros>,
     report_at: Micros,
+    claim_at: Option<Micros>,
     seal_at: Micros,
+    /// While this member has another to retire: the latest decree, and since when.
+    replacing: Option<(u64, Micros)>,
     down_since: BTreeMap<MemberId, Micros>,
     rng: fastrand::Rng,
 }
 
 impl Upkeep {
     pub fn new(me: MemberId, retire_after: Option<Micros>, rng: fastrand::Rng) -> Self {
-        let down_since = BTreeMap::new();
-        Self { me, retire_after, report_at: Micros::MAX, seal_at: 0, down_since, rng }
+        Self {
+            me,
+            retire_after,
+            report_at: Micros::MAX,
+            claim_at: None,
+            seal_at: 0,
+            replacing: None,
+            down_since: BTreeMap::new(),
+            rng,
+        }
     }
 
     /// This member's next report, if one is due. `ledger` must be all that the writer will have
@@ -43,28 +58,38 @@ impl Upkeep {
         now: Micros,
         ledger: &Ledger,
         behind: impl FnOnce() -> u64,
-    ) -> Option<Draft> {
+    ) -> Option<Report> {
         let period = report_period(ledger);
         if !ledger.awaits_seal() {
             self.report_at = Micros::MAX;
             return None;
         }
-        let deps = ledger.unclaimed();
         // The first report comes at a random moment, so that members do not report together.
         // So does a claim, since one member's usually serves for all.
-        if !deps.is_empty() {
-            self.report_at = self.report_at.min(now + self.rng.u64(..CLAIM_WITHIN + period / 8));
-        } else if self.report_at > now + period {
+        if self.report_at > now + period {
             self.report_at = now + self.rng.u64(..period);
         }
-        if now < self.report_at {
+        let unclaimed = ledger.has_ended_origins()
+            && ledger.origins().keys().any(|origin| ledger.is_unclaimed(*origin));
+        let soon = || now + self.rng.u64(..CLAIM_WITHIN + period / 8);
+        self.claim_at = unclaimed.then(|| self.claim_at.unwrap_or_else(soon));
+        if now < self.report_at && self.claim_at.is_none_or(|at| now < at) {
             return None;
         }
-        self.report_at = now + period;
-        Some(Draft {
-            control: Control::Report(Report { behind: behind(), ..ledger.report() }),
-            deps,
-        })
+        (self.report_at, self.claim_at) = (now + period, None);
+        Some(Report { behind: behind(), ..ledger.report() })
+    }
+
+    /// The decree that frees what this member has withheld since `since`, once that is due. Most
+    /// members withhold the same, so the voters go first and the others take turns.
+    pub fn reopening(&self, now: Micros, since: Micros, ledger: &Ledger) -> Option<Decree> {
+        let seat = ledger.voters().iter().position(|voter| *voter == self.me);
+        let turn = match seat {
+            Some(seat) => seat as Micros * REOPEN_AFTER / 2,
+            None => REOPEN_AFTER + self.me.0 % (report_period(ledger) / 3),
+        };
+        let after = ledger.decree_number();
+        (now >= since + REOPEN_AFTER + turn).then_some(Decree::Reopen { after })
     }
 
     /// The decree that this member should propose now, if any.
@@ -76,11 +101,12 @@ impl Upkeep {
         is_alive: impl Fn(SocketAddr) -> bool,
     ) -> Option<Decree> {
         let replaced = ledger.members().find(|(id, member)| {
-            *id != self.me && member.card.name == card.name && member.card.address == card.address
+            member.card.address == card.address && member.card.name == card.name && *id != self.me
         });
         if let Some((id, _)) = replaced {
-            return ledger.retirement(id, self.me);
+            return ledger.retirement(id, self.me).filter(|_| self.has_turn(now, ledger));
         }
+        self.replacing = None;
         if !ledger.voters().contains(&self.me) {
             self.down_since.clear();
             return None;
@@ -108,6 +134,24 @@ impl Upkeep {
         self.overdue_retirement(now, ledger)
             .or_else(|| self.better_voters(now, ledger))
             .or_else(|| self.seal(now, ledger))
+    }
+
+    /// Whether it is this member's turn to retire the one that it replaces. Dozens that proposed at
+    /// once would outbid each other and any schema change, so the earliest to start goes first.
+    fn has_turn(&mut self, now: Micros, ledger: &Ledger) -> bool {
+        let mut latest = BTreeMap::new();
+        let mut replacements = BTreeMap::new();
+        for (_, member) in ledger.members() {
+            let place = (member.card.address, &member.card.name);
+            if let Some(other) = latest.insert(place, member.started) {
+                replacements.insert(place, member.started.max(other));
+            }
+        }
+        let started = ledger.member(self.me).and_then(|me| me.started);
+        let ahead = replacements.values().filter(|start| **start < started).count() as Micros;
+        let current = self.replacing.filter(|(number, _)| *number == ledger.decree_number());
+        let (_, since) = *self.replacing.insert(current.unwrap_or((ledger.decree_number(), now)));
+        now >= since + LONGEST_TURN.min(ahead * TURN)
     }
 
     fn overdue_retirement(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {

@@ -4,9 +4,11 @@
 //! everyone up to P. After the second it is *settled*: it holds all that anyone holds up to P,
 //! ended origins included. After the third, someone knows that all are settled and proposes the
 //! seal. So no member waits for a seal's contents, and none holds anything that it leaves out,
-//! unless a disk was rolled back or retired. Such a node finds itself closed out.
+//! unless its own disk was rolled back or retired. Such a node finds itself closed out.
 
-use super::{End, Ledger, Member};
+use std::collections::BTreeMap;
+
+use super::{End, Ledger, Member, Origin};
 use crate::control::{Report, Seal};
 use crate::ids::{MemberId, Micros, OriginId, Stamp};
 
@@ -25,35 +27,38 @@ impl Ledger {
         self.members().map(|(_, member)| self.last_heard(member)).min().unwrap_or(0)
     }
 
-    fn lowest_reported(&self, level: impl Fn(Report) -> Micros) -> Micros {
-        let reported = |(_, member): (MemberId, &Member)| {
-            let report = member.report.1;
-            if report.epoch == self.decreed.epoch { level(report) } else { 0 }
-        };
-        self.members().map(reported).min().unwrap_or(0)
+    /// Every member has reported hearing this far.
+    fn heard_by_all(&self) -> Micros {
+        let counted = |r: Report| if r.decree >= self.decreed.epoch { r.heard } else { 0 };
+        self.members().map(|(_, member)| counted(member.report.1)).min().unwrap_or(0)
+    }
+
+    fn settled_by_all(&self) -> Micros {
+        self.members().map(|(id, _)| self.settled_by(id)).min().unwrap_or(0)
     }
 
     /// What this node would report now.
     pub fn report(&self) -> Report {
         let heard = self.heard();
-        let settled = self.lowest_reported(|report| report.heard).min(heard);
-        Report { epoch: self.decreed.epoch, heard, settled, behind: 0 }
+        let settled = self.heard_by_all().min(heard);
+        Report { decree: self.decree_number(), heard, settled, behind: 0 }
     }
 
-    /// What this node holds of ended origins that no start or report vouches for yet.
-    pub fn unclaimed(&self) -> Vec<Stamp> {
-        let unclaimed = self.origins.iter().filter(|(_, held)| held.time > held.claimed);
-        unclaimed
-            .filter(|(origin, _)| self.is_ended(**origin))
-            .map(|(origin, held)| Stamp { time: held.time, origin: *origin })
-            .collect()
+    /// Whether this node holds more of an ended origin than any start or report vouches for.
+    pub fn is_unclaimed(&self, origin: OriginId) -> bool {
+        self.origins.get(&origin).is_some_and(|o| o.time > o.claimed) && self.is_ended(origin)
     }
 
     /// Whether a seal would free anything. While none would, members need not report.
     pub fn awaits_seal(&self) -> bool {
         self.last_rows > self.prune_point()
             || self.decreed.epoch > self.decreed.seal_number
-            || self.origins.keys().any(|origin| self.is_ended(*origin))
+            || self.has_ended_origins()
+    }
+
+    /// Each member that has started has one origin that is not ended.
+    pub fn has_ended_origins(&self) -> bool {
+        self.origins.len() > self.members().filter(|(_, member)| member.started.is_some()).count()
     }
 
     /// The members that have written nothing for `silence` while others wait to prune, with the
@@ -70,12 +75,15 @@ impl Ledger {
 
     /// The latest seal that the reports allow, if it moves the prune point.
     pub fn next_seal(&self) -> Option<Seal> {
-        self.seal_at(self.lowest_reported(|report| report.settled))
+        self.seal_at(self.settled_by_all())
     }
 
     pub(super) fn seal_at(&self, point: Micros) -> Option<Seal> {
-        let limit = self.lowest_reported(|report| report.settled).min(self.report().settled);
+        let limit = self.settled_by_all().min(self.report().settled);
         if point <= self.prune_point() || point > limit || self.closed_out {
+            return None;
+        }
+        if self.has_overlap_at(point) {
             return None;
         }
         let mut seal = Seal { point, born: Vec::new(), ends: Vec::new() };
@@ -86,22 +94,24 @@ impl Ledger {
             // Nothing older than the point is taken after the seal, so an origin that stops short
             // of it must be closed. A disk that holds more of it can then tell that it is left out.
             let stops_short = held.time < point && self.is_ended(origin);
-            if self.is_retired(held.member) || stops_short || self.was_followed_by(origin, point) {
+            if self.is_retired(held.member) || stops_short {
                 seal.ends.push(Stamp { time: held.time, origin });
             }
         }
         Some(seal)
     }
 
-    /// Whether the origin's member had started a later origin by `time`.
-    fn was_followed_by(&self, origin: OriginId, time: Micros) -> bool {
-        let held = &self.origins[&origin];
-        self.is_ended(origin)
-            && self.origins.iter().any(|(id, later)| {
-                later.member == held.member
-                    && (later.started, *id) > (held.started, origin)
-                    && later.started <= time
-            })
+    /// Whether an origin that stops short of `point` began after another of its member's that does
+    /// not. Members may have heard that far through the earlier one, and not know of its end.
+    fn has_overlap_at(&self, point: Micros) -> bool {
+        let (short, past): (Vec<&Origin>, Vec<_>) =
+            self.origins.values().partition(|o| o.time < point);
+        let latest = short.iter().fold(BTreeMap::new(), |mut latest, held| {
+            let started = latest.entry(held.member).or_insert(held.started);
+            *started = held.started.max(*started);
+            latest
+        });
+        past.iter().any(|held| latest.get(&held.member).is_some_and(|at| *at >= held.started))
     }
 
     /// Whether this node holds all that a seal covers, or can tell that it never will.
@@ -116,15 +126,13 @@ impl Ledger {
     /// was rolled back and started again looks heard from, whatever is missing before that start.
     pub fn short_of(&self, seal: &Seal) -> impl Iterator<Item = OriginId> {
         let short = self.origins.iter().filter(|(_, held)| held.time < seal.point);
-        short
-            .map(|(origin, _)| *origin)
-            .filter(|origin| seal.ends.iter().all(|end| end.origin != *origin))
+        short.map(|(origin, _)| *origin).filter(|origin| find(&seal.ends, *origin).is_none())
     }
 
     /// Whether this node holds something that a seal leaves out.
     pub(super) fn exceeds(&self, seal: &Seal) -> bool {
         self.origins.iter().any(|(&origin, held)| {
-            let find = |stamps: &[Stamp]| stamps.iter().find(|s| s.origin == origin).copied();
+            let find = |stamps| find(stamps, origin);
             let unborn = self.prune_point() < held.started
                 && held.started <= seal.point
                 && find(&seal.born).is_none();
@@ -161,6 +169,11 @@ impl Ledger {
     pub(super) fn is_sealed_away(&self, id: MemberId) -> bool {
         self.decreed.retired.get(&id).is_some_and(|number| *number < self.decreed.seal_number)
     }
+}
+
+/// A seal's stamps are in the order of their origins.
+fn find(stamps: &[Stamp], origin: OriginId) -> Option<Stamp> {
+    stamps.binary_search_by_key(&origin, |stamp| stamp.origin).ok().map(|at| stamps[at])
 }
 
 /// The newest of the ages that do not fit in what is remembered.

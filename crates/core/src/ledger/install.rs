@@ -43,6 +43,9 @@ impl Ledger {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
         if !(outcast || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
+            if self.is_late_in(donor, me) {
+                return Install::Refuse("the donor holds writes that a seal may leave out");
+            }
             return Install::Merge(Box::new(self.merged(donor)));
         }
         if donor.decree_number() < self.decree_number() {

@@ -5,6 +5,7 @@
 
 mod horizon;
 mod install;
+mod promise;
 #[cfg(test)]
 mod tests;
 
@@ -67,7 +68,7 @@ struct Decreed {
     digests: VecDeque<u64>,
     schema_number: u64,
     schema_stamp: Stamp,
-    /// The number of the latest retirement.
+    /// The number of the latest retirement or reopening.
     epoch: u64,
     voters: Vec<MemberId>,
     /// The latest retirements, with their decrees' numbers.
@@ -375,6 +376,7 @@ impl Ledger {
                 }
             }
             Decree::Seal(seal) => self.seal(seal),
+            Decree::Reopen { .. } => decreed.epoch = number,
         }
     }
 
@@ -389,6 +391,7 @@ impl Ledger {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
+            Decree::Reopen { after } => *after == self.decree_number(),
         }
     }
 

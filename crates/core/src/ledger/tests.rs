@@ -89,8 +89,7 @@ fn share(nodes: &mut [Node]) {
 fn report(nodes: &mut [Node], rounds: usize) {
     for _ in 0..rounds {
         for node in nodes.iter_mut() {
-            let control = Control::Report(node.ledger.report());
-            node.control(Draft { control, deps: node.ledger.unclaimed() });
+            node.control(Control::Report(node.ledger.report()));
         }
         share(nodes);
     }
@@ -176,6 +175,39 @@ fn a_retired_members_write_survives_if_any_member_holds_it_and_is_left_out_other
     assert!(matches!(fleet.plan_install(&gone.ledger, nodes[0].id, false), Install::Refuse(_)));
     gone.learn(&nodes[0].log);
     assert!(gone.ledger.is_closed_out());
+}
+
+#[test]
+fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
+    let [a, b] = fleet();
+    let mut original = b.clone();
+    original.write(&[]);
+    let mut nodes = [a, b];
+    nodes[1].restart(201);
+    report(&mut nodes, 4);
+    let decree = Decree::Seal(nodes[0].ledger.next_seal().unwrap());
+    original.learn(&nodes[0].log);
+    assert!(nodes[0].ledger.can_publish(1, &decree));
+    assert!(original.ledger.is_due(1, &decree) && !original.ledger.can_publish(1, &decree));
+}
+
+#[test]
+fn a_member_that_reported_an_origin_settled_takes_no_more_of_it_until_a_reopening() {
+    let [a, b] = fleet();
+    let mut original = b.clone();
+    let unsent = original.write(&[]);
+    let mut nodes = [a, b];
+    nodes[1].restart(201);
+    report(&mut nodes, 4);
+    let [a, _] = &mut nodes;
+    let refuses = |a: &Node| {
+        let plan = a.ledger.plan_install(&original.ledger, a.id, false);
+        (a.ledger.is_late(&unsent, a.ledger.promise(a.id)), matches!(plan, Install::Refuse(_)))
+    };
+    assert_eq!(refuses(a), (true, true));
+    a.decree(Decree::Reopen { after: 0 });
+    assert_eq!(refuses(a), (false, false));
+    assert_eq!(a.ledger.next_seal(), None);
 }
 
 #[test]

@@ -81,10 +81,9 @@ impl Scenario {
             transfer: pick(&mut rng, &[50 * MILLI, 500 * MILLI, 3 * SECOND]),
             log_travels_with_snapshot: rng.u8(..4) > 0,
             named_regions: rng.u8(..5) > 0,
-            retire_after: None,
-            hostile_peers: false,
             bug,
             trace,
+            ..Settings::default()
         };
         let deck = faults::deal(seed, &mut rng);
         // Retiring by timeout spares not even the anchor, so it goes with faults that keep disks.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{STRICT_COPIES, State};
-use meshrow_core::ids::{Micros, SECOND, Stamp};
+use meshrow_core::ids::{MemberId, Micros, SECOND, Stamp};
 
 use super::{World, trace};
 use crate::disk::Disk;
@@ -66,6 +66,10 @@ impl World {
 
     fn on_ready(&mut self, host: Host, alone: bool) {
         let held = self.held(host);
+        if let Some(mut floor) = self.run_mut(host).startup.floor.take() {
+            self.history.drop_sealed_off(&mut floor, self.disk(host).ledger.latest_digest());
+            self.run_mut(host).startup.floor = Some(floor);
+        }
         let startup = &self.run_mut(host).startup;
         let stale = match &startup.floor {
             // A disk that looks intact may serve without its peers when it cannot reach them.
@@ -78,7 +82,12 @@ impl World {
             self.violate(Check::NoStaleAnswers, format!("n{host} answers though {detail}"));
         }
         self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });
-        self.disk_mut(host).past.served = true;
+        let Disk { ledger, past, .. } = self.disk_mut(host);
+        if !std::mem::replace(&mut past.served, true) {
+            let tips = ledger.origins().iter();
+            past.came_with =
+                tips.map(|(&origin, held)| Stamp { time: held.time, origin }).collect();
+        }
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
             intersect(run.startup.floor.get_or_insert_with(|| held.clone()), &held);
         }
@@ -242,6 +251,7 @@ impl World {
             Decree::Retire { .. } => "decree: retirement",
             Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",
             Decree::Seal(_) => "decree: seal that closes origins",
+            Decree::Reopen { .. } => "decree: reopening",
         });
     }
 
@@ -250,13 +260,21 @@ impl World {
         let Disk { member, past, .. } = self.disk(host);
         let must = past.tampered
             || self.history.retired.contains(member)
-            || self.history.is_orphan(*member);
+            || past.came_with.iter().any(|stamp| self.history.is_sealed_off(*stamp))
+            || self.is_unrecorded(*member);
         if past.served && !must {
             self.violate(
                 Check::Stranding,
                 format!("n{host} is cast out, though it is an intact member"),
             );
         }
+    }
+
+    /// Whether some node that has answered has no record of a member whose sponsors cannot be relied on.
+    fn is_unrecorded(&self, member: MemberId) -> bool {
+        let mut disks = self.living().into_iter().map(|host| self.disk(host));
+        let unaware = |disk: &Disk| disk.past.served && disk.ledger.member(member).is_none();
+        self.history.is_orphan(member) && disks.any(unaware)
     }
 
     /// `old` has just been replaced by a snapshot.

@@ -119,6 +119,8 @@ impl World {
         (disk.past.lineage, disk.past.tampered) = (self.next_serial(), true);
         if how == Restore::Detected {
             (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
+        } else {
+            self.history.rolled_back.insert(disk.past.lineage);
         }
         self.machines[host].disk = Some(disk);
         self.note_copies(host, &Holdings::new());

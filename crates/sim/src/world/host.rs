@@ -59,7 +59,7 @@ impl World {
             card: self.card(host),
             ledger: disk.ledger.clone(),
             vote: disk.vote.clone(),
-            seeds: self.living().into_iter().map(address).collect(),
+            seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
             retire_after: self.settings.retire_after,
             seed: self.rng.u64(..),
         };

@@ -45,6 +45,8 @@ pub struct Settings {
     pub log_travels_with_snapshot: bool,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
+    /// How many of the first hosts are seeds.
+    pub seeds: usize,
     pub retire_after: Option<Micros>,
     /// Peers may lie, so no promise is checked.
     pub hostile_peers: bool,
@@ -61,6 +63,7 @@ impl Default for Settings {
             transfer: 500 * MILLI,
             log_travels_with_snapshot: true,
             named_regions: true,
+            seeds: usize::MAX,
             retire_after: None,
             hostile_peers: false,
             bug: None,

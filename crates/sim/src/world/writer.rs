@@ -119,6 +119,9 @@ impl World {
                 let sponsor = (disk.member, disk.past.lineage);
                 self.history.sponsors.entry(*member).or_default().push(sponsor);
             }
+            Some(Control::Start { member, .. }) => {
+                self.history.starts.insert(txn.id().origin, (*member, txn.stamp().time));
+            }
             Some(Control::Report(_)) if !txn.deps().is_empty() => {
                 self.count("report: claims an ended origin")
             }

@@ -1,6 +1,5 @@
 //! Frames and snapshots that arrive long after they were true.
 
-use meshrow_core::council::Refusal;
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -82,10 +81,10 @@ fn a_snapshot_from_before_a_pruned_delete_is_refused() {
     });
 }
 
-/// The sole voter accepts a seal and crashes. Before it is published, both nodes take a write
-/// that the seal leaves out, from a disk that came back and started alone.
+/// The sole voter accepts a seal and crashes. Before it is published, a disk that came back and
+/// started alone offers it a write that the seal leaves out.
 #[test]
-fn a_seal_that_would_close_out_every_node_is_not_published() {
+fn a_sole_voter_that_restarts_keeps_to_the_seal_that_it_accepted() {
     play(2, |world| {
         let backup = world.disk(1).clone();
         let cut = world.isolate(&[1]);
@@ -97,10 +96,13 @@ fn a_seal_that_would_close_out_every_node_is_not_published() {
         world.until("crashed", |world| world.state(0).is_none())?;
         world.restore(1, original, Restore::Undetected);
         world.start(1)?;
+        let voter = world.disk(0).member;
         world.converge()?;
-        assert_eq!(world.holders(7), [0, 1]);
+        assert_eq!(world.disk(0).member, voter);
+        assert_eq!(world.holders(7), []);
+        assert!(world.disk(1).stranded.contains(&unsent));
         let request = world.change_schema(0);
-        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Blocked)));
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         Ok(())
     });
 }

@@ -4,5 +4,6 @@ mod decoders;
 mod forks;
 mod histories;
 mod latecomers;
+mod promises;
 mod seeds;
 mod stage;

@@ -1,0 +1,139 @@
+//! What a report promises, so that no seal can leave out anything that its author holds.
+//!
+//! A report depends on all that a seal could leave out, so the seal's proposer holds it too. And
+//! until the next decree, its author takes no more of that. Only a disk that was rolled back, or
+//! whose sponsor was lost, offers more. The fleet takes it after a `Reopen` decree.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use super::{Ledger, Origin};
+use crate::control::{Control, Report};
+use crate::ids::{MemberId, Micros, OriginId, Stamp};
+use crate::txn::Txn;
+
+impl Ledger {
+    /// What a report of having heard this far must depend on: where each origin that a seal could
+    /// close has ended, and the start that ended it.
+    pub fn vouched(&self, heard: Micros) -> Vec<Stamp> {
+        let (mut deps, mut restarted) = (Vec::new(), BTreeSet::new());
+        for (&origin, held) in self.origins.iter().filter(|(origin, _)| self.is_ended(**origin)) {
+            if held.started <= heard || held.time > held.claimed || self.is_retired(held.member) {
+                deps.push(Stamp { time: held.time, origin });
+                restarted.insert(held.member);
+            }
+        }
+        deps.extend(restarted.into_iter().filter_map(|member| self.member(member)?.started));
+        deps
+    }
+
+    /// How far `member` has reported history as settled since the latest decree.
+    pub fn settled_by(&self, member: MemberId) -> Micros {
+        let report = self.members.get(&member).map(|member| member.report.1);
+        report.filter(|report| report.decree == self.decree_number()).map_or(0, |r| r.settled)
+    }
+
+    /// Whether `member` has taken back its reports since the latest decree.
+    pub fn has_withdrawn(&self, member: MemberId) -> bool {
+        let withdraws = |(at, report): (Stamp, Report)| at.time > 0 && report == self.withdrawal();
+        self.members.get(&member).is_some_and(|member| withdraws(member.report))
+    }
+
+    /// The report that takes back those before it.
+    pub fn withdrawal(&self) -> Report {
+        Report { decree: self.decree_number(), ..Report::default() }
+    }
+
+    /// The latest point at which the next decree may seal history without hearing more from `me`.
+    pub fn promise(&self, me: MemberId) -> Micros {
+        match self.member(me) {
+            None => 0,
+            Some(member) if member.joined.time <= self.prune_point() => self.settled_by(me),
+            Some(_) if self.has_withdrawn(me) => 0,
+            // The seal's proposer may not know of a new member, so that keeps its sponsor's word.
+            Some(_) => self.promise_of_any().max(self.settled_by(me)),
+        }
+    }
+
+    fn promise_of_any(&self) -> Micros {
+        let promised = self.members().map(|(_, member)| {
+            let report = member.report.1;
+            match report.decree.cmp(&self.decree_number()) {
+                Ordering::Less => 0,
+                Ordering::Equal => report.settled,
+                Ordering::Greater => Micros::MAX,
+            }
+        });
+        promised.max().unwrap_or(0).min(self.heard())
+    }
+
+    /// What this node holds that some member has promised to take no more of. A sponsor must hold
+    /// it too, or a newcomer would bring in what the sponsor has refused.
+    pub fn fixed_holdings(&self) -> impl Iterator<Item = (OriginId, u64)> {
+        let promise = Some(self.promise_of_any()).filter(|at| *at > self.prune_point());
+        self.origins.iter().filter_map(move |(&origin, held)| {
+            if held.time < promise? || self.is_retired(held.member) {
+                Some((origin, held.version))
+            } else {
+                (held.started <= promise?).then_some((origin, 1))
+            }
+        })
+    }
+
+    /// Whether one of these origins is `member`'s, or with `sponsors`, that of a member through
+    /// which it joined.
+    pub fn descends_from(&self, member: MemberId, origins: &[OriginId], sponsors: bool) -> bool {
+        let owner = |origin: OriginId| Some(self.origins.get(&origin)?.member);
+        let sponsor = |id: &MemberId| owner(self.members.get(id)?.joined.origin);
+        let line = successors(Some(member), sponsor);
+        let line: BTreeSet<_> = line.take(if sponsors { self.members.len() } else { 1 }).collect();
+        origins.iter().filter_map(|origin| owner(*origin)).any(|id| line.contains(&id))
+    }
+
+    /// The highest version held of each of a member's origins that is not closed.
+    pub fn holdings_of(&self, member: MemberId) -> Vec<(OriginId, u64)> {
+        let own = self.origins.iter().filter(|(_, held)| held.member == member);
+        own.map(|(origin, held)| (*origin, held.version)).collect()
+    }
+
+    /// Whether a seal at or before `promise` could leave out a transaction that is ready.
+    pub fn is_late(&self, txn: &Txn, promise: Micros) -> bool {
+        let Stamp { time, origin } = txn.stamp();
+        match (txn.control(), self.origins.get(&origin)) {
+            (Some(Control::Start { member, .. }), _) => {
+                self.is_more_late(origin, *member, time, promise)
+            }
+            (_, Some(held)) => self.is_more_late(origin, held.member, held.started, promise),
+            _ => false,
+        }
+    }
+
+    /// Whether the donor holds what `me` has promised not to take. One that has applied the next
+    /// decree holds nothing that it leaves out.
+    pub(super) fn is_late_in(&self, donor: &Self, me: MemberId) -> bool {
+        let promise = self.promise(me);
+        donor.decree_number() <= self.decree_number()
+            && donor.origins.iter().any(|(&origin, held)| {
+                held.version > self.version(origin)
+                    && self.is_more_late(origin, held.member, held.started, promise)
+            })
+    }
+
+    /// Whether what is held of an origin began early enough for a seal at `promise` to cover it.
+    pub fn falls_under(&self, origin: OriginId, promise: Micros) -> bool {
+        let covered = |held: &Origin| held.started <= promise || self.is_retired(held.member);
+        self.origins.get(&origin).is_some_and(covered)
+    }
+
+    /// Whether more of an origin could be late. One that is unknown could.
+    pub fn may_be_late(&self, origin: OriginId, promise: Micros) -> bool {
+        let late = |held: &Origin| self.is_more_late(origin, held.member, held.started, promise);
+        self.origins.get(&origin).map_or(!self.is_closed(origin), late)
+    }
+
+    fn is_more_late(&self, id: OriginId, member: MemberId, start: Micros, promise: Micros) -> bool {
+        let stops_short = self.origins.get(&id).map_or(start <= promise, |o| o.time < promise);
+        promise > self.prune_point() && (stops_short || self.is_retired(member))
+    }
+}

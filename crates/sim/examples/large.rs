@@ -1,0 +1,83 @@
+//! Times the bookkeeping of a large fleet: joining, replacing members, decrees and seals.
+//!
+//! `cargo run --release -p meshrow-sim --example large [NODES [SEED]]`
+
+use std::env;
+use std::error::Error;
+
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::wire::{Standing, Summary};
+use meshrow_sim::network::Host;
+use meshrow_sim::verdict::Violation;
+use meshrow_sim::world::{Mode, Settings, Statement, World};
+
+const STEP: Micros = 100 * MILLI;
+const LIMIT: Micros = 600 * SECOND;
+/// How many nodes the others are given as seeds.
+const SEEDS: usize = 3;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let nodes = env::args().nth(1).map_or(Ok(300), |text| text.parse())?;
+    let seed = env::args().nth(2).map_or(Ok(1), |text| text.parse())?;
+    play(nodes, seed).map_err(|violation| violation.to_string().into())
+}
+
+fn play(nodes: usize, seed: u64) -> Result<(), Violation> {
+    let regions = meshrow_geo::regions().iter().cycle().take(nodes);
+    let world = &mut World::new(seed, Settings { seeds: SEEDS, ..Settings::default() }, regions);
+    let all_answer = |world: &World| world.hosts().all(|host| world.answers(host));
+    time(world, "all join at once", all_answer)?;
+    time(world, "seven voters are seated", |world| world.disk(0).ledger.voters().len() == 7)?;
+    change_schema(world, "a schema change")?;
+    prune(world, "the first marker goes")?;
+    prune(world, "another goes")?;
+
+    let mut victims: Vec<Host> = (SEEDS..nodes).collect();
+    world.rng.shuffle(&mut victims);
+    victims.truncate(nodes / 20);
+    victims.iter().for_each(|host| world.wipe(*host));
+    world.run(20 * SECOND)?;
+    victims.iter().for_each(|host| world.boot(*host));
+    time(world, "5% return with empty disks", all_answer)?;
+    change_schema(world, "a schema change meanwhile")?;
+    time(world, "their old members are retired", |world| {
+        world.disk(0).ledger.members().count() == nodes
+    })?;
+
+    let region: Vec<_> = (7..nodes).step_by(meshrow_geo::regions().len()).collect();
+    let cut = world.isolate(&region);
+    change_schema(world, "a schema change with a region cut off")?;
+    world.run(70 * SECOND)?;
+    world.network.heal(cut);
+    time(world, "the region has it after healing", |world| world.divergence().is_none())?;
+    prune(world, "a marker goes after all that")?;
+
+    let ledger = &world.disk(0).ledger;
+    let summary = Summary::of(ledger, Standing::Ready);
+    let sizes = [postcard::to_stdvec(ledger), postcard::to_stdvec(&summary)];
+    let [ledger, summary] = sizes.map(|bytes| bytes.map_or(0, |bytes| bytes.len()));
+    println!("ledger {ledger} bytes, summary {summary} bytes\n{:#?}", world.counts);
+    Ok(())
+}
+
+fn time(world: &mut World, what: &str, done: impl Fn(&World) -> bool) -> Result<(), Violation> {
+    let began = world.now();
+    while !done(world) && world.now() < began + LIMIT {
+        world.run(STEP)?;
+    }
+    println!("{what:44}{:8.1} s", (world.now() - began) as f64 / 1e6);
+    Ok(())
+}
+
+fn change_schema(world: &mut World, what: &str) -> Result<(), Violation> {
+    let Some(request) = world.change_schema(1) else { return Ok(()) };
+    time(world, what, |world| world.outcomes.contains_key(&request))?;
+    println!("    {:?}", world.outcomes[&request]);
+    Ok(())
+}
+
+fn prune(world: &mut World, what: &str) -> Result<(), Violation> {
+    world.write(0, vec![Statement::Upsert(1, 0), Statement::Delete(1, 0)], Mode::Local);
+    world.run(STEP)?;
+    time(world, what, |world| world.disk(0).tables.markers() == 0)
+}

@@ -6,7 +6,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::council::Vote;
 use meshrow_core::engine::{Found, Want};
 use meshrow_core::ids::{MemberId, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::rows::{self, Tables};
 use meshrow_core::txn::Txn;
 
@@ -84,6 +84,13 @@ impl Disk {
             }
         }
         Found::Txns { txns, remaining_bytes, snapshot_bytes: 100 * self.tables.rows.len() as u64 }
+    }
+
+    /// Merges in what a donor remembers beyond `base`.
+    pub fn merge_changes(&mut self, donor: &Self, base: &Base, merged: Ledger) {
+        self.tables.absorb(&donor.tables, |stamp| base.holds(stamp) || self.ledger.holds(stamp));
+        self.schema.trim(&mut self.tables);
+        self.ledger = merged;
     }
 
     /// Takes a donor's state and merges in what only this disk holds.

@@ -5,15 +5,9 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use meshrow_core::ids::Stamp;
-use meshrow_core::rows::Effect;
-use meshrow_schema::Catalog;
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
 
-use crate::layout::Layout;
-use crate::replica::Replica;
-use crate::versions::Versions;
 use crate::{Error, Result};
 
 /// For a file that is thrown away after any failure.
@@ -88,18 +82,4 @@ pub(crate) fn write_out(file: &File, offset: u64, len: u64, wait: bool) -> io::R
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn write_out(_: &File, _: u64, _: u64, _: bool) -> io::Result<()> {
     Ok(())
-}
-
-/// Gives effects that stand for the unpruned transactions that are `wanted`, less what has since
-/// been overwritten. With [`Database::apply_effect`](crate::Database::apply_effect) this merges
-/// two files.
-pub fn for_each_remembered(
-    conn: &Connection,
-    wanted: impl FnMut(Stamp) -> bool,
-    visit: impl FnMut(Stamp, &Effect) -> Result<()>,
-) -> Result<()> {
-    let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
-    let mut replica = Replica::new(Versions::open(conn)?);
-    replica.set_layouts(&Layout::all(&catalog)?);
-    replica.for_each_remembered(conn, wanted, visit)
 }

@@ -1,5 +1,6 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod merge;
 mod pages;
 
 use std::collections::hash_map::Entry;
@@ -12,10 +13,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::rows::{Effect, RowVersions, TableId, Value};
+use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
+pub use self::merge::Merge;
 use crate::capture::Capture;
 use crate::durable::Checkpointer;
 use crate::feed::{Commit, Feed};
@@ -312,15 +314,6 @@ impl Database {
     pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row)
-    }
-
-    /// Merges one effect. Any later failure loses the whole batch.
-    pub fn apply_effect(&mut self, stamp: Stamp, effect: &Effect) -> Result<()> {
-        if !matches!(self.batch.last(), Some(Step::Unrepeatable)) {
-            self.batch.push(Step::Unrepeatable);
-        }
-        self.replica.versions.merging = true;
-        self.replica.merge(&self.conn, stamp, effect).map_err(Error::blame_storage)
     }
 
     /// Sets how many bytes of recent versions are kept in memory. Older ones cost more to keep.

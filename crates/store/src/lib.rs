@@ -9,6 +9,7 @@
 
 mod capture;
 mod cells;
+mod changes;
 mod copy;
 mod database;
 mod describe;
@@ -41,8 +42,9 @@ mod vfs;
 mod workspace;
 
 pub use cells::{bound, owned};
-pub use copy::{WriteBehind, copy_to_file, for_each_remembered};
-pub use database::{Database, Local};
+pub use changes::{Judge, Verdicts, for_each_remembered, write_changes};
+pub use copy::{WriteBehind, copy_to_file};
+pub use database::{Database, Local, Merge};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use durable::{Exposure, Graft, Still, repair};

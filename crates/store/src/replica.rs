@@ -10,8 +10,8 @@ use rusqlite::Connection;
 
 use crate::layout::Layout;
 use crate::table::Table;
-use crate::versions::{self, Scan, Versions};
-use crate::{Error, Result, key};
+use crate::versions::Versions;
+use crate::{Error, Result};
 
 pub(crate) struct Replica {
     tables: HashMap<TableId, Table>,
@@ -49,11 +49,8 @@ impl Replica {
         let known = self.versions.get(&self.key, stamp)?;
         // Only an update cares whether a forgotten key has a row, and it finds out by running.
         let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
-        let read = |column| {
-            let (at, row) = (table.layout.position(column), table.read(conn, &effect.key)?);
-            Ok::<_, Error>(at.zip(row).map(|(at, mut row)| row.swap_remove(at)))
-        };
-        let write = versions.merge(stamp, effect, read)?;
+        let write =
+            versions.merge(stamp, effect, |column| table.cell(conn, &effect.key, column))?;
         let mut run = |op, cells| table.write(conn, op, &effect.key, cells);
         let found = match &write {
             Write::Nothing => true,
@@ -138,43 +135,9 @@ impl Replica {
         self.table_for(id, key)?.set(conn, key, row)
     }
 
-    /// Gives effects that stand for all the changes whose versions are still kept.
-    pub fn for_each_remembered(
-        &mut self,
-        conn: &Connection,
-        mut wanted: impl FnMut(Stamp) -> bool,
-        mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
-    ) -> Result<()> {
-        let mut scan = Scan::open(conn)?;
-        while let Some((key, versions)) = scan.next()? {
-            let versions = &versions::decode(versions)?;
-            let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
-            let since = versions.life.since;
-            if !(since != Stamp::default() && wanted(since) || stamps.any(&mut wanted)) {
-                continue;
-            }
-            let effects = Self::effects(&mut self.tables, conn, key, versions)?;
-            let mut effects = effects.iter().filter(|(stamp, _)| wanted(*stamp));
-            effects.try_for_each(|(stamp, effect)| visit(*stamp, effect))?;
-        }
-        Ok(())
-    }
-
-    fn effects(
-        tables: &mut HashMap<TableId, Table>,
-        conn: &Connection,
-        key: &[u8],
-        versions: &RowVersions,
-    ) -> Result<Vec<(Stamp, Effect)>> {
-        let damaged = || Error::Damaged("a row does not match its versions".into());
-        let (id, key) = key::decode(key).ok_or_else(damaged)?;
-        let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
-        if versions.is_marker() {
-            return Ok(versions.effects(id, &key, Vec::new()));
-        }
-        let row = table.read(conn, &key)?.ok_or_else(damaged)?;
-        let key = table.layout.key_of(&row);
-        let cells = table.layout.columns.iter().map(|column| column.id).zip(row);
-        Ok(versions.effects(id, &key, cells.collect()))
+    /// Runs an effect that the merge rule has already settled.
+    pub fn write(&mut self, conn: &Connection, effect: &Effect) -> Result<()> {
+        let Effect { table, op, key, cells } = effect;
+        self.table_for(*table, key)?.write(conn, *op, key, cells).map(drop)
     }
 }

@@ -81,6 +81,17 @@ impl Table {
             .then(|| (0..layout.columns.len()).map(|at| run.get(at).to_value()).collect()))
     }
 
+    /// One cell of a row, unless the row or the column is gone.
+    pub fn cell(
+        &mut self,
+        conn: &Connection,
+        key: &[Value],
+        id: ColumnId,
+    ) -> Result<Option<Value>> {
+        let (at, row) = (self.layout.position(id), self.read(conn, key)?);
+        Ok(at.zip(row).map(|(at, mut row)| row.swap_remove(at)))
+    }
+
     fn compile(&mut self, conn: &Connection, op: Op, columns: Vec<ColumnId>) -> Result<usize> {
         let sql = statement(&self.layout, op, &columns);
         let prepared = sql.map(|sql| prepare_unchecked(conn, &sql)).transpose()?;

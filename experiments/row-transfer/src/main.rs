@@ -151,7 +151,8 @@ fn take_rows(db: &mut Database, chunks: Receiver<Chunk>) -> Result<Duration> {
         let (stamps, effects) = postcard::take_from_bytes::<Vec<Stamp>>(&plain)?;
         let mut effects = EffectReader::new(effects);
         for stamp in stamps {
-            db.apply_effect(stamp, effects.read()?.context("a stamp has no effect")?)?;
+            let effect = effects.read()?.context("a stamp has no effect")?.clone();
+            db.apply_rows(stamp, &meshrow_core::rows::encode([effect]).into())?;
         }
     }
     db.commit()?;

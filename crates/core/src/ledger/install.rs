@@ -1,6 +1,6 @@
 //! What a donor's snapshot means for the node that receives it.
 
-use super::Ledger;
+use super::{Base, Ledger};
 use crate::ids::MemberId;
 
 /// How to install a snapshot.
@@ -21,6 +21,19 @@ impl Ledger {
     /// Decides how member `me`, with this ledger, installs a snapshot. `outcast` is the engine's
     /// word that the local state must not be kept.
     pub fn plan_install(&self, donor: &Self, me: MemberId, outcast: bool) -> Install {
+        self.plan(donor, me, outcast, false)
+    }
+
+    /// The ledger after merging in a donor's changes, which leave out `base`. Unlike a whole image
+    /// they may come from a donor that has missed a seal, since this node keeps its own file.
+    pub fn plan_changes(&self, donor: &Self, base: &Base, me: MemberId) -> Install {
+        if self.is_empty() || !donor.has_changes_for(&self.base(), base) {
+            return Install::Refuse("the donor's changes leave out something that this node lacks");
+        }
+        self.plan(donor, me, false, true)
+    }
+
+    fn plan(&self, donor: &Self, me: MemberId, outcast: bool, changes: bool) -> Install {
         if donor.is_empty() || donor.closed_out {
             return Install::Refuse("the donor is not in step with the fleet");
         }
@@ -39,14 +52,16 @@ impl Ledger {
         if forked {
             return Install::Refuse("the donor passed other decrees than this node");
         }
-        if donor.prune_point() < self.prune_point() {
+        let missed_a_seal = donor.prune_point() < self.prune_point();
+        if missed_a_seal && (!changes || donor.is_left_out_by(self)) {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
         if !(outcast || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
             if self.is_late_in(donor, me) {
                 return Install::Refuse("the donor holds writes that a seal may leave out");
             }
-            return Install::Merge(Box::new(self.merged(donor)));
+            let merged = if missed_a_seal { donor.merged(self) } else { self.merged(donor) };
+            return Install::Merge(Box::new(merged));
         }
         if donor.decree_number() < self.decree_number() {
             return Install::Refuse("the donor lacks decrees that this node knows");

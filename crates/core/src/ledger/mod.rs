@@ -3,6 +3,7 @@
 //! A ledger is a function of the set of transactions applied to it, whatever their valid order.
 //! Give it each transaction through [`Ledger::check`] and then [`Ledger::apply`].
 
+mod base;
 mod horizon;
 mod install;
 mod promise;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::base::Base;
 pub use self::install::Install;
 use crate::control::{Card, Control, Decree, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};

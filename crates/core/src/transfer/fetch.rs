@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use super::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Output, Outputs, Presence};
 use crate::engine::Site;
 use crate::ids::{MILLI, Micros, SECOND};
+use crate::ledger::Base;
 
 /// How long the region's nodes have to say what they could give, and how many are asked.
 const CANVASS: Micros = 200 * MILLI;
@@ -27,7 +28,7 @@ const MAX_BAD_CHUNKS: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
     Looking,
-    /// Sizes are before compression.
+    /// Sizes are before compression. The total is zero while it is not known.
     Fetching {
         from: SocketAddr,
         done: u64,
@@ -77,6 +78,8 @@ struct Download {
 
 pub struct Fetch {
     pub outcast: bool,
+    /// What this node holds, while it would take an image of changes.
+    pub held: Option<Base>,
     /// Whether any running node's image would do, since this node has nothing to keep.
     takes_any: bool,
     site: Site,
@@ -103,6 +106,7 @@ impl Fetch {
         out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, Message::Who)));
         Self {
             outcast,
+            held: None,
             takes_any,
             site,
             donors,
@@ -290,6 +294,14 @@ impl Fetch {
         }
     }
 
+    /// The next chunk is the last.
+    pub fn end(&mut self, image: ImageId) {
+        if let Some(download) = self.download.as_mut().filter(|d| d.image == image) {
+            download.chunks = download.have + 1;
+            download.total_bytes = download.chunks * CHUNK_BYTES as u64;
+        }
+    }
+
     /// Asks for a bad chunk again, unless it has been bad too often.
     pub fn retry_chunk(&mut self, now: Micros, out: &mut Outputs) -> bool {
         self.confirm(now, true, out);
@@ -333,7 +345,8 @@ impl Fetch {
             contact.repeat_at = now + REPEAT_ASK;
             let Candidate { address, far, relay, insist } = contact.to;
             let resume = self.download.as_ref().map(|download| (download.image, download.have));
-            let ask = Ask { region: self.site.region.clone(), far, relay, insist, avoid, resume };
+            let (region, held) = (self.site.region.clone(), self.held.clone());
+            let ask = Ask { region, far, relay, insist, avoid, resume, held };
             out.push_back(Output::Send(address, Message::Ask(ask)));
         }
         !matches!(self.stage, Stage::Exhausted)
@@ -350,6 +363,10 @@ impl Fetch {
 
     pub fn progress(&self, now: Micros) -> Progress {
         match (&self.stage, &self.download) {
+            (Stage::Downloading(contact), Some(download)) if download.total_bytes == u64::MAX => {
+                let done = download.have * CHUNK_BYTES as u64;
+                Progress::Fetching { from: contact.to.address, done, total: 0, left: None }
+            }
             (Stage::Downloading(contact), Some(download)) => Progress::Fetching {
                 from: contact.to.address,
                 done: download.have * CHUNK_BYTES as u64,

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::Ledger;
+use crate::ids::MemberId;
+use crate::ledger::{Base, Install, Ledger};
 
 /// An image is cut into chunks of this many bytes, each compressed alone.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -13,7 +14,8 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 /// A random name for one image of one node at one moment.
 pub type ImageId = u64;
 
-/// An image is a SQLite file followed by the latest transactions of its maker's log.
+/// An image is a SQLite file, or its changes since a base, and the latest transactions of its
+/// maker's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub id: ImageId,
@@ -21,9 +23,28 @@ pub struct Manifest {
     pub ledger: Ledger,
     pub db_bytes: u64,
     pub total_bytes: u64,
+    /// What an image of changes leaves out. Such an image is sent while it is made, so its sizes
+    /// are `u64::MAX` until a short chunk ends it.
+    pub base: Option<Base>,
 }
 
 impl Manifest {
+    pub fn of_changes(id: ImageId, ledger: Ledger, base: Base) -> Self {
+        Self { id, ledger, db_bytes: u64::MAX, total_bytes: u64::MAX, base: Some(base) }
+    }
+
+    /// How member `me`, which holds `held`, would install it.
+    pub fn plan(&self, held: &Ledger, me: MemberId, outcast: bool) -> Install {
+        match &self.base {
+            None => held.plan_install(&self.ledger, me, outcast),
+            Some(base) => match held.plan_changes(&self.ledger, base, me) {
+                merge @ Install::Merge(_) if !outcast => merge,
+                refusal @ Install::Refuse(_) => refusal,
+                _ => Install::Refuse("this node's state can no longer be kept"),
+            },
+        }
+    }
+
     pub fn chunks(&self) -> u64 {
         self.total_bytes.div_ceil(CHUNK_BYTES as u64)
     }
@@ -56,6 +77,8 @@ pub struct Ask {
     pub avoid: Option<ImageId>,
     /// An image of which it has this many chunks.
     pub resume: Option<(ImageId, u64)>,
+    /// What it holds, if it would take an image of changes.
+    pub held: Option<Base>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

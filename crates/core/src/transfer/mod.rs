@@ -26,7 +26,7 @@ pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
 use self::source::{Pacer, Source};
 use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros};
-use crate::ledger::{Install, Ledger};
+use crate::ledger::{Base, Install, Ledger};
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +55,9 @@ pub enum Output {
     /// Make an image of this node. Call [`Transfer::on_made`], then [`Transfer::on_stored`] for
     /// each chunk, or [`Transfer::on_broken`].
     Make(ImageId),
+    /// The same for an image of this node's changes, less the base. Call [`Transfer::on_last`]
+    /// before its last chunk is stored, as must a node that fetches it.
+    MakeChanges(ImageId, Base),
     /// Get ready to store this image's chunks, or call [`Transfer::on_broken`].
     Receive(Box<Manifest>),
     /// Check and store the next chunk. Call [`Transfer::on_stored`], [`Transfer::on_bad_chunk`]
@@ -86,6 +89,8 @@ pub struct Transfer {
     fetch: Option<Fetch>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
+    /// An image of changes was begun and never finished, so the next search is for pages.
+    changes_failed: bool,
     pacer: Pacer,
     rng: fastrand::Rng,
     out: Outputs,
@@ -100,6 +105,7 @@ impl Transfer {
             fetched: None,
             fetch: None,
             avoid: None,
+            changes_failed: false,
             pacer: Pacer::new(budget),
             rng: fastrand::Rng::with_seed(seed),
             out: Outputs::new(),
@@ -120,7 +126,11 @@ impl Transfer {
         held: &Ledger,
     ) {
         let takes_any = outcast || held.is_empty();
-        self.fetch = Some(Fetch::new(now, donors, site, outcast, takes_any, &mut self.out));
+        let mut fetch = Fetch::new(now, donors, site, outcast, takes_any, &mut self.out);
+        // A running node was cut off, and may have much of its own to keep.
+        let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
+        fetch.held = (self.state == State::Ready && takes_changes).then(|| held.base());
+        self.fetch = Some(fetch);
         self.tick(now);
     }
 
@@ -193,8 +203,10 @@ impl Transfer {
         self.out.extend(self.own.take_if(unfit).map(|own| Output::Drop(own.id)));
         let own = self.own.get_or_insert_with(|| {
             let id = self.rng.u64(..);
-            self.out.push_back(Output::Make(id));
-            Source::new(now, id)
+            let base = ask.held.as_ref().and_then(|asker| held.base_for(asker));
+            self.out
+                .push_back(base.clone().map_or(Output::Make(id), |b| Output::MakeChanges(id, b)));
+            Source::new(now, id, base)
         });
         if own.suits(now, &ask) || own.feeds(from) {
             own.admit(now, from, ask)
@@ -205,22 +217,25 @@ impl Transfer {
 
     fn on_offer(&mut self, now: Micros, from: SocketAddr, offer: Box<Manifest>, held: &Ledger) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
-        let useful = match held.plan_install(&offer.ledger, self.me, fetch.outcast) {
+        let useful = match offer.plan(held, self.me, fetch.outcast) {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
             Install::Replace => {
                 self.out.extend((!fetch.outcast).then_some(Output::LeftOut));
-                fetch.outcast = true;
+                (fetch.outcast, fetch.held) = (true, None);
                 true
             }
         };
         if !useful {
             self.avoid = Some(offer.id);
+            // Only a whole image shows a node that it is left out.
+            fetch.held.take_if(|_| offer.base.is_some() && offer.ledger.is_ahead_anywhere(held));
             return fetch.decline(now, offer.id, &mut self.out);
         }
         if fetch.accept(now, &offer, &mut self.out) {
-            let mut source = Source::new(now, offer.id);
+            self.changes_failed = offer.base.is_some();
+            let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(*offer.clone(), &mut self.out);
             self.out.extend(self.fetched.replace(source).map(|old| Output::Drop(old.id)));
             self.out.push_back(Output::Receive(offer));
@@ -232,6 +247,12 @@ impl Transfer {
         if let Some(own) = self.own.as_mut().filter(|own| own.id == manifest.id) {
             own.describe(manifest, &mut self.out);
         }
+    }
+
+    /// The next chunk of an image of changes is its last.
+    pub fn on_last(&mut self, image: ImageId) {
+        self.source(image).into_iter().for_each(Source::end);
+        self.fetch.iter_mut().for_each(|fetch| fetch.end(image));
     }
 
     /// The image's next chunk is stored, and has `bytes` when compressed.
@@ -266,7 +287,7 @@ impl Transfer {
 
     /// An [`Output::Install`] has ended, well or badly.
     pub fn on_finished(&mut self, image: ImageId) {
-        (self.fetch, self.avoid) = (None, Some(image));
+        (self.fetch, self.avoid, self.changes_failed) = (None, Some(image), false);
         // It lacks what was just installed.
         self.own.iter_mut().for_each(Source::retire);
     }

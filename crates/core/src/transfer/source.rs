@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use super::{Ask, Budget, ImageId, Manifest, Message, Output, Outputs};
+use super::{Ask, Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Outputs};
 use crate::ids::{MILLI, Micros, SECOND};
+use crate::ledger::Base;
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
@@ -82,6 +83,8 @@ impl Client {
 pub struct Source {
     pub id: ImageId,
     manifest: Option<Box<Manifest>>,
+    /// What it leaves out, if it is an image of changes.
+    pub base: Option<Base>,
     /// The compressed bytes before each stored chunk, and after the last.
     offsets: Vec<u64>,
     fresh_until: Micros,
@@ -92,10 +95,11 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn new(now: Micros, id: ImageId) -> Self {
+    pub fn new(now: Micros, id: ImageId, base: Option<Base>) -> Self {
         Self {
             id,
             manifest: None,
+            base,
             offsets: vec![0],
             fresh_until: now + FRESH,
             used_at: now,
@@ -118,6 +122,12 @@ impl Source {
         self.offsets.push(self.offsets[self.offsets.len() - 1] + bytes as u64);
     }
 
+    /// The next chunk is the last.
+    pub fn end(&mut self) {
+        let bytes = (self.stored() + 1) * CHUNK_BYTES as u64;
+        self.manifest.iter_mut().for_each(|it| (it.db_bytes, it.total_bytes) = (bytes, bytes));
+    }
+
     pub fn stored(&self) -> u64 {
         self.offsets.len() as u64 - 1
     }
@@ -127,7 +137,8 @@ impl Source {
     }
 
     pub fn suits(&self, now: Micros, ask: &Ask) -> bool {
-        now < self.fresh_until && ask.avoid != Some(self.id)
+        let has_base = |base| ask.held.as_ref().is_some_and(|held| held.covers(base));
+        now < self.fresh_until && ask.avoid != Some(self.id) && self.base.iter().all(has_base)
     }
 
     /// Takes no new clients from now on.

@@ -151,7 +151,13 @@ impl Net {
             Happening::Made(id) => {
                 let bytes = CHUNKS * CHUNK_BYTES as u64;
                 let ledger = held.clone();
-                transfer.on_made(Manifest { id, ledger, db_bytes: bytes, total_bytes: bytes });
+                transfer.on_made(Manifest {
+                    id,
+                    ledger,
+                    db_bytes: bytes,
+                    total_bytes: bytes,
+                    base: None,
+                });
             }
             Happening::Packed(id) => transfer.on_stored(now, id, CHUNK),
             Happening::Tick => {
@@ -177,6 +183,7 @@ impl Net {
                     (1..=CHUNKS)
                         .for_each(|n| self.plan(COPY + n * PACK, at, Happening::Packed(id)));
                 }
+                Output::MakeChanges(..) => unreachable!("the askers are empty"),
                 Output::Receive(_) => node.stored = 0,
                 Output::Store { image, index, data } if data == "good" => {
                     assert_eq!(index, node.stored);
@@ -313,7 +320,15 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
             let (far, relay, insist, region) = (rng.bool(), rng.bool(), rng.bool(), "9".into());
             let resume = rng.bool().then_some((image, number));
             let message = match rng.u8(..6) {
-                0 => Message::Ask(Ask { region, far, relay, insist, avoid: None, resume }),
+                0 => Message::Ask(Ask {
+                    region,
+                    far,
+                    relay,
+                    insist,
+                    avoid: None,
+                    resume,
+                    held: None,
+                }),
                 1 => Message::Fetch { image, have: number, rewind: rng.bool() },
                 2 => Message::Chunk { image, index: number, data: "good".into() },
                 3 => Message::Elsewhere { near: vec![address(1)], far: vec![address(2)] },

@@ -1,98 +1,87 @@
-//! The cells and markers that one file has and another lacks.
-//!
-//! One thread reads them into a scratch file while another merges them. The reading can begin
-//! while the other file is still on its way, and takes about as long as the merging.
+//! Merges what one file has and another lacks, from a stream of its changes.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::io::Read;
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc;
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::{io, mem};
 
-use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::Ledger;
-use meshrow_core::rows::{EffectReader, EffectWriter};
-use meshrow_store::Database;
+use meshrow_store::{Database, Judge, Merge};
 use rusqlite::Connection;
 
+use super::changes::{ChunkReader, ChunkWriter};
 use super::shelf::Shelf;
 use crate::{Directory, Error};
 
-const PART_BYTES: usize = 256 << 10;
+/// How many parts' verdicts may wait to be written. Each has about 200 KB.
+const VERDICTS_AHEAD: usize = 32;
 
-pub struct Difference<'scope> {
-    shelf: Arc<Shelf>,
-    /// Gets a message for each part on the shelf.
-    parts: Receiver<()>,
-    reader: Option<ScopedJoinHandle<'scope, meshrow_store::Result<()>>>,
-    cancel: &'scope AtomicBool,
-}
-
-/// On the shelf, the effects' stamps and then the effects.
-#[derive(Default)]
-struct Part {
-    stamps: Vec<Stamp>,
-    effects: Vec<u8>,
-    writer: EffectWriter,
-}
-
-impl Part {
-    fn shelve(self, shelf: &Shelf, done: &Sender<()>) -> io::Result<()> {
-        let stamps = postcard::to_stdvec(&self.stamps).map_err(io::Error::other)?;
-        shelf.push(&[stamps, self.effects].concat())?;
-        done.send(()).map_err(|_| io::Error::other("the merge was given up"))
-    }
-}
-
-impl<'scope> Difference<'scope> {
-    /// Begins to read what `file`, which holds `held`, has and `other` lacks.
-    pub fn read(
-        scope: &'scope Scope<'scope, '_>,
-        dir: &Directory,
-        file: Connection,
-        held: &Ledger,
-        other: &'scope Ledger,
-        cancel: &'scope AtomicBool,
-    ) -> io::Result<Self> {
-        let (shelf, (done, parts)) = (Arc::new(Shelf::new(&dir.scratch())?), mpsc::channel());
-        let for_reader = shelf.clone();
-        let read = move || {
-            let mut part = Part::default();
-            let lacking = |stamp| !other.holds(stamp);
-            meshrow_store::for_each_remembered(&file, lacking, |stamp, effect| {
-                part.stamps.push(stamp);
-                part.writer.write(effect.clone(), &mut part.effects);
-                if part.effects.len() >= PART_BYTES {
-                    mem::take(&mut part).shelve(&for_reader, &done)?;
-                }
-                Ok(())
-            })?;
-            super::memory::give_back();
-            Ok(part.shelve(&for_reader, &done)?)
-        };
-        let spawn =
-            || thread::Builder::new().name("snapshot-read".into()).spawn_scoped(scope, read);
-        let reader = held.is_ahead_anywhere(other).then(spawn).transpose()?;
-        Ok(Self { shelf, parts, reader, cancel })
-    }
-
-    pub fn merge_into(self, db: &mut Database) -> Result<(), Error> {
-        let Some(reader) = self.reader else { return Ok(()) };
-        let broken = |why: &str| Error::Storage(format!("the merge {why}"));
-        db.begin()?;
-        for (index, ()) in self.parts.into_iter().enumerate() {
-            if self.cancel.load(Relaxed) {
-                return Err(broken("was given up"));
-            }
-            let part = self.shelf.get(index)?;
-            let (stamps, effects) = postcard::take_from_bytes::<Vec<Stamp>>(&part)?;
-            let mut effects = EffectReader::new(effects);
-            for stamp in stamps {
-                let effect = effects.read().ok().flatten();
-                db.apply_effect(stamp, effect.ok_or_else(|| broken("read back wrongly"))?)?;
-            }
+/// Merges the changes into a file that holds `held`. `original` is a read of the file of which it
+/// is a copy, if there is one. That lets another thread judge while this one writes.
+pub fn merge(
+    mut changes: impl Read + Send,
+    db: &mut Database,
+    held: &Ledger,
+    original: Option<Connection>,
+) -> Result<(), Error> {
+    let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(db)?);
+    let Some(original) = original else {
+        let mut judge = Judge::new(db.connection())?;
+        while let Some(verdicts) = judge.next(db.connection(), &mut changes, lacks)? {
+            merge.carry_out(db, &verdicts)?;
         }
-        reader.join().map_err(|_| broken("met a bug"))??;
-        Ok(db.commit()?)
-    }
+        drop(judge);
+        return Ok(merge.finish(db)?);
+    };
+    thread::scope(|scope| {
+        let (out, settled) = mpsc::sync_channel(VERDICTS_AHEAD);
+        let judging = spawn(scope, "snapshot-judge", move || {
+            let mut judge = Judge::new(&original)?;
+            while let Some(verdicts) = judge.next(&original, &mut changes, lacks)?
+                && out.send(verdicts).is_ok()
+            {}
+            Ok(())
+        })?;
+        settled.into_iter().try_for_each(|verdicts| merge.carry_out(db, &verdicts))?;
+        join(judging)
+    })?;
+    super::memory::give_back();
+    Ok(merge.finish(db)?)
+}
+
+/// Reads what `file` has and `other` lacks on a thread of its own, which goes on to the end
+/// whenever `take` begins to take it.
+pub fn with_changes_of<T>(
+    dir: &Directory,
+    file: Connection,
+    other: &Ledger,
+    cancel: &AtomicBool,
+    take: impl FnOnce(ChunkReader) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let shelf = &Shelf::new(&dir.scratch())?;
+    thread::scope(|scope| {
+        let (shelved, arrivals) = mpsc::channel();
+        let reading = spawn(scope, "snapshot-read", move || {
+            let mut out = ChunkWriter::new(0, shelf, cancel, |_, _| _ = shelved.send(()))?;
+            meshrow_store::write_changes(&file, |stamp| !other.holds(stamp), &mut out)?;
+            super::memory::give_back();
+            Ok(out.finish().map(drop)?)
+        })?;
+        let taken = take(ChunkReader::new(0, shelf, cancel, arrivals)?);
+        join(reading).and(taken)
+    })
+}
+
+type Work<'scope> = ScopedJoinHandle<'scope, Result<(), Error>>;
+
+fn spawn<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() -> Result<(), Error> + Send + 'scope,
+) -> Result<Work<'scope>, Error> {
+    Ok(thread::Builder::new().name(name.into()).spawn_scoped(scope, work)?)
+}
+
+fn join(work: Work) -> Result<(), Error> {
+    work.join().map_err(|_| Error::Storage("the merge met a bug".into()))?
 }

@@ -4,30 +4,37 @@
 //! runs on. The writer then adds the last moments' transactions and copies the staged pages over
 //! the live file in one synced SQLite transaction. A crash before that commit leaves the old state.
 
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
-use std::thread;
+use std::time::Instant;
 
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::Event;
 use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::{Install, Ledger};
+use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
-use meshrow_store::Database;
+use meshrow_store::{Database, Still};
 use rusqlite::Connection;
 
-use super::difference::Difference;
+use super::changes::{self, ChunkReader};
+use super::difference::{self, with_changes_of};
 use super::receive::Received;
-use super::{Context, ScratchFile};
+use super::{Context, ScratchFile, shelf};
 use crate::identity::Identity;
 use crate::replica::Frozen;
 use crate::writer::Writer;
-use crate::{Error, random_id, replies, stranded};
+use crate::{Directory, Error, random_id, replies, stranded};
 
 /// The writer takes over once the staged file is within this much log of the live one.
 const HANDOVER: u64 = 64 << 10;
 const MAX_ROUNDS: usize = 8;
+/// How much of the live file is copied at a time.
+const COPY_BYTES: usize = 1 << 20;
 
 /// A file on its way to becoming the live one.
 struct Staged {
@@ -38,9 +45,9 @@ struct Staged {
     position: Position,
 }
 
-/// An image that is still on its way.
+/// An image of pages that is still on its way.
 pub struct Awaited<'a> {
-    pub donor: Ledger,
+    pub manifest: Manifest,
     pub whole: Receiver<Received>,
     pub cancel: &'a AtomicBool,
 }
@@ -58,29 +65,42 @@ pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result
     context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
 }
 
-/// Merges an image with this node's state. The work on this node's side begins at once.
+/// Merges an image of pages with this node's state. The work on this node's side begins at once.
 pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
-    let Context { run, log, .. } = context;
     // The log must keep what the node takes from here on.
-    let _no_trimming = run.shared.trimming.read();
-    let local = run.on_writer(|writer| writer.replica.freeze())?;
-    merged_ledger(&local.ledger, &image.donor, run.member)?;
-    let position = local.position;
-    let (db, file, recent) = match starts_from_local(&local.ledger, &image.donor) {
-        true => merge_into_local(context, local, &image)?,
-        false => merge_into_image(context, local, &image)?,
+    let _no_trimming = context.run.shared.trimming.read();
+    let local = context.run.on_writer(|writer| writer.replica.freeze())?;
+    merged_ledger(&local.ledger, &image.manifest, context.run.member)?;
+    let (staged, recent) = if starts_from_local(&local.ledger, &image.manifest.ledger) {
+        let Frozen { conn, ledger, .. } = local;
+        drop(conn);
+        let Received { staged, recent } = image.wait()?;
+        let file = Connection::open(staged.path())?;
+        file.execute_batch("BEGIN")?;
+        let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, theirs);
+        (with_changes_of(context.dir, file, &ledger, image.cancel, merge)?, recent)
+    } else {
+        merge_into_image(context, local, &image)?
     };
-    let mut staged = Staged { db, _file: file, donor: image.donor, position };
-    for _ in 0..MAX_ROUNDS {
-        if log.end() - staged.position > HANDOVER {
-            staged.follow(log)?;
-        }
-    }
-    run.on_writer(move |writer| go_live(writer, staged, &recent))?
+    staged.finish(context, image.manifest, recent)
 }
 
-fn merged_ledger(local: &Ledger, donor: &Ledger, me: MemberId) -> Result<Ledger, Error> {
-    match local.plan_install(donor, me, false) {
+/// Merges an image of changes with this node's state, while it arrives.
+pub fn merge_changes(
+    context: &Context,
+    manifest: Manifest,
+    mut image: ChunkReader,
+) -> Result<(), Error> {
+    let _no_trimming = context.run.shared.trimming.read();
+    let recent = changes::read_recent(&mut image)?;
+    let staged = merge_into_local(context, &manifest, &mut image)?;
+    // The transfer must end before the install does.
+    io::copy(&mut image, &mut io::sink())?;
+    staged.finish(context, manifest, recent)
+}
+
+fn merged_ledger(local: &Ledger, image: &Manifest, me: MemberId) -> Result<Ledger, Error> {
+    match image.plan(local, me, false) {
         Install::Merge(ledger) => Ok(*ledger),
         Install::Replace => Err(Error::Storage("this node's state can no longer be kept".into())),
         Install::Refuse(why) => Err(Error::Storage(why.into())),
@@ -96,36 +116,79 @@ fn starts_from_local(local: &Ledger, donor: &Ledger) -> bool {
         && lead(local, donor) > lead(donor, local)
 }
 
-type Merged = (Database, ScratchFile, Vec<Txn>);
-
-fn merge_into_image(context: &Context, local: Frozen, image: &Awaited) -> Result<Merged, Error> {
-    let Frozen { conn, ledger, .. } = local;
-    thread::scope(|scope| {
-        let ours = Difference::read(scope, context.dir, conn, &ledger, &image.donor, image.cancel)?;
+fn merge_into_image(
+    context: &Context,
+    local: Frozen,
+    image: &Awaited,
+) -> Result<(Staged, Vec<Txn>), Error> {
+    let (Frozen { conn, ledger, position }, donor) = (local, &image.manifest.ledger);
+    let open = |ours: Option<ChunkReader>| {
         let Received { staged, recent } = image.wait()?;
         let mut db = Database::open_scratch(staged.path())?;
-        ours.merge_into(&mut db)?;
+        ours.map(|ours| difference::merge(ours, &mut db, donor, None)).transpose()?;
         // Replies that come later are in the log, and repeating some does no harm.
         replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?.conn, &mut db)?;
-        Ok((db, staged, recent))
-    })
+        Ok((Staged { db, _file: staged, donor: donor.clone(), position }, recent))
+    };
+    if !ledger.is_ahead_anywhere(donor) {
+        drop(conn);
+        return open(None);
+    }
+    with_changes_of(context.dir, conn, donor, image.cancel, |ours| open(Some(ours)))
 }
 
-fn merge_into_local(context: &Context, local: Frozen, image: &Awaited) -> Result<Merged, Error> {
-    let (Frozen { conn, ledger, .. }, file) = (local, ScratchFile::new(context.dir)?);
-    meshrow_store::copy_to_file(&conn, file.path(), image.cancel)?;
-    drop(conn);
-    let mut db = Database::open_scratch(file.path())?;
-    let Received { staged, recent } = image.wait()?;
-    let conn = Connection::open(staged.path())?;
-    thread::scope(|scope| {
-        Difference::read(scope, context.dir, conn, &image.donor, &ledger, image.cancel)?
-            .merge_into(&mut db)
+/// Merges the donor's changes into a copy of the live file.
+fn merge_into_local(
+    context: &Context,
+    image: &Manifest,
+    changes: impl Read + Send,
+) -> Result<Staged, Error> {
+    let (scratch, began) = (context.dir.scratch(), Instant::now());
+    // The copy, its pages in the WAL, and the growth of both.
+    shelf::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
+    let (local, pages) = context.run.on_writer(move |writer| {
+        Ok((writer.replica.freeze()?, writer.replica.db.still(&scratch)))
     })?;
-    Ok((db, file, recent))
+    merged_ledger(&local.ledger, image, context.run.member)?;
+    let file = copy_of(pages?.finish()?, context.dir)?;
+    let (mut db, copied) = (Database::open_scratch(file.path())?, began.elapsed());
+    difference::merge(changes, &mut db, &local.ledger, Some(local.conn))?;
+    let merged = began.elapsed() - copied;
+    tracing::info!(
+        "copied the file in {copied:.1?}, and merged a snapshot into it in {merged:.1?}"
+    );
+    Ok(Staged { db, _file: file, donor: image.ledger.clone(), position: local.position })
+}
+
+fn copy_of(pages: Arc<Still>, dir: &Directory) -> io::Result<ScratchFile> {
+    let (copy, mut buffer) = (ScratchFile::new(dir)?, vec![0; COPY_BYTES]);
+    let mut file = File::create(copy.path())?;
+    for start in (0..pages.bytes()).step_by(COPY_BYTES) {
+        buffer.truncate((pages.bytes() - start) as usize);
+        pages.read(start, &mut buffer)?;
+        file.write_all(&buffer)?;
+    }
+    Ok(copy)
 }
 
 impl Staged {
+    /// Draws level with the live file, and takes its place.
+    fn finish(mut self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
+        let (Context { run, log, .. }, began) = (context, Instant::now());
+        for _ in 0..MAX_ROUNDS {
+            if log.end() - self.position > HANDOVER {
+                self.follow(log)?;
+            }
+        }
+        let followed = began.elapsed();
+        run.on_writer(move |writer| go_live(writer, self, &image, &recent))??;
+        let waited = began.elapsed() - followed;
+        tracing::info!(
+            "replayed the log on the snapshot in {followed:.1?}; writes waited {waited:.1?}"
+        );
+        Ok(())
+    }
+
     /// Applies what the node has logged since.
     fn follow(&mut self, log: &Reader) -> Result<(), Error> {
         self.db.begin()?;
@@ -157,15 +220,15 @@ impl Staged {
 fn go_live(
     writer: &mut Writer,
     mut staged: Staged,
+    image: &Manifest,
     recent: &[Txn],
 ) -> Result<Result<(), Error>, Error> {
     let replica = &mut writer.replica;
-    let prepared =
-        merged_ledger(&replica.ledger, &staged.donor, writer.member).and_then(|ledger| {
-            staged.follow(replica.log.reader())?;
-            replica.prepare(&mut staged.db, &ledger)?;
-            Ok(ledger)
-        });
+    let prepared = merged_ledger(&replica.ledger, image, writer.member).and_then(|ledger| {
+        staged.follow(replica.log.reader())?;
+        replica.prepare(&mut staged.db, &ledger)?;
+        Ok(ledger)
+    });
     let ledger = match prepared {
         Ok(ledger) => ledger,
         Err(error) => return Ok(Err(error)),

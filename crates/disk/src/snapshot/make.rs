@@ -100,18 +100,14 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
         writer.replica.save_ledger()?;
         Ok((writer.replica.db.still(&scratch), writer.replica.ledger.clone()))
     })?;
-    let (pages, mut tail) = (pages?.finish()?, Vec::new());
-    for txn in recent_log(context.log, &ledger) {
-        tail.extend_from_slice(&(txn.len() as u32).to_le_bytes());
-        tail.extend_from_slice(&txn);
-    }
+    let (pages, tail) = (pages?.finish()?, recent_log(context.log, &ledger));
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
-    Ok((Plain { id, pages, tail }, Manifest { id, ledger, db_bytes, total_bytes }))
+    Ok((Plain { id, pages, tail }, Manifest { id, ledger, db_bytes, total_bytes, base: None }))
 }
 
-/// The newest encoded transactions that `ledger` holds, in log order.
-fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> VecDeque<Bytes> {
-    let (mut txns, mut bytes) = (VecDeque::new(), 0);
+/// The newest encoded transactions that `ledger` holds, in log order, each after its length.
+pub fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> Vec<u8> {
+    let (mut txns, mut bytes) = (VecDeque::<Bytes>::new(), 0);
     let records = log.recent(RECENT_LOG as u64).map_while(Result::ok).map(|(_, record)| record);
     for record in records.filter(|record| ledger.contains(record.id)) {
         bytes += record.payload.len();
@@ -120,5 +116,10 @@ fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> VecDeque<Bytes> {
             bytes -= txns.pop_front().map_or(bytes, |oldest| oldest.len());
         }
     }
-    txns
+    let mut tail = Vec::with_capacity(bytes + 4 * txns.len());
+    for txn in txns {
+        tail.extend_from_slice(&(txn.len() as u32).to_le_bytes());
+        tail.extend_from_slice(&txn);
+    }
+    tail
 }

@@ -1,6 +1,7 @@
 //! The thread that carries out what [`meshrow_core::transfer`] decides.
 
 mod adopt;
+mod changes;
 mod difference;
 mod install;
 mod make;
@@ -23,8 +24,10 @@ use std::{fs, io};
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Lane, Site, State};
 use meshrow_core::ids::Micros;
+use meshrow_core::ledger::Base;
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
+use self::changes::{ChunkReader, Incoming};
 use self::install::Awaited;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
@@ -37,11 +40,17 @@ use crate::{Directory, Error, Run, random_id, stranded};
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 
 pub enum Input {
-    Start { donors: Vec<SocketAddr>, outcast: bool, site: Site },
+    Start {
+        donors: Vec<SocketAddr>,
+        outcast: bool,
+        site: Site,
+    },
     Frame(SocketAddr, Bytes),
     State(State),
     Made(Box<Manifest>),
     Packed(ImageId, usize),
+    /// The same for the last chunk of an image of changes.
+    Ended(ImageId, usize),
     MakeFailed(ImageId, Error),
     Merged(ImageId, Result<(), Error>),
     Stop,
@@ -86,10 +95,10 @@ impl Drop for ScratchFile {
     }
 }
 
-/// Another node's image.
+/// Another node's image, or one of this node's changes.
 struct Image {
     shelf: Shelf,
-    /// Stops the work of installing it.
+    /// Stops the work of making or installing it.
     cancel: AtomicBool,
 }
 
@@ -101,6 +110,8 @@ struct Snapshots<'scope, 'env> {
     own: HashMap<ImageId, Sender<make::Order>>,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
+    /// In its place, for an image of changes.
+    incoming: Option<Incoming>,
     /// The merge that waits for the image being received.
     merge: Option<Sender<Received>>,
     state: State,
@@ -123,6 +134,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             own: HashMap::new(),
             images: HashMap::new(),
             receiving: None,
+            incoming: None,
             merge: None,
             state: State::Waiting,
             outcast: false,
@@ -133,7 +145,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             reported_at: epoch,
         };
         while snapshots.step(&inputs) {}
-        snapshots.merge = None;
+        snapshots.stop_receiving();
         snapshots.images.values().for_each(|image| image.cancel.store(true, Relaxed));
     });
     run.shared.stats.lock().catch_up = None;
@@ -175,6 +187,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             Input::State(state) => self.on_state(state),
             Input::Made(manifest) => self.transfer.on_made(*manifest),
             Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
+            Input::Ended(image, bytes) => {
+                self.transfer.on_last(image);
+                self.transfer.on_stored(now, image, bytes);
+            }
             Input::MakeFailed(image, error) => self.give_up(image, "make", &error),
             Input::Merged(image, outcome) => self.on_merged(image, outcome),
             Input::Stop => {}
@@ -232,6 +248,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 }
             }
             Output::Make(image) => self.make(image),
+            Output::MakeChanges(image, base) => {
+                let begun = self.make_changes(image, base);
+                begun.unwrap_or_else(|error| self.give_up(image, "make", &error));
+            }
             Output::Receive(manifest) => {
                 let image = manifest.id;
                 self.receive(*manifest).unwrap_or_else(|error| self.give_up(image, "keep", &error));
@@ -246,7 +266,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             }
             Output::Install(image) => self.install(image),
             Output::Failed => {
-                (self.receiving, self.merge) = (None, None);
+                self.stop_receiving();
                 self.context.run.emit(Event::SnapshotFailed);
             }
             Output::Drop(image) => {
@@ -274,20 +294,54 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         });
     }
 
+    fn make_changes(&mut self, id: ImageId, base: Base) -> Result<(), Error> {
+        let (context, image) = (self.context, self.add_image(id)?);
+        context.run.shared.stats.lock().snapshots_made += 1;
+        self.spawn("snapshot-make", move || {
+            if let Err(error) = changes::make(context, id, base, &image.shelf, &image.cancel)
+                && !image.cancel.load(Relaxed)
+            {
+                context.run.tell_snapshots(Input::MakeFailed(id, error));
+            }
+            memory::give_back();
+        });
+        Ok(())
+    }
+
+    fn stop_receiving(&mut self) {
+        (self.receiving, self.incoming, self.merge) = (None, None, None);
+    }
+
+    fn receive_changes(&mut self, manifest: Manifest, image: Arc<Image>) -> Result<(), Error> {
+        let (context, id) = (self.context, manifest.id);
+        let (incoming, arrivals) = Incoming::new(id)?;
+        self.incoming = Some(incoming);
+        self.spawn("snapshot-merge", move || {
+            let reader = ChunkReader::new(id, &image.shelf, &image.cancel, arrivals);
+            let merge = |reader| install::merge_changes(context, manifest, reader);
+            let outcome = reader.map_err(Error::from).and_then(merge);
+            context.run.tell_snapshots(Input::Merged(id, outcome));
+        });
+        Ok(())
+    }
+
     fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
-        (self.receiving, self.merge) = (None, None);
-        let (context, id, donor) = (self.context, manifest.id, manifest.ledger.clone());
+        self.stop_receiving();
+        let (context, id) = (self.context, manifest.id);
         let image = self.add_image(id)?;
         self.phases.offered = Instant::now();
+        if manifest.base.is_some() {
+            return self.receive_changes(manifest, image);
+        }
         let graft = if self.outcast { None } else { adopt::begin(context)? };
         let merges = !self.outcast && graft.is_none();
         memory::give_back();
-        self.receiving = Some(Receiving::new(context.dir, manifest, graft)?);
+        self.receiving = Some(Receiving::new(context.dir, manifest.clone(), graft)?);
         if merges {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
             self.spawn("snapshot-merge", move || {
-                let awaited = Awaited { donor, whole, cancel: &image.cancel };
+                let awaited = Awaited { manifest, whole, cancel: &image.cancel };
                 let outcome = install::merge_with(context, awaited);
                 context.run.tell_snapshots(Input::Merged(id, outcome));
             });
@@ -296,11 +350,20 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     }
 
     fn store(&mut self, image: ImageId, index: u64, chunk: &[u8]) -> Result<(), Error> {
-        let (Some(receiving), Some(kept)) = (&mut self.receiving, self.images.get(&image)) else {
-            return Ok(());
+        let Some(kept) = self.images.get(&image) else { return Ok(()) };
+        let is_last = match (&mut self.receiving, &mut self.incoming) {
+            (Some(pages), _) => pages
+                .take(index, chunk)?
+                .then(|| kept.shelf.push(chunk))
+                .transpose()?
+                .map(|()| false),
+            (_, Some(changes)) => changes.take(index, chunk, &kept.shelf)?,
+            (None, None) => return Ok(()),
         };
-        if receiving.take(index, chunk)? {
-            kept.shelf.push(chunk)?;
+        if let Some(is_last) = is_last {
+            if is_last {
+                self.transfer.on_last(image);
+            }
             self.transfer.on_stored(self.now(), image, chunk.len());
         } else {
             tracing::warn!("a snapshot's chunk failed its check, and is fetched again");
@@ -310,6 +373,11 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     }
 
     fn install(&mut self, id: ImageId) {
+        if self.incoming.take_if(|changes| changes.id == id).is_some() {
+            // Its merge is under way.
+            (self.installing, self.phases.whole) = (Some(id), Instant::now());
+            return;
+        }
         // What a replaced node has shown may vanish, so it must have stopped answering.
         if self.outcast && self.state != State::Outcast {
             self.awaits_outcast = Some(id);

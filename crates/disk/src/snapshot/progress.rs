@@ -61,6 +61,9 @@ impl fmt::Display for CatchUp {
         let megabytes = |bytes: u64| bytes.div_ceil(1_000_000);
         match self.progress {
             Progress::Looking => write!(f, "waiting for a peer to give a snapshot")?,
+            Progress::Fetching { from, done, total: 0, .. } => {
+                write!(f, "merging changes from {from}: {} MB so far", megabytes(done))?;
+            }
             Progress::Fetching { from, done, total, .. } => {
                 let percent = done.saturating_mul(100) / total.max(1);
                 write!(

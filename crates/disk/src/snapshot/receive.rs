@@ -14,7 +14,7 @@ use super::shelf::{self, Unpacker};
 use crate::Directory;
 
 /// No donor sends this much log.
-const MAX_TAIL: u64 = 32 << 20;
+pub const MAX_TAIL: u64 = 32 << 20;
 
 pub struct Receiving {
     manifest: Manifest,
@@ -82,11 +82,14 @@ impl Receiving {
 
     /// Also gives the donor's latest transactions.
     pub fn finish(self) -> (Pages, Vec<Txn>) {
-        let mut tail = Bytes::from(self.tail);
-        let next = || {
-            let len = tail.try_get_u32_le().ok()? as usize;
-            Txn::decode((len <= tail.len()).then(|| tail.split_to(len))?).ok()
-        };
-        (self.pages, std::iter::from_fn(next).collect())
+        (self.pages, recent_txns(self.tail.into()))
     }
+}
+
+pub fn recent_txns(mut tail: Bytes) -> Vec<Txn> {
+    let next = || {
+        let len = tail.try_get_u32_le().ok()? as usize;
+        Txn::decode((len <= tail.len()).then(|| tail.split_to(len))?).ok()
+    };
+    std::iter::from_fn(next).collect()
 }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Lane, Site, State};
 use meshrow_core::ids::{MemberId, Micros};
-use meshrow_core::ledger::{Install, Ledger};
+use meshrow_core::ledger::{Base, Install, Ledger};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
 use super::{Step, World, trace};
@@ -22,20 +22,22 @@ pub struct Snapshots {
     /// An image that waits for the node to stop answering.
     awaits_outcast: Option<ImageId>,
     tick_at: Micros,
+    /// The image that is being fetched.
+    offer: Option<Box<Manifest>>,
 }
 
 /// The end of some slow work of that thread.
 pub enum Chore {
     Tick(Micros),
     Made(Box<Manifest>),
-    Packed(ImageId),
+    Packed { image: ImageId, is_last: bool },
     Install { image: ImageId, outcast: bool },
 }
 
 impl Snapshots {
     pub fn new(member: MemberId, seed: u64) -> Self {
         let transfer = Transfer::new(member, Budget::default(), seed);
-        Self { transfer, outcast: false, awaits_outcast: None, tick_at: Micros::MAX }
+        Self { transfer, outcast: false, awaits_outcast: None, tick_at: Micros::MAX, offer: None }
     }
 }
 
@@ -85,7 +87,10 @@ impl World {
             Chore::Made(manifest) => {
                 self.with_transfer(host, |transfer, _, _| transfer.on_made(*manifest))
             }
-            Chore::Packed(image) => self.with_transfer(host, |transfer, now, _| {
+            Chore::Packed { image, is_last } => self.with_transfer(host, |transfer, now, _| {
+                if is_last {
+                    transfer.on_last(image);
+                }
                 transfer.on_stored(now, image, CHUNK_BYTES)
             }),
             Chore::Install { image, outcast } => {
@@ -128,9 +133,16 @@ impl World {
                 let data = if damaged { Bytes::new() } else { chunk(image, index) };
                 self.carry(host, to, &Message::Chunk { image, index, data });
             }
-            Output::Make(image) => self.make_image(host, image),
+            Output::Make(image) => self.make_image(host, image, None),
+            Output::MakeChanges(image, base) => self.make_image(host, image, Some(base)),
+            Output::Receive(offer) => self.run_mut(host).snapshots.offer = Some(offer),
             Output::Store { image, index, data } if data == chunk(image, index) => {
-                self.run_mut(host).snapshots.transfer.on_stored(now, image, CHUNK_BYTES);
+                let Snapshots { transfer, offer, .. } = &mut self.run_mut(host).snapshots;
+                if offer.as_ref().is_some_and(|it| it.base.is_some()) && index + 1 == chunks(image)
+                {
+                    transfer.on_last(image);
+                }
+                transfer.on_stored(now, image, CHUNK_BYTES);
             }
             Output::Store { image, .. } => {
                 self.count("snapshot: damaged chunk");
@@ -146,7 +158,7 @@ impl World {
                 self.count("snapshot: failed");
                 self.notify(host, Event::SnapshotFailed);
             }
-            Output::Receive(_) | Output::Drop(_) => {}
+            Output::Drop(_) => {}
         }
     }
 
@@ -158,19 +170,23 @@ impl World {
     }
 
     /// Copying takes up to a third of the time set for a snapshot, and so does packing.
-    fn make_image(&mut self, host: Host, id: ImageId) {
+    fn make_image(&mut self, host: Host, id: ImageId, base: Option<Base>) {
         trace!(self, 1, host, "makes image {id:016x}");
-        let (copy, chunks) = (self.disk(host).clone(), self.rng.u64(1..6));
+        let (copy, chunks) = (self.disk(host).clone(), chunks(id));
         let bytes = chunks * CHUNK_BYTES as u64;
-        let manifest =
-            Manifest { id, ledger: copy.ledger.clone(), db_bytes: bytes, total_bytes: bytes };
+        let (ledger, is_open) = (copy.ledger.clone(), base.is_some());
+        let manifest = match base {
+            Some(base) => Manifest::of_changes(id, ledger, base),
+            None => Manifest { id, ledger, db_bytes: bytes, total_bytes: bytes, base: None },
+        };
         self.images.insert(id, copy.into());
         let third = self.settings.transfer / 3;
         let mut delay = self.rng.u64(..=third);
         self.later(host, delay, Step::Snapshots(Chore::Made(manifest.into())));
-        for _ in 0..chunks {
+        for count in 1..=chunks {
             delay += self.rng.u64(..=third / chunks);
-            self.later(host, delay, Step::Snapshots(Chore::Packed(id)));
+            let packed = Chore::Packed { image: id, is_last: is_open && count == chunks };
+            self.later(host, delay, Step::Snapshots(packed));
         }
     }
 
@@ -187,18 +203,24 @@ impl World {
 
     /// Says whether the snapshot was taken.
     fn install(&mut self, host: Host, copy: &Disk, outcast: bool) -> bool {
+        let Some(offer) = self.run_mut(host).snapshots.offer.take() else { return false };
         let disk = self.disk(host);
         let before = holdings(&disk.tables, End::First);
-        match disk.ledger.plan_install(&copy.ledger, disk.member, outcast) {
+        match offer.plan(&disk.ledger, disk.member, outcast) {
             Install::Merge(ledger) => {
                 trace!(self, 1, host, "merges the snapshot of {}", copy.member);
                 let ours = disk.ledger.is_ahead_anywhere(&copy.ledger);
-                self.count(if ours {
-                    "snapshot: merged with own changes"
-                } else {
-                    "snapshot: taken whole"
+                let missed_a_seal = copy.ledger.prune_point() < disk.ledger.prune_point();
+                self.count(match offer.base {
+                    Some(_) if missed_a_seal => "snapshot: changes of a donor that missed a seal",
+                    Some(_) => "snapshot: changes",
+                    None if ours => "snapshot: merged with own changes",
+                    None => "snapshot: taken whole",
                 });
-                self.disk_mut(host).merge(copy, *ledger.clone());
+                match &offer.base {
+                    Some(base) => self.disk_mut(host).merge_changes(copy, base, *ledger.clone()),
+                    None => self.disk_mut(host).merge(copy, *ledger.clone()),
+                }
                 self.notify(host, Event::Installed(ledger));
                 self.later(host, 0, Step::Prune);
             }
@@ -245,6 +267,10 @@ impl World {
         self.disk_mut(host).stranded = &old.stranded | &left_out;
         self.check_stranded(host, &old);
     }
+}
+
+fn chunks(image: ImageId) -> u64 {
+    1 + image % 5
 }
 
 fn chunk(image: ImageId, index: u64) -> Bytes {

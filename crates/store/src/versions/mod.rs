@@ -35,8 +35,6 @@ pub(crate) const RECENT_BYTES: usize = 48 << 20;
 const OPEN_BYTES: usize = 1 << 20;
 /// This part of a full queue spills at a time, which takes the writer about 10 ms.
 const SPILL_DIVISOR: usize = 16;
-/// The queue's limit during a merge.
-const MERGING_BYTES: usize = 4 << 20;
 /// For each byte that enters the queue, this many are joined if any wait. An entry is joined once
 /// each time that the runs treble.
 const JOIN_RATE: usize = 8;
@@ -50,9 +48,6 @@ pub(crate) struct Versions {
     recent: Recent,
     spilled: Spilled,
     pub recent_limit: usize,
-    /// Set for the rest of a batch that merges another file. Its keys come once each and in order,
-    /// so the queue would only hold them in memory on their way to a run.
-    pub merging: bool,
 }
 
 impl Versions {
@@ -63,7 +58,6 @@ impl Versions {
             recent: Recent::open(conn)?,
             spilled: Spilled::open(conn)?,
             recent_limit: RECENT_BYTES,
-            merging: false,
         })
     }
 
@@ -90,7 +84,6 @@ impl Versions {
 
     /// Lays a key's whole encoded versions over what it has. Keys must come in order, with no
     /// `put` between them, and `get` sees them only after the next flush.
-    #[allow(dead_code)]
     pub fn append(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
         if !self.spilled.has_open_run() {
             self.flush()?;
@@ -107,12 +100,8 @@ impl Versions {
         self.flushed = true;
         let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
         self.recent.push(chunk)?;
-        let (limit, kept) = match self.merging {
-            true => (self.recent_limit.min(MERGING_BYTES), 0),
-            false => (self.recent_limit, self.recent_limit - self.recent_limit / SPILL_DIVISOR),
-        };
-        if self.recent.bytes() > limit {
-            self.spill_to(kept)?;
+        if self.recent.bytes() > self.recent_limit {
+            self.spill_to(self.recent_limit - self.recent_limit / SPILL_DIVISOR)?;
         }
         self.spilled.join_step(step)
     }
@@ -128,12 +117,11 @@ impl Versions {
     }
 
     pub fn committed(&mut self) {
-        (self.flushed, self.merging) = (false, false);
+        self.flushed = false;
     }
 
     pub fn rolled_back(&mut self, conn: &Connection) -> Result<()> {
         self.open.clear();
-        self.merging = false;
         if self.flushed { self.reload(conn) } else { Ok(()) }
     }
 

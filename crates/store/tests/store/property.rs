@@ -1,5 +1,5 @@
-//! Random SQL on several stores, with any delivery order, duplicates, pruning, restarts and merges
-//! of whole files.
+//! Random SQL on several stores, with any delivery order, duplicates, pruning, restarts, schema
+//! changes and merges of whole files.
 //!
 //! After each step a store must equal plain SQLite replaying the effects that it holds in stamp
 //! order, and each local transaction must do just what plain SQLite does with the same SQL.
@@ -10,7 +10,7 @@ use fastrand::Rng;
 use meshrow_core::ids::Stamp;
 use meshrow_core::rows::{Effect, Op};
 use meshrow_schema::{Catalog, Table};
-use meshrow_store::{Limits, bound};
+use meshrow_store::{Judge, Limits, Merge, bound};
 use rusqlite::Connection;
 
 use crate::node::{Node, Txn, fleet, rows, seeds, statements};
@@ -28,6 +28,14 @@ const TABLES: [(&str, &[&str], &[&str]); 4] = [
     ("named", &["k"], &["a", "b", "c"]),
     ("pairs", &["k", "j"], &["a", "b", "c"]),
     ("members", &["k", "j"], &[]),
+];
+/// Each node takes these in order, when it pleases.
+const MIGRATIONS: [&str; 5] = [
+    "ALTER TABLE loose DROP COLUMN c",
+    "ALTER TABLE loose ADD COLUMN c DEFAULT 7; CREATE INDEX loose_by_a ON loose (a, c)",
+    "DROP TABLE members; CREATE TABLE members (k, j, PRIMARY KEY (j, k))",
+    "ALTER TABLE pairs RENAME c TO d; ALTER TABLE pairs ADD COLUMN c NOT NULL DEFAULT 'new'",
+    "ALTER TABLE named DROP COLUMN c; CREATE INDEX pairs_by_c ON pairs (lower(c))",
 ];
 const KEYS: &[&str] = &["1", "1.0", "'a'", "'A'", "'a '", "x'61'"];
 const VALUES: &[&str] =
@@ -97,8 +105,13 @@ impl Plain {
         for (table, ..) in TABLES {
             self.conn.execute(&format!("DELETE FROM {table}"), []).unwrap();
         }
-        for effect in txns.flat_map(Txn::effects) {
-            let sql = effect_sql(self.catalog.table_by_id(effect.table).unwrap(), &effect);
+        for mut effect in txns.flat_map(Txn::effects) {
+            let Some(table) = self.catalog.table_by_id(effect.table) else { continue };
+            effect.cells.retain(|cell| table.column_by_id(cell.0).is_some());
+            if effect.op == Op::Update && effect.cells.is_empty() {
+                continue;
+            }
+            let sql = effect_sql(table, &effect);
             let values = effect.cells.iter().map(|cell| &cell.1).chain(&effect.key).map(bound);
             self.conn
                 .prepare_cached(&sql)
@@ -152,7 +165,11 @@ const NODES: usize = 3;
 struct World {
     rng: Rng,
     nodes: [Node; NODES],
-    plain: Plain,
+    /// One for each schema so far.
+    plains: Vec<Plain>,
+    /// How many migrations each node has taken, and had when each transaction was written.
+    schemas: [usize; NODES],
+    written_under: BTreeMap<Stamp, usize>,
     txns: BTreeMap<Stamp, Txn>,
     held: [BTreeSet<Stamp>; NODES],
     clocks: [u64; NODES],
@@ -166,7 +183,9 @@ impl World {
         let nodes = fleet(SCHEMA);
         let mut rng = Rng::with_seed(seed);
         Self {
-            plain: Plain::new(Catalog::clone(nodes[0].db.catalog())),
+            plains: vec![Plain::new(Catalog::clone(nodes[0].db.catalog()))],
+            schemas: [0; NODES],
+            written_under: BTreeMap::new(),
             nodes,
             txns: BTreeMap::new(),
             held: Default::default(),
@@ -177,8 +196,22 @@ impl World {
         }
     }
 
+    fn plain(&self, at: usize) -> &Plain {
+        &self.plains[self.schemas[at]]
+    }
+
+    fn migrate(&mut self, at: usize) -> &'static str {
+        let Some(ddl) = MIGRATIONS.get(self.schemas[at]) else { return "idle" };
+        self.nodes[at].migrate(ddl);
+        self.schemas[at] += 1;
+        if self.schemas[at] == self.plains.len() {
+            self.plains.push(Plain::new(Catalog::clone(self.nodes[at].db.catalog())));
+        }
+        "migrated"
+    }
+
     fn replay(&self, at: usize) {
-        self.plain.replay(self.held[at].iter().map(|stamp| &self.txns[stamp]));
+        self.plain(at).replay(self.held[at].iter().map(|stamp| &self.txns[stamp]));
     }
 
     fn hold(&mut self, at: usize, stamp: Stamp) {
@@ -194,10 +227,11 @@ impl World {
         self.clocks[at] += self.rng.u64(1..4);
         let stamp = self.nodes[at].stamp(self.clocks[at]);
         let local = self.nodes[at].run(stamp.time, &statements(&sql), Limits::default());
-        assert_eq!(local.is_ok(), self.plain.run(&sql), "{sql:?}: {local:?}");
-        self.plain.assert_equals(&self.nodes[at], &sql);
+        assert_eq!(local.is_ok(), self.plain(at).run(&sql), "{sql:?}: {local:?}");
+        self.plain(at).assert_equals(&self.nodes[at], &sql);
         let Ok(local) = local else { return "refused" };
         self.txns.insert(stamp, Txn { stamp, rows: local.rows, deps: local.deps });
+        self.written_under.insert(stamp, self.schemas[at]);
         self.hold(at, stamp);
         "written"
     }
@@ -207,7 +241,8 @@ impl World {
         let ready = |txn: &&Txn| {
             let earlier = self.txns.range(..txn.stamp).map(|(stamp, _)| stamp);
             let mut needed = earlier.filter(|s| s.origin == txn.stamp.origin).chain(&txn.deps);
-            !self.causal || needed.all(|stamp| held.contains(stamp))
+            self.written_under[&txn.stamp] <= self.schemas[at]
+                && (!self.causal || needed.all(|stamp| held.contains(stamp)))
         };
         let again = self.rng.u8(..5) == 0;
         let choices = self.txns.values().filter(|txn| txn.stamp.time > self.pruned[at]);
@@ -234,16 +269,44 @@ impl World {
     /// Merges another node's file into this one's, as catching up from a snapshot does.
     fn absorb(&mut self, at: usize) -> &'static str {
         let from = (at + self.rng.usize(1..NODES)) % NODES;
+        while self.schemas[at] < self.schemas[from] {
+            self.migrate(at);
+        }
         let [ours, theirs] = self.nodes.get_disjoint_mut([at, from]).unwrap();
-        let lacking = |stamp| !self.held[at].contains(&stamp);
-        ours.batch(|db| {
-            meshrow_store::for_each_remembered(theirs.db.connection(), lacking, |s, effect| {
-                db.apply_effect(s, effect)
-            })
-        })
-        .unwrap();
+        let lacks = |stamp| !self.held[at].contains(&stamp);
+        // A stream may hold more than its reader lacks, and be judged against a file or its copy.
+        let (spare, apart) = (self.txns.len().is_multiple_of(2), self.txns.len().is_multiple_of(3));
+        let mut stream = Vec::new();
+        let wanted = |stamp| spare || lacks(stamp);
+        meshrow_store::write_changes(theirs.db.connection(), wanted, &mut stream).unwrap();
+
+        let schema = rows(ours.db.connection(), "sqlite_schema");
+        let original = Connection::open(ours.path()).unwrap();
+        let (mut merge, mut stream) = (Merge::begin(&mut ours.db).unwrap(), &stream[..]);
+        let mut judge = Judge::new(if apart { &original } else { ours.db.connection() }).unwrap();
+        while let Some(verdicts) = {
+            let conn = if apart { &original } else { ours.db.connection() };
+            judge.next(conn, &mut stream, lacks).unwrap()
+        } {
+            merge.carry_out(&mut ours.db, &verdicts).unwrap();
+        }
+        drop(judge);
+        merge.finish(&mut ours.db).unwrap();
+        assert_eq!(rows(ours.db.connection(), "sqlite_schema"), schema);
+        assert_eq!(rows(ours.db.connection(), "pragma_integrity_check"), ["'ok'"]);
+
         self.held[from].clone().into_iter().for_each(|stamp| self.hold(at, stamp));
-        "absorbed"
+        if self.schemas[at] > self.schemas[from] { "absorbed an older schema" } else { "absorbed" }
+    }
+
+    /// Mostly writes and merges, so that each merge has much to settle.
+    fn step_apart(&mut self, at: usize) -> &'static str {
+        match self.rng.u8(..40) {
+            0..20 => self.write(at),
+            20..25 => self.absorb(at),
+            25 => self.migrate(at),
+            _ => self.step(at),
+        }
     }
 
     fn step(&mut self, at: usize) -> &'static str {
@@ -262,29 +325,47 @@ impl World {
     }
 }
 
-#[test]
-fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
+/// Checks random histories of such steps, and that they reach each of `paths`.
+fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) {
     let mut reached = BTreeMap::new();
     for seed in seeds(0..60) {
         let mut world = World::new(seed);
         for _ in 0..250 {
             let at = world.rng.usize(..NODES);
-            let what = world.step(at);
+            let what = step(&mut world, at);
             world.replay(at);
-            world.plain.assert_equals(&world.nodes[at], what);
+            world.plain(at).assert_equals(&world.nodes[at], what);
             *reached.entry(what).or_insert(0) += 1;
         }
-        world.plain.replay(world.txns.values());
+        for at in 0..NODES {
+            while world.schemas[at] + 1 < world.plains.len() {
+                world.migrate(at);
+            }
+        }
+        let plain = world.plains.last().unwrap();
+        plain.replay(world.txns.values());
         for (node, held) in world.nodes.iter_mut().zip(&world.held) {
             let missing = world.txns.values().filter(|txn| !held.contains(&txn.stamp));
             node.apply(&missing.collect::<Vec<_>>());
             node.prune(u64::MAX);
-            world.plain.assert_equals(node, "the end");
+            plain.assert_equals(node, "the end");
             assert_eq!(node.db.markers(), 0);
         }
     }
     println!("{reached:?}");
-    for path in ["written", "refused", "repeated", "pruned markers", "absorbed", "restarted"] {
+    for path in paths {
         assert!(reached.contains_key(path), "no step was {path}");
     }
+}
+
+#[test]
+fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
+    let paths = ["written", "refused", "repeated", "pruned markers", "absorbed", "restarted"];
+    check_histories(World::step, &paths);
+}
+
+#[test]
+fn merging_whole_files_across_schema_changes_equals_the_same_replay() {
+    let paths = ["absorbed", "absorbed an older schema", "migrated", "pruned markers", "delivered"];
+    check_histories(World::step_apart, &paths);
 }

@@ -1,0 +1,85 @@
+//! What a node must already hold in order to catch up from a peer's changes, and not its whole file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::ids::{Micros, OriginId, SECOND, Stamp};
+
+/// Changes reach back this much further than their asker needs, so that they also serve its
+/// neighbours.
+const SLACK: Micros = 3 * SECOND;
+
+/// A set of transactions: each origin's up to some time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    schema_number: u64,
+    /// All up to this time are in it.
+    floor: Micros,
+    times: BTreeMap<OriginId, Micros>,
+}
+
+impl Base {
+    pub fn holds(&self, stamp: Stamp) -> bool {
+        stamp.time <= self.time(stamp.origin)
+    }
+
+    fn time(&self, origin: OriginId) -> Micros {
+        self.times.get(&origin).map_or(self.floor, |time| self.floor.max(*time))
+    }
+
+    /// Whether changes that leave out `other` would serve a node that holds this.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.schema_number >= other.schema_number
+            && self.floor >= other.floor
+            && other.times.iter().all(|(origin, time)| self.time(*origin) >= *time)
+    }
+}
+
+impl Ledger {
+    /// The time of the last transaction held of each origin, open or closed.
+    fn ends(&self) -> impl Iterator<Item = (OriginId, Micros)> {
+        let closed = self.decreed.closed.iter().map(|(origin, end)| (*origin, end.time));
+        self.origins.iter().map(|(origin, held)| (*origin, held.time)).chain(closed)
+    }
+
+    /// All that this node holds.
+    pub fn base(&self) -> Base {
+        let floor = self.prune_point();
+        let times = self.ends().filter(|(_, time)| *time > floor).collect();
+        Base { schema_number: self.schema_number(), floor, times }
+    }
+
+    /// What this node's changes should leave out for a peer that holds `peer`. Gives `None` if
+    /// changes cannot serve it.
+    pub fn base_for(&self, peer: &Base) -> Option<Base> {
+        // Pulls that began before the ask have taken each of the peer's neighbours a different way
+        // into what they all lack, so that is sent from where the earliest origin stops.
+        let lacks = |(origin, time): &(_, Micros)| peer.time(*origin) < *time;
+        let known = self.ends().filter(|(origin, _)| peer.times.contains_key(origin));
+        let cut = known.filter(lacks).map(|(origin, _)| peer.time(origin)).min().unwrap_or(0);
+        let leave_out = |end @ (origin, time): (_, Micros)| {
+            let held = if lacks(&end) { cut.min(peer.time(origin)) } else { peer.time(origin) };
+            Some((origin, time.min(held.saturating_sub(SLACK)))).filter(|end| end.1 > peer.floor)
+        };
+        let floor = peer.floor.min(self.prune_point());
+        let times = self.ends().filter_map(leave_out).collect();
+        let base = Base { schema_number: self.schema_number(), floor, times };
+        self.has_changes_for(peer, &base).then_some(base)
+    }
+
+    /// Whether this node's changes, less `base`, bring a peer that holds `peer` all that it lacks.
+    /// They carry no schema, and nothing that has been pruned.
+    pub fn has_changes_for(&self, peer: &Base, base: &Base) -> bool {
+        let point = self.prune_point();
+        let began_later = |origin| self.origins.get(&origin).is_some_and(|it| it.started > point);
+        let has_pruned = |(origin, time): (_, Micros)| {
+            began_later(origin) || peer.time(origin) >= time.min(point)
+        };
+        peer.covers(base)
+            && peer.schema_number >= self.schema_number()
+            && self.decreed.forgotten <= peer.floor
+            && self.ends().all(has_pruned)
+    }
+}

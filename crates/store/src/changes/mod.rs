@@ -1,0 +1,103 @@
+//! Merging one file into another, a key at a time and in key order.
+//!
+//! The work has three steps, which may run on three threads and two machines:
+//!
+//! 1. [`write_changes`] turns what one file remembers into a stream.
+//! 2. A [`Judge`] reads the stream beside the other file, and settles each key by the merge rule.
+//! 3. A [`Merge`](crate::Merge) writes the [`Verdicts`] into that file, or a copy of it.
+//!
+//! However many transactions changed a key, it costs one write of its versions and at most one of
+//! its row.
+
+mod judge;
+mod stream;
+
+use std::io::Write;
+
+use foldhash::HashMap;
+use meshrow_core::ids::Stamp;
+use meshrow_core::rows::{Effect, RowVersions, TableId};
+use meshrow_schema::Catalog;
+use rusqlite::Connection;
+
+pub(crate) use self::judge::Verdict;
+pub use self::judge::{Judge, Verdicts};
+use self::stream::PartWriter;
+use crate::layout::Layout;
+use crate::table::Table;
+use crate::versions::{self, Scan};
+use crate::{Error, Result, key};
+
+type Tables = HashMap<TableId, Table>;
+
+/// Writes what stands for the file's unpruned transactions that are `wanted`, less what has since
+/// been overwritten. Hold a read open on `conn`.
+pub fn write_changes(
+    conn: &Connection,
+    wanted: impl FnMut(Stamp) -> bool,
+    out: &mut impl Write,
+) -> Result<()> {
+    let mut part = PartWriter::default();
+    for_each_changed(conn, wanted, |key, effects| {
+        part.add(key, effects);
+        if part.is_full() { part.send(out) } else { Ok(()) }
+    })?;
+    part.finish(out)
+}
+
+/// Gives the same as effects, one at a time.
+pub fn for_each_remembered(
+    conn: &Connection,
+    wanted: impl FnMut(Stamp) -> bool,
+    mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+) -> Result<()> {
+    for_each_changed(conn, wanted, |_, effects| {
+        effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
+    })
+}
+
+/// Gives each key that has `wanted` changes, in order, with effects that stand for those.
+fn for_each_changed(
+    conn: &Connection,
+    mut wanted: impl FnMut(Stamp) -> bool,
+    mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>) -> Result<()>,
+) -> Result<()> {
+    let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
+    while let Some((key, versions)) = scan.next()? {
+        let versions = versions::decode(versions)?;
+        let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
+        let since = versions.life.since;
+        if since != Stamp::default() && wanted(since) || stamps.any(&mut wanted) {
+            let mut effects = effects(&mut tables, conn, key, &versions)?;
+            effects.retain(|(stamp, _)| wanted(*stamp));
+            if !effects.is_empty() {
+                visit(key, effects)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A live row's insert has all of its cells, the key's included.
+fn effects(
+    tables: &mut Tables,
+    conn: &Connection,
+    key: &[u8],
+    versions: &RowVersions,
+) -> Result<Vec<(Stamp, Effect)>> {
+    let damaged = || Error::Damaged("a row does not match its versions".into());
+    let (id, key) = key::decode(key).ok_or_else(damaged)?;
+    let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
+    if versions.is_marker() {
+        return Ok(versions.effects(id, &key, Vec::new()));
+    }
+    let row = table.read(conn, &key)?.ok_or_else(damaged)?;
+    let key = table.layout.key_of(&row);
+    let cells = table.layout.columns.iter().map(|column| column.id).zip(row);
+    Ok(versions.effects(id, &key, cells.collect()))
+}
+
+fn open_tables(conn: &Connection) -> Result<Tables> {
+    let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
+    Ok(Layout::all(&catalog)?.into_iter().map(|layout| (layout.id, Table::new(layout))).collect())
+}

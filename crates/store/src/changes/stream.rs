@@ -1,0 +1,153 @@
+//! The bytes of a stream of changes, laid out in `docs/formats.md`.
+
+use std::io::{Read, Write};
+
+use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, put_varint, take_varint};
+
+use crate::{Error, Result};
+
+/// A part ends with the key that takes it past this.
+const PART_BYTES: usize = 128 << 10;
+
+pub(super) fn malformed() -> Error {
+    Error::Storage("a stream of changes is malformed".into())
+}
+
+/// What a part has said so far, which its next key and stamp refer to.
+#[derive(Default)]
+struct Context {
+    key: Vec<u8>,
+    origins: Vec<OriginId>,
+    time: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PartWriter {
+    context: Context,
+    origins: foldhash::HashMap<OriginId, usize>,
+    /// Keys and stamps. They compress better apart from the values.
+    heads: Vec<u8>,
+    effects: Vec<u8>,
+    writer: EffectWriter,
+}
+
+impl PartWriter {
+    pub fn add(&mut self, key: &[u8], effects: Vec<(Stamp, Effect)>) {
+        let shared = key.iter().zip(&self.context.key).take_while(|(a, b)| a == b).count();
+        for count in [shared, key.len() - shared, effects.len()] {
+            put_varint(&mut self.heads, count as u64);
+        }
+        self.heads.extend_from_slice(&key[shared..]);
+        key.clone_into(&mut self.context.key);
+        for (stamp, mut effect) in effects {
+            self.put_stamp(stamp);
+            effect.key.clear();
+            self.writer.write(effect, &mut self.effects);
+        }
+    }
+
+    fn put_stamp(&mut self, stamp: Stamp) {
+        let known = self.origins.len();
+        let place = *self.origins.entry(stamp.origin).or_insert(known);
+        let earlier = stamp.time < self.context.time;
+        put_varint(&mut self.heads, (place as u64) << 1 | u64::from(earlier));
+        if place == known {
+            self.heads.extend_from_slice(&stamp.origin.0.to_le_bytes());
+        }
+        put_varint(&mut self.heads, stamp.time.abs_diff(self.context.time));
+        self.context.time = stamp.time;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.heads.len() + self.effects.len() >= PART_BYTES
+    }
+
+    pub fn send(&mut self, out: &mut impl Write) -> Result<()> {
+        let Self { heads, effects, .. } = std::mem::take(self);
+        for bytes in [heads, effects] {
+            out.write_all(&u32::try_from(bytes.len()).map_err(|_| malformed())?.to_le_bytes())?;
+            out.write_all(&bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the stream with an empty part, so that one that was cut short is not taken for whole.
+    pub fn finish(mut self, out: &mut impl Write) -> Result<()> {
+        if !self.heads.is_empty() {
+            self.send(out)?;
+        }
+        self.send(out)
+    }
+}
+
+pub(super) struct Part {
+    heads: Vec<u8>,
+    effects: Vec<u8>,
+}
+
+impl Part {
+    /// Gives `None` at the stream's end.
+    pub fn read(input: &mut impl Read) -> Result<Option<Self>> {
+        let mut section = || {
+            let (mut len, mut bytes) = ([0; 4], Vec::with_capacity(PART_BYTES));
+            input.read_exact(&mut len)?;
+            let len = u64::from(u32::from_le_bytes(len));
+            let whole = input.take(len).read_to_end(&mut bytes)? as u64 == len;
+            if whole { Ok(bytes) } else { Err(malformed()) }
+        };
+        let part = Self { heads: section()?, effects: section()? };
+        Ok(Some(part).filter(|part| !part.heads.is_empty()))
+    }
+
+    pub fn reader(&self) -> PartReader<'_> {
+        let effects = EffectReader::new(&self.effects);
+        PartReader { context: Context::default(), heads: &self.heads, effects, left: 0 }
+    }
+}
+
+pub(super) struct PartReader<'a> {
+    context: Context,
+    heads: &'a [u8],
+    effects: EffectReader<'a>,
+    /// How many effects the current key still has.
+    left: u64,
+}
+
+impl PartReader<'_> {
+    /// Moves to the next key, and copies it to `key`. The last one's effects must have been read.
+    pub fn next_key(&mut self, key: &mut Vec<u8>) -> Result<bool> {
+        if self.heads.is_empty() {
+            return Ok(false);
+        }
+        let mut count = || take_varint(&mut self.heads).ok_or_else(malformed);
+        let (shared, fresh, effects) = (count()? as usize, count()? as usize, count()?);
+        let fresh = self.heads.split_off(..fresh).filter(|_| shared <= self.context.key.len());
+        self.context.key.truncate(shared);
+        self.context.key.extend_from_slice(fresh.ok_or_else(malformed)?);
+        key.clone_from(&self.context.key);
+        self.left = effects;
+        Ok(true)
+    }
+
+    /// The key's next effect, which itself has no key. An insert or delete comes first.
+    pub fn next_effect(&mut self) -> Result<Option<(Stamp, &Effect)>> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        let stamp = self.take_stamp().ok_or_else(malformed)?;
+        let effect = self.effects.read().ok().flatten().ok_or_else(malformed)?;
+        Ok(Some((stamp, effect)))
+    }
+
+    fn take_stamp(&mut self) -> Option<Stamp> {
+        let (heads, Context { origins, time, .. }) = (&mut self.heads, &mut self.context);
+        let head = take_varint(heads)?;
+        let place = usize::try_from(head >> 1).ok()?;
+        if place == origins.len() {
+            origins.push(OriginId(u64::from_le_bytes(heads.split_off(..8)?.try_into().ok()?)));
+        }
+        let step = take_varint(heads)?;
+        *time = if head & 1 == 1 { time.checked_sub(step) } else { time.checked_add(step) }?;
+        Some(Stamp { time: *time, origin: *origins.get(place)? })
+    }
+}

@@ -65,6 +65,8 @@ pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) ->
         let data = Arc::new(Dataset::new(data_seed as u64, rows as u64, fleet.hosts()));
         if !only_reads {
             record_run(fleet, &data).await?;
+        }
+        if !only_reads && !options.skip_gap {
             wait_for_rows(fleet, &data, options).await?;
         }
         return Ok(Loaded { data, earlier_runs: runs.len() as u64 / 2, figures: None });

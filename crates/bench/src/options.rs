@@ -108,6 +108,9 @@ pub struct Options {
     /// How many of them the cut-off nodes write [default: a sixtieth or a half]
     #[arg(long, value_name = "ROWS", value_parser = changes, help_heading = "Catch-up")]
     pub away_gap: Option<u64>,
+    /// Use the gap of an earlier `region` or `halves` run, whose nodes are still cut off
+    #[arg(long, requires = "skip_load", help_heading = "Catch-up")]
+    pub skip_gap: bool,
     /// When they come back
     #[arg(long, value_name = "AT", default_value = "10", value_parser = seconds)]
     #[arg(help_heading = "Catch-up")]

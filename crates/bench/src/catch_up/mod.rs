@@ -39,12 +39,18 @@ pub(crate) struct Gap {
     pub took: Duration,
     /// For each side of a cut, its nodes and the services that the other side deployed again.
     unseen: Vec<(Vec<usize>, HashSet<u32>)>,
+    /// An earlier run wrote it, so any service may be among those.
+    unknown: bool,
 }
 
 impl Gap {
     /// Whether `node` may have edited a service that had been replaced behind its back.
     pub fn replaced_unseen(&self, service: u32, node: usize) -> bool {
-        self.unseen.iter().any(|(nodes, rows)| nodes.contains(&node) && rows.contains(&service))
+        self.unknown
+            || self
+                .unseen
+                .iter()
+                .any(|(nodes, rows)| nodes.contains(&node) && rows.contains(&service))
     }
 }
 
@@ -96,6 +102,7 @@ impl Sides {
     ) -> Result<Gap> {
         faults.act(if self.cut_off { Action::Partition } else { Action::Kill }, &self.away).await?;
         let away_rows = match options.scenario {
+            _ if options.skip_gap => return Ok(Gap { unknown: true, ..Gap::default() }),
             Scenario::Empty => {
                 faults.act(Action::Wipe, &self.away).await?;
                 return Ok(Gap::default());
@@ -111,7 +118,8 @@ impl Sides {
         let away = side(&self.away, away_rows, seed ^ 1 << 63);
         let (by_home, by_away) = tokio::try_join!(home.write(!self.cut_off), away.write(false))?;
         let unseen = vec![(self.away.clone(), by_home), (self.home.clone(), by_away)];
-        Ok(Gap { took: started.elapsed(), unseen: if self.cut_off { unseen } else { Vec::new() } })
+        let unseen = if self.cut_off { unseen } else { Vec::new() };
+        Ok(Gap { took: started.elapsed(), unseen, unknown: false })
     }
 
     /// Brings the nodes back at the set time, and follows them until all have caught up.

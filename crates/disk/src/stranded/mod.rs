@@ -6,6 +6,7 @@
 
 pub mod describe;
 
+use std::collections::HashSet;
 use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -65,6 +66,12 @@ fn stamp_of(row: &Row) -> rusqlite::Result<Stamp> {
     Ok(Stamp { time: word(0)?, origin: OriginId(word(1)?) })
 }
 
+/// The oldest transactions, or all of them for a `limit` of -1.
+fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
+    let sql = "SELECT DISTINCT time, origin FROM effects ORDER BY 1, 2 LIMIT ?";
+    conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
+}
+
 type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 
 /// Durably keeps the effects that `find` adds, except those of transactions already kept.
@@ -76,16 +83,19 @@ fn keep(
     let mut conn = open(&dir.path().join(FILE))?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
-    let earlier: i64 = (txn
-        .query_row("SELECT ifnull(max(rowid), 0) FROM effects", [], |r| r.get(0)))
-    .map_err(plain)?;
-    let insert = "INSERT INTO effects SELECT ?1, ?2, ?3, ?4 WHERE NOT EXISTS
-        (SELECT 1 FROM effects WHERE time = ?1 AND origin = ?2 AND rowid <= ?5)";
+    let earlier: HashSet<_> = stamps(&txn, -1).map_err(plain)?.into_iter().collect();
+    // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
+    txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
+    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?)").map_err(plain)?;
     find(&mut |stamp, effect| {
+        if earlier.contains(&stamp) {
+            return Ok(());
+        }
         let ((time, origin), sql) = (columns(stamp), describe::effect(catalog, effect));
-        let values = (time, origin, sql, rows::encode([effect.clone()]), earlier);
-        txn.prepare_cached(insert).and_then(|mut i| i.execute(values)).map(drop).map_err(plain)
+        insert.execute((time, origin, sql, rows::encode([effect.clone()]))).map(drop).map_err(plain)
     })?;
+    drop(insert);
+    txn.execute_batch(SCHEMA).map_err(plain)?;
     txn.commit().map_err(plain)
 }
 
@@ -199,15 +209,10 @@ impl<'a> Stranded<'a> {
         }
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
         let fleet = shared.committed.lock().ledger.clone();
-        let mut arrived = stranded.stamps(-1).map_err(plain)?;
+        let mut arrived = stamps(&stranded.conn, -1).map_err(plain)?;
         arrived.retain(|stamp| is_kept_by(&fleet, *stamp));
         stranded.forget(&arrived).map_err(plain)?;
         Ok(Some(stranded))
-    }
-
-    fn stamps(&self, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
-        let sql = "SELECT DISTINCT time, origin FROM effects ORDER BY 1, 2 LIMIT ?";
-        self.conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
     }
 
     fn forget(&self, stamps: &[Stamp]) -> rusqlite::Result<()> {
@@ -243,12 +248,12 @@ impl<'a> Stranded<'a> {
                 changes: changes.collect::<Result<_, _>>()?,
             })
         };
-        let stamps = self.stamps(LISTED);
+        let stamps = stamps(&self.conn, LISTED);
         stamps.and_then(|stamps| stamps.into_iter().map(describe).collect()).map_err(plain)
     }
 
     pub fn discard(self) -> Result<u64, Error> {
-        let stamps = self.stamps(-1).map_err(plain)?;
+        let stamps = stamps(&self.conn, -1).map_err(plain)?;
         self.forget(&stamps).map_err(plain)?;
         Ok(stamps.len() as u64)
     }
@@ -258,7 +263,7 @@ impl<'a> Stranded<'a> {
     pub fn replay(self) -> Result<u64, ApiError> {
         let mut replayed = 0;
         loop {
-            let stamps = self.stamps(REPLAY_GROUP).map_err(plain)?;
+            let stamps = stamps(&self.conn, REPLAY_GROUP).map_err(plain)?;
             if stamps.is_empty() {
                 return Ok(replayed);
             }

@@ -11,6 +11,8 @@ use crate::wire::{Envelope, Message, Standing, Summary};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
 const DONORS_ASKED: usize = 6;
+/// How many council messages of unknown members are kept. Their senders repeat the others.
+const MAX_EARLY: usize = 16;
 
 /// Why a peer on the other side of a fork is ignored.
 pub const FORKED: &str = "it has passed other decrees than this node, because force was used during a partition; on the side to keep, retire the other side's members";
@@ -87,6 +89,10 @@ impl Engine {
                     self.strict.on_holding(id, holder.card.address, elsewhere, &mut self.out);
                 }
             }
+            Message::Council(message) if self.is_stranger(member) => {
+                self.early.truncate(MAX_EARLY - 1);
+                self.early.push_front((member, message));
+            }
             Message::Council(message) => {
                 if self.has_voice() && member != self.member {
                     self.council.on_message(steady, member, message, &self.durable);
@@ -94,6 +100,21 @@ impl Engine {
             }
             Message::Host(channel, payload) => {
                 self.out.act(Action::Deliver { from, channel, payload })
+            }
+        }
+    }
+
+    fn is_stranger(&self, member: MemberId) -> bool {
+        self.durable.member(member).is_none() && !self.durable.is_retired(member)
+    }
+
+    /// Gives the council what members sent before this node knew where to answer them.
+    pub(super) fn hear_newcomers(&mut self, now: Micros) {
+        for (member, message) in std::mem::take(&mut self.early).into_iter().rev() {
+            if self.is_stranger(member) {
+                self.early.push_front((member, message));
+            } else if member != self.member {
+                self.council.on_message(now, member, message, &self.durable);
             }
         }
     }

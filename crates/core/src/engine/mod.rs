@@ -18,7 +18,7 @@ mod serve;
 mod strict;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 pub use self::frames::{FOREIGN, FORKED};
@@ -68,6 +68,8 @@ pub struct Engine {
     server: Server,
     strict: Strict,
     council: Council,
+    /// Council messages that overtook the news of their sender's joining, newest first.
+    early: VecDeque<(MemberId, council::Message)>,
     upkeep: Upkeep,
     timers: lifecycle::Timers,
     /// Live peers, nearest first.
@@ -99,6 +101,7 @@ impl Engine {
             server: Server::default(),
             strict: Strict::default(),
             council: Council::new(member, vote, rng.u64(..), &ledger),
+            early: VecDeque::new(),
             upkeep: Upkeep::new(member, retire_after, rng.fork()),
             timers: lifecycle::Timers::default(),
             nearest: Vec::new(),
@@ -330,6 +333,7 @@ impl Engine {
             self.strict.tell(now.steady, &self.durable, &mut self.out);
         }
         if self.has_voice() {
+            self.hear_newcomers(now.steady);
             self.council.tick(now.steady, &self.durable);
         }
     }

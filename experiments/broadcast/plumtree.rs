@@ -71,6 +71,10 @@ impl Push {
         None
     }
 
+    pub fn rests_until(&self, _: Micros) -> Option<Micros> {
+        None
+    }
+
     pub fn on_roster(&mut self, members: &Members) {
         let (me, mut old) = (members.directory.me(), std::mem::take(&mut self.links));
         let peers: Vec<_> = members.directory.peers().map(|(addr, _)| addr).collect();

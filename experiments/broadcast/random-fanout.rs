@@ -48,6 +48,10 @@ impl Push {
         None
     }
 
+    pub fn rests_until(&self, _: Micros) -> Option<Micros> {
+        None
+    }
+
     pub fn on_roster(&mut self, _: &Members) {}
 
     pub fn on_unreachable(&mut self, _: Micros, _: SocketAddr, _: &Members) {}

@@ -32,6 +32,8 @@ pub struct Node {
     pub links: Links,
     /// When the engine's next tick is queued for.
     pub tick_at: Micros,
+    /// Frames from other regions that came while the engine rested.
+    pub unread: Vec<Event>,
     pub jobs: Vec<Job>,
     /// What the writer is committing.
     pub batch: Vec<Job>,
@@ -59,12 +61,18 @@ impl Node {
             engine: Engine::new(boot, clocks(now)),
             links: Links::new(id, rng.fork()),
             tick_at: Micros::MAX,
+            unread: Vec::new(),
             jobs: Vec::new(),
             batch: Vec::new(),
             tally: Tally::default(),
             author: Author::new(origin),
             rng,
         }
+    }
+
+    /// A node that wakes for any reason reads all that has come.
+    pub fn read(&mut self, now: Micros) {
+        self.unread.drain(..).for_each(|event| self.engine.handle(clocks(now), event));
     }
 
     /// Starts a commit if there is work and none is running, and returns how long it takes.

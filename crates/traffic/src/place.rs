@@ -77,6 +77,7 @@ impl Place {
 
     fn happen(&mut self, node: &mut Node, happening: Happening, world: &World) {
         let (now, script) = (self.queue.now(), &world.script);
+        let is_tick = node.tick_at == now || node.tick_at == Micros::MAX;
         match happening {
             Happening::Frame { from, lane, frame, wire_bytes } => {
                 let abroad = script.place_of[from] != script.place_of[node.id];
@@ -88,14 +89,22 @@ impl Place {
                 }
                 let through = node.links.receiving.book(now, lane, wire_bytes, abroad);
                 let event = Event::Frame { from: address(from), frame };
+                let far = script.label(from) != script.label(node.id);
                 match lane {
-                    Lane::Live => node.engine.handle(clocks(now), event),
+                    Lane::Live if far && node.engine.rests_until(now).is_some() => {
+                        node.unread.push(event);
+                    }
+                    Lane::Live => {
+                        node.unread.push(event);
+                        node.read(now);
+                    }
                     Lane::Bulk => self.queue.at(through, (node.id, Happening::Engine(event))),
                 }
             }
             Happening::Engine(event) => node.engine.handle(clocks(now), event),
-            Happening::Tick if node.tick_at == now || node.tick_at == Micros::MAX => {
+            Happening::Tick if is_tick => {
                 node.tick_at = Micros::MAX;
+                node.read(now);
                 node.engine.tick(clocks(now));
             }
             Happening::Tick => {}
@@ -105,6 +114,7 @@ impl Place {
                 for index in node.commit(now, world) {
                     self.observe(node, index, world);
                 }
+                node.read(now);
             }
             Happening::Restart => {
                 let fresh = Node::new(node.id, node.engine.ledger().clone(), now, script);
@@ -163,7 +173,8 @@ impl Place {
             self.queue.after(takes, (id, Happening::Committed));
         }
         // A real timer fires on the millisecond.
-        let deadline = node.engine.deadline();
+        let rest = (!node.unread.is_empty()).then(|| node.engine.rests_until(now).unwrap_or(now));
+        let deadline = node.engine.deadline().min(rest.unwrap_or(Micros::MAX));
         let tick_at = if deadline <= now { now + 1 } else { deadline.next_multiple_of(MILLI) };
         if tick_at < node.tick_at {
             node.tick_at = tick_at;

@@ -244,6 +244,12 @@ impl Engine {
         optional.into_iter().flatten().fold(fixed, Micros::min)
     }
 
+    /// Until then, frames from other regions may lie unread, and are cheaper to read together.
+    /// The host must give the engine all that have come before it ticks.
+    pub fn rests_until(&self, now: Micros) -> Option<Micros> {
+        self.overlay.rests_until(now)
+    }
+
     pub fn poll(&mut self) -> Option<Action> {
         self.out.poll()
     }

@@ -169,6 +169,11 @@ impl Overlay {
         self.members.deadline().min(self.push.deadline().unwrap_or(Micros::MAX))
     }
 
+    /// Until when nothing that comes from another region would be passed on.
+    pub fn rests_until(&self, now: Micros) -> Option<Micros> {
+        self.push.rests_until(now)
+    }
+
     pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Message)> {
         self.push.flush(self.now, &self.members);
         self.out

@@ -26,6 +26,10 @@ pub struct Fleet {
     pub local_delay: Micros,
     /// When each write was made.
     pub writes: Vec<Micros>,
+    /// The pairs between which writes were sent.
+    pub carried: BTreeSet<(usize, usize)>,
+    /// When each node last sent to each other.
+    pub used: BTreeMap<(usize, usize), Micros>,
     flying: BTreeMap<(Micros, u64), (usize, usize, Message)>,
     sent: u64,
 }
@@ -54,6 +58,8 @@ impl Fleet {
             cut,
             local_delay: MILLI,
             writes: vec![],
+            carried: BTreeSet::new(),
+            used: BTreeMap::new(),
             flying,
             sent: 0,
         };
@@ -148,6 +154,8 @@ impl Fleet {
                 let local = self.nodes[from].region == self.nodes[to].region;
                 let due = self.now + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
+                self.carried.extend((!message.pieces().is_empty()).then_some((from, to)));
+                self.used.insert((from, to), self.now);
                 self.flying.insert((due, self.sent), (from, to, message));
             }
         }

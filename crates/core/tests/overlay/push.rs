@@ -1,4 +1,5 @@
 use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::overlay::Relay;
 
 use crate::fleet::{Fleet, WAN_DELAY};
 
@@ -71,6 +72,22 @@ fn the_spare_plane_hides_any_one_frozen_relay() {
         let first = fleet.writes.len();
         drive(&mut fleet, SECOND, |_| true);
         assert!(worst_lag(&mut fleet, first, |_| true) <= PROMPT, "rank {rank}, later");
+    }
+}
+
+#[test]
+fn after_an_idle_spell_a_relay_is_replaced_over_links_that_were_kept_in_use() {
+    let mut fleet = Fleet::new(40, 4);
+    fleet.run(100 * SECOND);
+    let (idle, warm) = (fleet.now, std::mem::take(&mut fleet.used));
+    let is_main = |node: &usize| fleet.nodes[*node].overlay.relay() == Some(Relay::Main);
+    let mains: Vec<_> = (0..40).filter(is_main).collect();
+    fleet.nodes[mains[0]].frozen = true;
+    drive(&mut fleet, 2 * SECOND, |_| true);
+    assert_eq!(mains.len(), 4);
+    assert!(!fleet.carried.is_empty());
+    for link in &fleet.carried {
+        assert!(warm.get(link).is_some_and(|used| used + 30 * SECOND > idle), "{link:?} was cold");
     }
 }
 

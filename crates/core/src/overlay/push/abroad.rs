@@ -44,11 +44,13 @@ impl Abroad {
         self.routes.iter_mut().for_each(|route| route.rank(wall));
     }
 
-    /// Opens the connections that a plane's relay needs.
-    pub fn dial(&self, now: Micros, plane: Plane, links: &mut Links<Errand>) {
+    /// Opens the connections that a plane's relay needs. Each region's understudy is among them,
+    /// whose answer opens the way back, so either end can fail over without dialling.
+    pub fn keep_warm(&self, now: Micros, plane: Plane, links: &mut Links<Errand>) {
         for route in &self.routes {
-            let (Way::Open(relay) | Way::Unlikely(relay)) = route.way(plane, links);
-            links.probe(now, far(relay));
+            for peer in route.front(plane, links) {
+                links.keep_warm(now, far(peer));
+            }
         }
     }
 

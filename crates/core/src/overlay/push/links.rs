@@ -5,20 +5,29 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use super::message::{Batch, Duty, Message, Receipt, is_bulk};
+use super::message::{Batch, Duty, Message, Receipt, is_bulk, size};
+use super::timing::WARM_GAP;
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::smooth;
 
-/// Allowed beyond the receipt's delay and the round trips.
-const SLACK: Micros = 300 * MILLI;
+/// Allowed beyond the receipt's delay, the round trip and the link's own unevenness.
+const SLACK: Micros = 100 * MILLI;
+/// Allowed besides, with three more round trips, where TCP has to dial or to widen its window.
+const SLOW_START: Micros = 200 * MILLI;
+/// A longer batch does not fit in TCP's first window.
+const HEAVY_BYTES: usize = 12 << 10;
+/// The most unevenness that a link is excused.
+const MAX_JITTER: Micros = 300 * MILLI;
 /// The round trip assumed until one is measured, unless the peer is known to be near.
 const FAR: Micros = 300 * MILLI;
 /// After this long without a receipt the connection may have to be dialled again.
-const COLD: Micros = 10 * SECOND;
+const COLD: Micros = 100 * SECOND;
+/// A link that has carried nothing for this long gets a probe if it is to be kept warm.
+const QUIET: Micros = 5 * SECOND;
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
 /// A tick this late means that this node stood still, and has unread receipts.
-const STALL: Micros = 50 * MILLI;
+const STALL: Micros = 60 * MILLI;
 
 /// Where a message goes, and whether that is in the sender's own labelled region.
 #[derive(Clone, Copy)]
@@ -38,8 +47,14 @@ struct Link<T> {
     numbered: u32,
     unconfirmed: VecDeque<Sent<T>>,
     confirmed: Option<Micros>,
+    /// When the peer last asked for a receipt at once.
+    probed: Option<Micros>,
     doubted: bool,
     round_trip: Option<Micros>,
+    /// The most that a receipt has lately taken beyond `round_trip`.
+    jitter: Micros,
+    /// Until then a heavy batch may hold up what follows it.
+    laden_until: Micros,
     /// The latest number received and not yet confirmed, when it came, and when it must be.
     owed: Option<(u32, Micros, Micros)>,
     /// This link's entry in the timers.
@@ -52,8 +67,11 @@ impl<T> Default for Link<T> {
             numbered: 0,
             unconfirmed: VecDeque::new(),
             confirmed: None,
+            probed: None,
             doubted: false,
             round_trip: None,
+            jitter: 0,
+            laden_until: 0,
             owed: None,
             wake: Micros::MAX,
         }
@@ -66,8 +84,24 @@ impl<T> Link<T> {
         Some(Receipt { number, kept: ((now - came) / MILLI).try_into().unwrap_or(u16::MAX) })
     }
 
-    fn is_warm(&self, now: Micros) -> bool {
-        self.confirmed.is_some_and(|confirmed| now < confirmed + COLD)
+    fn confirmed_within(&self, span: Micros, now: Micros) -> bool {
+        self.confirmed.is_some_and(|confirmed| now < confirmed + span)
+    }
+
+    /// When the receipt of a message that is sent now is late, if the receiver does not keep it.
+    fn expect(&mut self, now: Micros, near: bool, bytes: usize) -> Micros {
+        let round_trip = self.round_trip.unwrap_or(if near { 0 } else { FAR });
+        let prompt = now + round_trip + 2 * self.jitter + SLACK;
+        if bytes > HEAVY_BYTES || !self.confirmed_within(COLD, now) {
+            self.laden_until = prompt + 3 * round_trip + SLOW_START;
+        }
+        prompt.max(self.laden_until)
+    }
+
+    fn time(&mut self, sample: Micros) {
+        let round_trip = smooth(self.round_trip, sample);
+        self.jitter = (self.jitter - self.jitter / 16).max(sample - round_trip).min(MAX_JITTER);
+        self.round_trip = Some(round_trip);
     }
 
     fn doubt(&mut self) -> impl Iterator<Item = T> {
@@ -107,9 +141,7 @@ impl<T> Links<T> {
         let link = self.links.entry(to.addr).or_default();
         link.numbered = link.numbered.wrapping_add(1);
         let number = link.numbered;
-        let round_trip = link.round_trip.unwrap_or(if to.near { 0 } else { FAR });
-        let trips = if link.is_warm(now) { 2 } else { 4 };
-        let due = now + duty.receipt_delay() + trips * round_trip + SLACK;
+        let due = link.expect(now, to.near, size(&batch)) + duty.receipt_delay();
         let receipt = link.take_receipt(now);
         self.out.push((to.addr, Message::Live { number, receipt, duty, batch }));
         link.unconfirmed.push_back(Sent { number, at: now, due, fallback });
@@ -120,12 +152,25 @@ impl<T> Links<T> {
         self.send(now, to, Duty::Probe, Batch::default(), None);
     }
 
+    /// Probes a link that is not in use, so that it is open and timed when it is needed.
+    pub fn keep_warm(&mut self, now: Micros, to: Target) {
+        let is_warm = |link: &Link<T>| {
+            // A probe and its receipt use both directions, so two peers can take turns.
+            let their_turn = link.probed.is_some_and(|probed| now < probed + WARM_GAP);
+            link.confirmed_within(if their_turn { 3 * WARM_GAP } else { QUIET }, now)
+        };
+        if !self.links.get(&to.addr).is_some_and(is_warm) {
+            self.probe(now, to);
+        }
+    }
+
     /// Promises a receipt within `delay`.
     pub fn owe(&mut self, now: Micros, to: SocketAddr, number: u32, delay: Micros) {
         let link = self.links.entry(to).or_default();
         let due = link.owed.map_or(Micros::MAX, |owed| owed.2).min(now + delay);
         link.owed = Some((number, now, due));
         if delay == 0 {
+            link.probed = Some(now);
             self.out.extend(link.take_receipt(now).map(|receipt| (to, Message::Receipt(receipt))));
         } else {
             Self::wake_by(&mut self.timers, to, link, due);
@@ -138,11 +183,12 @@ impl<T> Links<T> {
         link.confirmed = Some(now);
         if let Some(place) = link.unconfirmed.iter().position(|s| s.number == receipt.number) {
             let sent = link.unconfirmed[place].at + Micros::from(receipt.kept) * MILLI;
-            link.round_trip = Some(smooth(link.round_trip, now.saturating_sub(sent)));
+            link.time(now.saturating_sub(sent));
             link.unconfirmed.drain(..=place);
         } else if doubted {
             // It came too late to be timed. A peer that is always this slow must get longer.
             link.round_trip = link.round_trip.map(|old| SECOND.min(2 * old + GRID)).or(Some(FAR));
+            link.jitter = MAX_JITTER.min(2 * link.jitter + SLACK);
         }
     }
 

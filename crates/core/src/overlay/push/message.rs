@@ -59,9 +59,11 @@ impl Duty {
         match self {
             Self::Probe => 0,
             Self::Down(rest) if rest.is_empty() => 500 * MILLI,
-            Self::Enter(Plane::Main) => 500 * MILLI,
+            Self::Enter(Plane::Main) => 250 * MILLI,
+            Self::Spread(Plane::Spare) => 300 * MILLI,
             Self::Enter(Plane::Spare) => 1000 * MILLI,
-            Self::Spread(_) | Self::Share | Self::Detour(_) | Self::Down(_) => 100 * MILLI,
+            Self::Spread(Plane::Main) | Self::Down(_) => 60 * MILLI,
+            Self::Share | Self::Detour(_) => 100 * MILLI,
         }
     }
 }

@@ -6,10 +6,12 @@
 //! confirmed, and what goes unconfirmed is sent again by another way.
 
 mod abroad;
+mod duties;
 mod links;
 mod message;
 mod queues;
 mod routes;
+mod timing;
 mod tree;
 
 use std::net::SocketAddr;
@@ -18,25 +20,17 @@ use std::sync::Arc;
 use self::abroad::Abroad;
 use self::links::{Links, Target};
 pub use self::message::Message;
-use self::message::{Batch, Duty, Plane, is_large};
-use self::queues::{Arrival, Batcher, Served};
+use self::message::{Batch, Plane, is_large};
+use self::queues::{Arrival, Batcher, Pace, Served};
 use self::routes::{Retries, Route};
+use self::timing::{ABROAD_PACE, CLOSE_KNIT, HOME_PACE, WARM_GAP, WIDE, WIDE_HOME_PACE};
 use super::Relay;
 use super::directory::Directory;
 use super::members::Members;
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::Micros;
 use crate::txn::Piece;
 
 const PLANES: &[Plane] = &[Plane::Main, Plane::Spare];
-/// The least time between a relay's batches to other regions, on each plane.
-const ABROAD_PACE: [Micros; 2] = [10 * MILLI, 100 * MILLI];
-/// The least time between a relay's batches to its region. Each costs every node a wake-up, a
-/// commit and a sync.
-const HOME_PACE: Micros = 20 * MILLI;
-/// How long a spare copy waits for the main one, besides the region's own round trips.
-const SPARE_WAIT: Micros = 60 * MILLI;
-/// An older batch is left to repair, which sends only what is missing.
-const WORTH_RESENDING: Micros = 3 * SECOND;
 
 /// Where a batch has to get.
 #[derive(Clone)]
@@ -63,6 +57,10 @@ impl Errand {
     }
 }
 
+fn local(directory: &Directory, addr: SocketAddr) -> Target {
+    Target { addr, near: !directory.region().is_empty() }
+}
+
 pub struct Push {
     links: Links<Errand>,
     /// Built on first use after the roster changes. Most nodes never need the second.
@@ -77,6 +75,12 @@ pub struct Push {
     arrivals: Vec<Arrival>,
     served: Served,
     retries: Retries,
+    wide: bool,
+    warm_at: Micros,
+    /// Until then this node counts as a main relay, having done one's work.
+    main_until: Micros,
+    /// The relay's next batch is expected by then.
+    served_until: Micros,
     wall: Micros,
 }
 
@@ -86,19 +90,25 @@ impl Push {
             links: Links::new(),
             home: None,
             abroad: None,
-            own: Batcher::new(0),
+            own: Batcher::new(Pace::even(0)),
             to_abroad: ABROAD_PACE.map(Batcher::new),
             to_home: Batcher::new(HOME_PACE),
             with_home: Vec::new(),
             arrivals: Vec::new(),
             served: Served::default(),
             retries: Retries::default(),
+            wide: false,
+            warm_at: 0,
+            main_until: 0,
+            served_until: 0,
             wall: members.clocks.wall(0),
         }
     }
 
     pub fn on_roster(&mut self, members: &Members) {
         (self.home, self.abroad) = (None, None);
+        self.wide = members.directory.regions().len() >= WIDE;
+        self.to_home.pace = if self.wide { WIDE_HOME_PACE } else { HOME_PACE };
         self.links.retain(|addr| members.directory.is_member(addr));
     }
 
@@ -146,27 +156,62 @@ impl Push {
     pub fn deadline(&self) -> Option<Micros> {
         let [main, spare] = &self.to_abroad;
         let batchers = [&self.own, main, spare, &self.to_home].map(Batcher::deadline);
-        batchers.into_iter().chain([self.links.deadline(), self.served.deadline()]).flatten().min()
+        // Receipts can wait for the next batch, which wakes the node anyway.
+        let next_batch = self.served_until.max(self.to_home.deadline().unwrap_or(0));
+        let links = self.links.deadline().map(|due| due.max(next_batch));
+        batchers.into_iter().chain([links, self.served.deadline()]).flatten().min()
     }
 
-    /// Doubts those who are late, and sends what is due.
+    /// A relay has no use for news before its next batch can go. Other nodes get only spare copies
+    /// from abroad, and look at those when the relay's batches wake them.
+    pub fn rests_until(&self, now: Micros) -> Option<Micros> {
+        let until = match now < self.main_until {
+            true => self.to_home.next_chance(now),
+            false => self.served_until,
+        };
+        (now < until && self.wide).then_some(until)
+    }
+
+    /// Does all that is due.
     pub fn tick(&mut self, now: Micros, members: &Members) {
-        let lost = self.links.tick(now);
-        self.resend(now, lost, &members.directory);
         self.flush(now, members);
+        self.serve_home(now, &members.directory);
         for &plane in PLANES {
             let directory = &members.directory;
             if self.home(directory).0.take_successor(plane) == Some(directory.me()) {
                 let (abroad, links) = self.abroad(directory);
-                abroad.dial(now, plane, links);
+                abroad.keep_warm(now, plane, links);
+            }
+        }
+        if now >= self.warm_at && members.directory.is_listed() {
+            self.warm_at = now + WARM_GAP;
+            self.keep_warm(now, members);
+        }
+    }
+
+    /// Opens the links that this node would need for its next write, or if another node failed.
+    fn keep_warm(&mut self, now: Micros, members: &Members) {
+        let directory = &members.directory;
+        if directory.regions()[directory.region()].len() <= CLOSE_KNIT {
+            for addr in self.locals(directory) {
+                self.links.keep_warm(now, local(directory, addr));
+            }
+        }
+        for &plane in PLANES {
+            let (home, links) = self.home(directory);
+            if home.front(plane, links).contains(&directory.me()) {
+                let (abroad, links) = self.abroad(directory);
+                abroad.keep_warm(now, plane, links);
             }
         }
     }
 
-    /// Sends the batches that are due.
+    /// Doubts those who are late, and sends what is due, other than the region's batch.
     pub fn flush(&mut self, now: Micros, members: &Members) {
         let directory = &members.directory;
         self.wall = members.clocks.wall(now);
+        let lost = self.links.tick(now);
+        self.resend(now, lost, directory);
         let errand = |goal, batch| Errand { goal, batch, since: now };
         for batch in self.own.take(now) {
             for &plane in PLANES.iter().take(if is_large(&batch) { 1 } else { 2 }) {
@@ -180,12 +225,16 @@ impl Push {
             }
         }
         while let Some((from, piece)) = self.served.next_overdue(now) {
-            self.serve(now, from, &piece);
+            self.serve(now, now, from, &piece);
         }
+    }
+
+    /// Only a tick does this, so that the batch has all the frames that were read with its first.
+    fn serve_home(&mut self, now: Micros, directory: &Directory) {
         for batch in self.to_home.take(now) {
             self.arrivals.append(&mut self.with_home);
             let nodes = self.locals(directory);
-            self.run(now, errand(Goal::Nodes(nodes), batch), directory);
+            self.run(now, Errand { goal: Goal::Nodes(nodes), batch, since: now }, directory);
         }
     }
 
@@ -204,122 +253,6 @@ impl Push {
 
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
         self.arrivals.drain(..)
-    }
-
-    fn carry_out(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        duty: Duty,
-        batch: Batch,
-        directory: &Directory,
-    ) {
-        let errand = Errand { goal: Goal::Abroad, batch: batch.clone(), since: now };
-        match duty {
-            Duty::Spread(plane) => {
-                batch.iter().for_each(|piece| self.to_abroad[plane as usize].push(piece.clone()));
-                self.enter(now, from, plane, &batch, directory);
-            }
-            Duty::Share => {
-                let (source, (abroad, links)) = (directory.region_of(from), self.abroad(directory));
-                abroad.enter(now, Plane::Main, &errand, |r| Some(&r.region) != source, links);
-                self.enter(now, from, Plane::Main, &batch, directory);
-            }
-            Duty::Enter(plane) => self.enter(now, from, plane, &batch, directory),
-            Duty::Detour(regions) => {
-                let (abroad, links) = self.abroad(directory);
-                let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
-                let cut = abroad.enter_directly(now, Plane::Main, &errand, asked, links);
-                if !cut.is_empty() {
-                    let cut = cut.iter().map(|name| name.to_string()).collect();
-                    links.out.push((from, Message::NoWay(cut)));
-                }
-            }
-            Duty::Down(mut nodes) => {
-                batch.iter().for_each(|piece| _ = self.served.insert(now, piece));
-                self.arrivals.extend(batch.iter().map(|piece| (from, piece.clone())));
-                nodes.retain(|addr| *addr != directory.me());
-                self.run(now, errand.towards(Goal::Nodes(nodes)), directory);
-            }
-            Duty::Probe => {}
-        }
-    }
-
-    fn enter(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        plane: Plane,
-        batch: &[Piece],
-        directory: &Directory,
-    ) {
-        self.served.enter(now);
-        match plane {
-            Plane::Main => batch.iter().for_each(|piece| self.serve(now, from, piece)),
-            Plane::Spare => {
-                let (home, links) = self.home(directory);
-                let round_trip = match home.proven(links) {
-                    Some((_, round_trip)) => round_trip,
-                    None if directory.region().is_empty() => 150 * MILLI,
-                    None => 0,
-                };
-                let until = now + SPARE_WAIT + 2 * round_trip;
-                batch.iter().for_each(|piece| self.served.keep_spare(until, from, piece));
-            }
-        }
-    }
-
-    /// Queues a piece for this region, unless the region has had it.
-    fn serve(&mut self, now: Micros, from: SocketAddr, piece: &Piece) {
-        if self.served.insert(now, piece) {
-            self.to_home.push(piece.clone());
-            self.with_home.push((from, piece.clone()));
-        }
-    }
-
-    fn resend(&mut self, now: Micros, lost: Vec<Errand>, directory: &Directory) {
-        for errand in lost.into_iter().filter(|errand| now < errand.since + WORTH_RESENDING) {
-            self.run(now, errand, directory);
-        }
-    }
-
-    /// Takes an errand one hop, by the best way there is now.
-    fn run(&mut self, now: Micros, errand: Errand, directory: &Directory) {
-        let local = |addr| Target { addr, near: !directory.region().is_empty() };
-        match errand.goal.clone() {
-            Goal::Relay(plane) => {
-                let (home, links) = self.home(directory);
-                if let Some(doubted) = home.retry(now, plane, links) {
-                    links.probe(now, local(doubted));
-                }
-                let (duty, batch, me) = (Duty::Spread(plane), errand.batch.clone(), directory.me());
-                match home.relay(plane, links).0.filter(|relay| *relay != me) {
-                    Some(relay) => links.send(now, local(relay), duty, batch, Some(errand)),
-                    None => self.carry_out(now, me, duty, batch, directory),
-                }
-            }
-            Goal::Abroad => {
-                let (abroad, links) = self.abroad(directory);
-                abroad.spread(now, Plane::Main, errand, links);
-            }
-            Goal::Region(region, plane) => {
-                let (abroad, links) = self.abroad(directory);
-                abroad.enter(now, plane, &errand, |route| route.region == region, links);
-            }
-            Goal::Nodes(nodes) => {
-                let (doubted, trusted): (Vec<_>, Vec<_>) =
-                    nodes.into_iter().partition(|addr| self.links.is_doubted(*addr));
-                if let Some(addr) = self.retries.pick(now, &doubted) {
-                    self.links.probe(now, local(addr));
-                }
-                for branch in tree::branches(&trusted, &doubted) {
-                    let (head, duty) = (local(branch[0]), Duty::Down(branch[1..].to_vec()));
-                    let fallback =
-                        (!trusted.is_empty()).then(|| errand.towards(Goal::Nodes(branch)));
-                    self.links.send(now, head, duty, errand.batch.clone(), fallback);
-                }
-            }
-        }
     }
 
     /// The other members of this region, the relays first: those are nearest the root.

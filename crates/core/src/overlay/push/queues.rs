@@ -12,24 +12,59 @@ use crate::txn::{PIECE_BYTES, Piece};
 /// A piece, and the peer that brought it.
 pub type Arrival = (SocketAddr, Piece);
 
-/// Gathers pieces into batches, at most one for each `pace`. After a lull the first goes at once.
+/// How often batches go.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// The usual time between two.
+    pub gap: Micros,
+    /// The time between two when a piece cannot wait for that.
+    pub hurried_gap: Micros,
+    /// How much of a lull may be made up for, by batches that follow each other sooner.
+    pub credit: Micros,
+}
+
+impl Pace {
+    pub const fn even(gap: Micros) -> Self {
+        Self { gap, hurried_gap: gap, credit: 0 }
+    }
+}
+
+/// Gathers pieces into batches. After a lull the first goes at once.
 pub struct Batcher {
-    pace: Micros,
+    pub pace: Pace,
     next: Micros,
+    /// When the most pressing piece should go.
+    wanted: Micros,
     pieces: Vec<Piece>,
 }
 
 impl Batcher {
-    pub fn new(pace: Micros) -> Self {
-        Self { pace, next: 0, pieces: Vec::new() }
+    pub fn new(pace: Pace) -> Self {
+        Self { pace, next: 0, wanted: Micros::MAX, pieces: Vec::new() }
     }
 
     pub fn push(&mut self, piece: Piece) {
         self.pieces.push(piece);
     }
 
+    /// Brings the next batch forward to `wanted`, as far as the pace allows.
+    pub fn hurry(&mut self, wanted: Micros) {
+        self.wanted = self.wanted.min(wanted);
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
-        (!self.pieces.is_empty()).then_some(self.next)
+        (!self.pieces.is_empty()).then(|| self.wanted.clamp(self.earliest(), self.next))
+    }
+
+    /// When to look for pieces next, so that one that cannot wait still goes at the hurried pace.
+    pub fn next_chance(&self, now: Micros) -> Micros {
+        let Some(past) = now.checked_sub(self.earliest()) else { return self.earliest() };
+        let beat = self.earliest() + (past + 1).next_multiple_of(self.pace.hurried_gap);
+        self.deadline().map_or(now, |deadline| deadline.min(beat))
+    }
+
+    fn earliest(&self) -> Micros {
+        self.next.saturating_sub(self.pace.gap - self.pace.hurried_gap)
     }
 
     /// What is due, cut so that no batch is much longer than a piece of a large transaction.
@@ -37,7 +72,8 @@ impl Batcher {
         if self.deadline().is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.next = now + self.pace;
+        self.next = self.next.clamp(now.saturating_sub(self.pace.credit), now) + self.pace.gap;
+        self.wanted = Micros::MAX;
         let (mut batches, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
         for piece in self.pieces.drain(..) {
             if piece.count() > 1 {

@@ -134,6 +134,15 @@ impl Route {
         (rank.get(passed).copied(), &rank[..passed])
     }
 
+    /// The relay, the first candidate even if it is doubted and, on the main plane, the understudy:
+    /// the one that would take over.
+    pub fn front<T>(&self, plane: Plane, links: &Links<T>) -> Vec<SocketAddr> {
+        let rank = &self.ranks[plane as usize];
+        let trusted = rank[1..].iter().filter(|addr| !links.is_doubted(**addr));
+        let more = usize::from(plane == Plane::Main) + usize::from(links.is_doubted(rank[0]));
+        rank[..1].iter().chain(trusted.take(more)).copied().collect()
+    }
+
     pub fn way<T>(&self, plane: Plane, links: &Links<T>) -> Way {
         match self.relay(plane, links) {
             (Some(relay), passed) if passed.len() < SUSPICIOUS => Way::Open(relay),

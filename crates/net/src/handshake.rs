@@ -25,6 +25,13 @@ pub(crate) struct Identity {
     pub region: String,
 }
 
+impl Identity {
+    /// Whether a connection between the two is one that [`crate::far`] reads.
+    pub fn is_far(&self, other: &Identity, lane: Lane) -> bool {
+        lane == Lane::Live && self.region != other.region
+    }
+}
+
 /// The dialler's first record. A recording of the first handshake message can be replayed and this cannot, so
 /// the listener trusts nothing until it arrives.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,14 +1,13 @@
 //! Accepts connections and reads their frames.
 
 use std::{
-    cell::RefCell,
     collections::{HashMap, VecDeque},
     future::poll_fn,
     io,
     net::SocketAddr,
     pin::{Pin, pin},
     sync::{Arc, Mutex},
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -25,19 +24,13 @@ use crate::{
     Shared,
     handshake::{self, Hello},
     lock,
-    record::{Decoder, MAX_RECORD},
+    record::Decoder,
 };
 
 /// Handshakes in progress. Past this the oldest is dropped, so that silent sockets cannot lock peers out.
 const MAX_HANDSHAKES: usize = 1024;
 /// The pause after `accept` fails, as it does when file descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const READ_SIZE: usize = 2 * MAX_RECORD;
-
-thread_local! {
-    /// Connections borrow this while they decode, so an idle one holds no buffer.
-    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_SIZE + MAX_RECORD]);
-}
 
 /// Dropping this ends the work of whoever holds the receiver.
 type Lease = oneshot::Sender<()>;
@@ -140,6 +133,10 @@ async fn read_frames(
     hello: &Hello,
 ) -> io::Result<()> {
     let patience = 2 * shared.timeouts.idle;
+    let path = shared.links.as_ref().map(|links| links.path_to(hello.identity.clone()));
+    if shared.identity.is_far(&hello.identity, hello.lane) {
+        return shared.far.keep(stream.into_std()?, decoder, hello, path, patience).await;
+    }
     let mut silence = pin!(sleep(patience));
     loop {
         let mut frames = Vec::new();
@@ -153,8 +150,8 @@ async fn read_frames(
         }
         shared.tally.bytes_in.add(length);
         shared.tally.frames_in.add(frames.len());
-        if let Some(links) = &shared.links {
-            links.pace_incoming(&hello.identity, hello.lane, length).await;
+        if let Some(path) = &path {
+            path.pace_incoming(hello.lane, length).await;
         }
         for frame in frames {
             shared.inbox.deliver(hello.advertised, hello.lane, frame).await;
@@ -172,13 +169,15 @@ fn poll_frames(
     decoder: &mut Decoder,
     frames: &mut Vec<Bytes>,
 ) -> Poll<io::Result<usize>> {
-    SCRATCH.with_borrow_mut(|scratch| {
-        let (input, plain) = scratch.split_at_mut(READ_SIZE);
-        let mut input = ReadBuf::new(input);
-        ready!(Pin::new(stream).poll_read(cx, &mut input))?;
-        decoder
-            .feed(input.filled(), plain, frames)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        Poll::Ready(Ok(input.filled().len()))
-    })
+    let read = decoder.read(frames, |buffer| {
+        let mut input = ReadBuf::new(buffer);
+        match Pin::new(stream).poll_read(cx, &mut input) {
+            Poll::Ready(outcome) => outcome.map(|()| input.filled().len()),
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    });
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+        read => Poll::Ready(read),
+    }
 }

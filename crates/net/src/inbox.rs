@@ -5,10 +5,10 @@ use std::{future::poll_fn, net::SocketAddr, sync::Arc, task::Poll};
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::{Lane, MAX_FRAME, outbox::FRAME_OVERHEAD};
+use crate::{Lane, MAX_FRAME, far, outbox::FRAME_OVERHEAD};
 
 /// Bytes of one lane that may wait for the caller.
-const LANE_LIMIT: usize = 2 * MAX_FRAME;
+pub(crate) const LANE_LIMIT: usize = 2 * MAX_FRAME;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
@@ -22,6 +22,7 @@ pub enum Event {
 pub struct Events {
     queues: [mpsc::UnboundedReceiver<Event>; 2],
     room: Arc<[Semaphore; 2]>,
+    far: far::Reader,
 }
 
 pub(crate) struct Inbox {
@@ -29,12 +30,12 @@ pub(crate) struct Inbox {
     room: Arc<[Semaphore; 2]>,
 }
 
-pub(crate) fn channel() -> (Inbox, Events) {
+pub(crate) fn channel(far: far::Reader) -> (Inbox, Events) {
     let (live, bulk) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let room = Arc::new([Semaphore::new(LANE_LIMIT), Semaphore::new(LANE_LIMIT)]);
     (
         Inbox { queues: [live.0, bulk.0], room: room.clone() },
-        Events { queues: [live.1, bulk.1], room },
+        Events { queues: [live.1, bulk.1], room, far },
     )
 }
 
@@ -57,25 +58,49 @@ impl Inbox {
 impl Events {
     /// The next event, or `None` once the transport is dropped. Safe to cancel.
     pub async fn recv(&mut self) -> Option<Event> {
-        let [live, bulk] = &mut self.queues;
-        let event = poll_fn(|cx| match live.poll_recv(cx) {
-            Poll::Ready(Some(event)) => Poll::Ready(Some(event)),
-            _ => bulk.poll_recv(cx),
-        });
-        event.await.inspect(|event| self.release(event))
+        self.recv_from(&[Lane::Live, Lane::Bulk]).await
     }
 
     /// Like [`recv`](Self::recv), but leaves bulk frames waiting, which in turn slows their senders.
     pub async fn recv_live(&mut self) -> Option<Event> {
-        self.queues[Lane::Live as usize].recv().await.inspect(|event| self.release(event))
+        self.recv_from(&[Lane::Live]).await
+    }
+
+    /// Like [`recv`](Self::recv), but live frames from other regions do not wake the thread. They
+    /// wait for [`try_recv`](Self::try_recv), which takes many for the price of one.
+    pub async fn recv_near(&mut self) -> Option<Event> {
+        let event = next_queued(&mut self.queues, &[Lane::Live, Lane::Bulk]).await;
+        event.inspect(|event| self.release(event))
     }
 
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
-        self.queues
-            .iter_mut()
-            .find_map(|queue| queue.try_recv().ok())
-            .inspect(|event| self.release(event))
+        self.try_live().or_else(|| self.try_queued(Lane::Bulk))
+    }
+
+    async fn recv_from(&mut self, lanes: &[Lane]) -> Option<Event> {
+        loop {
+            tokio::task::coop::consume_budget().await;
+            if let Some(event) = self.try_live() {
+                return Some(event);
+            }
+            tokio::select! {
+                biased;
+                event = next_queued(&mut self.queues, lanes) => {
+                    return event.inspect(|event| self.release(event));
+                }
+                // It fails only when the runtime shuts down.
+                waited = self.far.wait() => waited.ok()?,
+            }
+        }
+    }
+
+    fn try_live(&mut self) -> Option<Event> {
+        self.try_queued(Lane::Live).or_else(|| self.far.next())
+    }
+
+    fn try_queued(&mut self, lane: Lane) -> Option<Event> {
+        self.queues[lane as usize].try_recv().ok().inspect(|event| self.release(event))
     }
 
     fn release(&self, event: &Event) {
@@ -83,4 +108,21 @@ impl Events {
             self.room[*lane as usize].add_permits(bytes.len() + FRAME_OVERHEAD);
         }
     }
+}
+
+async fn next_queued(
+    queues: &mut [mpsc::UnboundedReceiver<Event>; 2],
+    lanes: &[Lane],
+) -> Option<Event> {
+    poll_fn(|cx| {
+        let mut last = Poll::Pending;
+        for lane in lanes {
+            last = queues[*lane as usize].poll_recv(cx);
+            if matches!(last, Poll::Ready(Some(_))) {
+                break;
+            }
+        }
+        last
+    })
+    .await
 }

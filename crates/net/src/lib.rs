@@ -6,6 +6,7 @@
 //! [`Event::Unreachable`]. Repairing the loss is the protocol's job.
 
 mod counters;
+mod far;
 mod handshake;
 mod inbound;
 mod inbox;
@@ -104,7 +105,8 @@ struct Shared {
     timeouts: Timeouts,
     outbox: Outbox,
     inbox: Inbox,
-    tally: Tally,
+    far: Arc<far::Sockets>,
+    tally: Arc<Tally>,
     log_limit: LogLimit,
     stream_ids: RandomState,
     refusal: Mutex<Option<(SocketAddr, String)>>,
@@ -153,9 +155,11 @@ impl Transport {
             return Err(BindError::LongLabel);
         }
         raise_open_file_limit();
-        let (listener, bound) =
-            listen_on(listen).map_err(|cause| BindError::Listen { addr: listen, cause })?;
-        let (inbox, events) = inbox::channel();
+        let fail = |cause| BindError::Listen { addr: listen, cause };
+        let (listener, bound) = listen_on(listen).map_err(fail)?;
+        let tally = Arc::<Tally>::default();
+        let (far, reader) = far::open(tally.clone()).map_err(fail)?;
+        let (inbox, events) = inbox::channel(reader);
         let shared = Arc::new(Shared {
             identity: Identity { name, region },
             bound,
@@ -165,7 +169,8 @@ impl Transport {
             timeouts,
             outbox: Outbox::default(),
             inbox,
-            tally: Tally::default(),
+            far,
+            tally,
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
             refusal: Mutex::default(),

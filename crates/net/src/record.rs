@@ -2,6 +2,8 @@
 //!
 //! A frame's bytes may span records; its length never does.
 
+use std::{cell::RefCell, io};
+
 use bytes::Bytes;
 use snow::TransportState;
 
@@ -9,10 +11,17 @@ use crate::MAX_FRAME;
 
 const TAG: usize = 16;
 /// The largest Noise message.
-pub(crate) const MAX_RECORD: usize = u16::MAX as usize;
+const MAX_RECORD: usize = u16::MAX as usize;
 pub(crate) const MAX_PLAIN: usize = MAX_RECORD - TAG;
 /// Enough seven-bit groups for [`MAX_FRAME`].
 pub(crate) const MAX_LENGTH_BYTES: usize = 4;
+/// The most that is read from a socket at once.
+pub(crate) const READ_SIZE: usize = 2 * MAX_RECORD;
+
+thread_local! {
+    /// Connections borrow this while they decode, so an idle one holds no buffer.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_SIZE + MAX_RECORD]);
+}
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Malformed {
@@ -64,8 +73,23 @@ impl Decoder {
         Decoder { cipher, partial_record: Vec::new(), frames: FrameReader::default() }
     }
 
-    /// Appends to `out` the frames that `input` completes. `scratch` must hold [`MAX_RECORD`] bytes.
-    pub fn feed(
+    /// Lets `read` fill a buffer, and appends to `out` the frames that this completes.
+    pub fn read(
+        &mut self,
+        out: &mut Vec<Bytes>,
+        read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        SCRATCH.with_borrow_mut(|scratch| {
+            let (input, plain) = scratch.split_at_mut(READ_SIZE);
+            let length = read(input)?;
+            self.feed(&input[..length], plain, out)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            Ok(length)
+        })
+    }
+
+    /// `scratch` must hold [`MAX_RECORD`] bytes.
+    fn feed(
         &mut self,
         input: &[u8],
         scratch: &mut [u8],

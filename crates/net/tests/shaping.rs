@@ -70,6 +70,18 @@ async fn frames_take_the_regions_delay_and_connecting_takes_two_round_trips() {
 }
 
 #[tokio::test]
+async fn a_frame_that_is_read_late_is_not_delayed_again() {
+    let network = Network::new("").await;
+    let (a, mut b) = network.pair().await;
+    network.set("delay_scale = 20").await;
+    let writes = a.transport.counters().writes;
+    a.send(&b, Lane::Live, numbered(1, 8));
+    eventually(|| a.transport.counters().writes > writes).await;
+    sleep(40 * meshrow_geo::delay("iad", "fra").unwrap()).await;
+    assert!(b.events.try_recv().is_some());
+}
+
+#[tokio::test]
 async fn jitter_and_loss_keep_every_frame_in_order() {
     let network = Network::new("delay_scale = 0.1\njitter_ms = 20\nloss_percent = 10").await;
     let (a, mut b) = network.pair().await;

@@ -224,9 +224,35 @@ async fn a_busy_port_is_named_in_the_error() {
 }
 
 #[tokio::test]
+async fn frames_from_another_region_wait_until_they_are_asked_for() {
+    let timeouts = Timeouts { idle: Duration::from_millis(200), ..Timeouts::default() };
+    let (a, mut b) = pair().await;
+    let far = Peer::bind_with(config("far", "sin"), timeouts).await;
+    let sizes = [8, 300_000, 100];
+    (0..).zip(sizes).for_each(|(number, size)| far.send(&b, Lane::Live, numbered(number, size)));
+    eventually(|| far.transport.counters().writes > 0).await;
+    a.send(&b, Lane::Live, numbered(777, 8));
+    let near = timeout(PATIENCE, b.events.recv_near()).await.unwrap();
+    assert!(matches!(near, Some(Event::Frame { from, .. }) if from == a.addr));
+
+    for (number, size) in (0..).zip(sizes) {
+        let bytes = numbered(number, size);
+        assert_eq!(b.next().await, Event::Frame { from: far.addr, lane: Lane::Live, bytes });
+    }
+    eventually(|| b.events.try_recv().is_none() && b.transport.counters().connections == 1).await;
+    far.reach(&mut b).await;
+}
+
+#[tokio::test]
 async fn frames_left_in_a_replaced_connection_never_arrive_after_newer_ones() {
+    for region in ["iad", "sin"] {
+        replace_connections_from(region).await;
+    }
+}
+
+async fn replace_connections_from(region: &str) {
     let timeouts = Timeouts { stall: Duration::from_millis(300), ..Timeouts::default() };
-    let a = Peer::bind_with(config("a", "iad"), timeouts).await;
+    let a = Peer::bind_with(config("a", region), timeouts).await;
     let mut b = Peer::bind(config("b", "iad")).await;
     let mut sent = 0;
     // b reads nothing, so each connection stalls with frames inside it and a dials another.

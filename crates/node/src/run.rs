@@ -18,7 +18,7 @@ use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
 use crate::threads::ClientThreads;
-use crate::{Config, Node, http, listen, secret, seeds};
+use crate::{Config, Node, http, listen, prompt, secret, seeds};
 
 /// How long a stopping node keeps its peer links, so that its last writes leave it.
 const FAREWELL_TIME: Duration = Duration::from_millis(250);
@@ -59,6 +59,8 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
 ) -> Result<()> {
     let clients = Arc::new(ClientThreads::start(config.client_threads)?);
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
+    // Other nodes wait for what this thread forwards.
+    prompt::set(true);
     let outcome = engine.block_on(live(config, &clients, postgres));
     clients.stop();
     // A DNS lookup is not worth waiting for.
@@ -124,7 +126,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         Ok(())
     };
     let outcome = tokio::select! {
-        never = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => match never {},
+        Err(error) = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
         outcome = shutdown => outcome,
     };
     disk.stop();

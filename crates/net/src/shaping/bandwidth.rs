@@ -56,10 +56,15 @@ impl Cap {
     }
 }
 
-/// Holds a connection back until its booking is nearly over.
+/// When a connection may go on: once its booking is nearly over.
+pub(super) fn turn(booked_until: Instant, now: Instant) -> Instant {
+    now + booked_until.saturating_duration_since(now + LOOKAHEAD)
+}
+
 pub(super) async fn wait_for_turn(booked_until: Instant, now: Instant) {
-    if booked_until > now + LOOKAHEAD {
-        sleep_until(booked_until - LOOKAHEAD).await;
+    let turn = turn(booked_until, now);
+    if turn > now {
+        sleep_until(turn).await;
     }
 }
 

@@ -1,6 +1,11 @@
 //! The records that are "in flight" on one shaped connection.
 
-use std::{io, os::fd::OwnedFd, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::OwnedFd,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
@@ -13,7 +18,7 @@ use tokio::{
 };
 
 use super::{Conditions, Path, bandwidth};
-use crate::Lane;
+use crate::{Lane, lock};
 
 /// Bytes in flight, like TCP's window. It covers 300 Mbit/s over the longest delay.
 const WINDOW: usize = 6 << 20;
@@ -22,6 +27,8 @@ const PACKET: usize = 1448;
 const MIN_RECOVERY: Duration = Duration::from_millis(10);
 /// TCP's doubling waits are followed this far.
 const MAX_RETRIES: u32 = 6;
+/// A wake-up takes about this long, so a record that is due sooner is written at once.
+const NOT_WORTH_A_TIMER: Duration = Duration::from_micros(100);
 
 struct InFlight {
     due: Instant,
@@ -69,8 +76,12 @@ impl<'a> DelayLine<'a> {
             permit.forget();
         }
         let now = Instant::now();
-        let (sent, conditions) = self.path.reserve(self.lane, record.len(), now);
-        let due = sent + travel_time(&conditions, record.len(), &mut fastrand::Rng::new());
+        let (sent, conditions) =
+            self.path.reserve(|state| &mut state.sending, self.lane, record.len(), now);
+        let mut due = sent + travel_time(&conditions, record.len(), &mut fastrand::Rng::new());
+        if self.path.is_delayed_on_arrival(self.lane) {
+            due = due - conditions.delay - NOT_WORTH_A_TIMER;
+        }
         let _ = self.flights.send(InFlight { due, record });
         bandwidth::wait_for_turn(sent, now).await;
     }
@@ -94,7 +105,10 @@ fn travel_time(conditions: &Conditions, bytes: usize, rng: &mut fastrand::Rng) -
 }
 
 /// Tokio's timers fire up to 2 ms late, which is eight times the delay inside a region.
-pub struct FineTimer(AsyncFd<OwnedFd>);
+pub struct FineTimer {
+    timer: AsyncFd<OwnedFd>,
+    set_for: Mutex<Option<Instant>>,
+}
 
 impl FineTimer {
     #[allow(unsafe_code)]
@@ -104,18 +118,21 @@ impl FineTimer {
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
         )?;
         // SAFETY: the `AsyncFd` owns the `OwnedFd`, which stays open and is never replaced.
-        Ok(FineTimer(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(FineTimer { timer, set_for: Mutex::default() })
     }
 
     pub async fn sleep_until(&self, due: Instant) -> io::Result<()> {
         while let Some(left) =
             due.checked_duration_since(Instant::now()).filter(|left| !left.is_zero())
         {
-            let it_value = left.try_into().map_err(io::Error::other)?;
-            let once = Itimerspec { it_interval: Default::default(), it_value };
-            // Setting the timer also clears its last expiry, so it never has to be read.
-            timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once)?;
-            self.0.readable().await?.clear_ready();
+            if lock(&self.set_for).replace(due) != Some(due) {
+                let it_value = left.try_into().map_err(io::Error::other)?;
+                let once = Itimerspec { it_interval: Default::default(), it_value };
+                // Setting the timer also clears its last expiry, so it never has to be read.
+                timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &once)?;
+            }
+            self.timer.readable().await?.clear_ready();
         }
         Ok(())
     }

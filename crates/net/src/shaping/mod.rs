@@ -1,8 +1,10 @@
 //! Makes fast links behave like a wide-area network: delay, jitter, loss, bandwidth caps and cuts.
 //!
 //! Nothing here runs unless the node was given a links file. The sender holds each encrypted record back until
-//! it would have arrived, and then writes it to the real socket.
+//! it would have arrived, and then writes it to the real socket. Live frames between regions serve the
+//! distance's own delay in the receiver instead, so that a relay's copies leave together, as they really do.
 
+pub(crate) mod arrival;
 mod bandwidth;
 mod file;
 mod line;
@@ -41,6 +43,8 @@ struct State {
     file: LinksFile,
     /// The text last read, valid or not.
     text: String,
+    /// Counts the changes of `file`.
+    edition: u64,
     read_at: Instant,
     sending: Port,
     receiving: Port,
@@ -75,8 +79,14 @@ impl Links {
         let now = Instant::now();
         let text = fs::read_to_string(&path).map_err(|error| fail(&error))?;
         let file = LinksFile::parse(&text).map_err(|error| fail(&error))?;
-        let state =
-            State { file, text, read_at: now, sending: Port::new(now), receiving: Port::new(now) };
+        let state = State {
+            file,
+            text,
+            edition: 0,
+            read_at: now,
+            sending: Port::new(now),
+            receiving: Port::new(now),
+        };
         let own = Identity { name: name.into(), region: region.into() };
         Ok(Links(Arc::new(Inner { path, own, state: Mutex::new(state) })))
     }
@@ -89,18 +99,7 @@ impl Links {
     }
 
     pub(crate) fn path_to(&self, peer: Identity) -> Path {
-        Path { links: self.clone(), peer }
-    }
-
-    /// Waits until the node's link has had time to bring in these bytes.
-    pub(crate) async fn pace_incoming(&self, peer: &Identity, lane: Lane, bytes: usize) {
-        let now = Instant::now();
-        let done = {
-            let mut state = self.state();
-            let conditions = state.conditions(&self.0.own, peer);
-            state.receiving.reserve(&conditions, lane, bytes, now)
-        };
-        bandwidth::wait_for_turn(done, now).await;
+        Path { links: self.clone(), peer, known: Mutex::default() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -129,6 +128,7 @@ impl State {
         {
             self.text = text;
             self.file = LinksFile::parse(&self.text)?;
+            self.edition += 1;
         }
         Ok(())
     }
@@ -153,6 +153,8 @@ impl State {
 pub(crate) struct Path {
     links: Links,
     peer: Identity,
+    /// What an edition of the file says of it.
+    known: Mutex<Option<(u64, Conditions)>>,
 }
 
 impl Path {
@@ -198,14 +200,46 @@ impl Path {
         Ok(timeout(patience, healed).await?)
     }
 
-    fn conditions(&self) -> Conditions {
-        self.links.state().conditions(&self.links.0.own, &self.peer)
+    /// Waits until the node's link has had time to bring in these bytes.
+    pub async fn pace_incoming(&self, lane: Lane, bytes: usize) {
+        let now = Instant::now();
+        let (done, _) = self.reserve(|state| &mut state.receiving, lane, bytes, now);
+        bandwidth::wait_for_turn(done, now).await;
     }
 
-    /// Books the node's link for a record, and returns when its last byte leaves.
-    fn reserve(&self, lane: Lane, bytes: usize, now: Instant) -> (Instant, Conditions) {
+    /// When live bytes from another region would have arrived, which really came `age` ago.
+    pub fn due(&self, bytes: usize, now: Instant, age: Duration) -> Instant {
+        let (done, conditions) = self.reserve(|state| &mut state.receiving, Lane::Live, bytes, now);
+        let queued = bandwidth::turn(done, now) - now;
+        now + queued + conditions.delay.saturating_sub(age)
+    }
+
+    /// Whether the receiver adds the distance's delay, in [`Self::due`].
+    fn is_delayed_on_arrival(&self, lane: Lane) -> bool {
+        self.links.0.own.is_far(&self.peer, lane)
+    }
+
+    fn conditions(&self) -> Conditions {
+        self.conditions_in(&self.links.state())
+    }
+
+    fn conditions_in(&self, state: &State) -> Conditions {
+        let mut known = lock(&self.known);
+        known.take_if(|(edition, _)| *edition != state.edition);
+        let look_up = || (state.edition, state.conditions(&self.links.0.own, &self.peer));
+        known.get_or_insert_with(look_up).1
+    }
+
+    /// Books one direction of the node's link, and returns when the last byte has passed.
+    fn reserve(
+        &self,
+        port: fn(&mut State) -> &mut Port,
+        lane: Lane,
+        bytes: usize,
+        now: Instant,
+    ) -> (Instant, Conditions) {
         let mut state = self.links.state();
-        let conditions = state.conditions(&self.links.0.own, &self.peer);
-        (state.sending.reserve(&conditions, lane, bytes, now), conditions)
+        let conditions = self.conditions_in(&state);
+        (port(&mut state).reserve(&conditions, lane, bytes, now), conditions)
     }
 }

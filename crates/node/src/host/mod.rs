@@ -4,14 +4,15 @@ mod link;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_disk::{Notice, Opened, Run};
+use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, Transport};
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,7 +23,8 @@ use crate::lag::LagMeter;
 use crate::{Node, Seed};
 
 /// Inputs handled before the transport's tasks get the thread, to send what those produced.
-const BATCH: usize = 32;
+const BATCH: usize = 128;
+const BATCH_BYTES: usize = 256 << 10;
 const WARNING_GAP: Micros = 5 * SECOND;
 
 pub(crate) struct Host {
@@ -34,6 +36,8 @@ pub(crate) struct Host {
     /// `None` while the directory is not open.
     running: Option<Running>,
     next_warning: Micros,
+    /// The transport has frames to write, and needs the thread for that.
+    has_sent: bool,
 }
 
 /// One engine, from the opening of the directory until a storage error or the end.
@@ -86,44 +90,66 @@ impl<T> Waiting<T> {
 impl Host {
     pub fn new(node: Node, transport: Transport, card: Card, clock: Clock) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
-        Self { node, transport, card, clock, seeds, running: None, next_warning: 0 }
+        Self {
+            node,
+            transport,
+            card,
+            clock,
+            seeds,
+            running: None,
+            next_warning: 0,
+            has_sent: false,
+        }
     }
 
-    /// Runs until it is dropped.
+    /// Runs until it is dropped, or the kernel refuses it a timer.
     pub async fn run(
         mut self,
         mut frames: Events,
         mut inputs: mpsc::UnboundedReceiver<Input>,
-    ) -> Infallible {
-        let timer = tokio::time::sleep(Duration::ZERO);
-        tokio::pin!(timer);
+    ) -> io::Result<Infallible> {
+        // Tokio's timers are a millisecond late, and one that is put off still wakes the thread.
+        let timer = FineTimer::new()?;
+        let (mut deadline, mut rest) = (Micros::MAX, None);
         loop {
+            let wake = self.clock.instant(deadline.min(rest.unwrap_or(Micros::MAX)));
             tokio::select! {
+                biased;
                 Some(input) = inputs.recv() => self.on_input(input),
-                Some(event) = frames.recv() => self.on_transport(event),
-                () = &mut timer, if self.running.is_some() => {}
+                Some(event) = frames_of(&mut frames, rest.is_some()) => self.on_transport(event),
+                slept = timer.sleep_until(wake.into()) => slept?,
             }
-            for _ in 0..BATCH {
-                let (input, event) = (inputs.try_recv().ok(), frames.try_recv());
-                if input.is_none() && event.is_none() {
-                    break;
-                }
-                if let Some(input) = input {
-                    self.on_input(input);
-                }
-                if let Some(event) = event {
-                    self.on_transport(event);
-                }
+            let drained = self.drain(&mut frames, &mut inputs);
+            (deadline, rest) = self.tick().unwrap_or((Micros::MAX, None));
+            rest = rest.filter(|_| drained);
+            if std::mem::take(&mut self.has_sent) || !drained {
+                tokio::task::yield_now().await;
             }
-            if let Some(deadline) = self.tick() {
-                timer.as_mut().reset(self.clock.instant(deadline).into());
-            }
-            tokio::task::yield_now().await;
         }
     }
 
-    /// Ticks the engine if that is due, and returns when it is due next.
-    fn tick(&mut self) -> Option<Micros> {
+    /// Handles what is waiting, up to a batch, and returns whether that was all.
+    fn drain(&mut self, frames: &mut Events, inputs: &mut mpsc::UnboundedReceiver<Input>) -> bool {
+        let mut bytes = 0;
+        for _ in 0..BATCH {
+            let (input, event) = (inputs.try_recv().ok(), frames.try_recv());
+            if input.is_none() && event.is_none() {
+                return true;
+            }
+            if let Some(meshrow_net::Event::Frame { bytes: frame, .. }) = &event {
+                bytes += frame.len();
+            }
+            input.into_iter().for_each(|input| self.on_input(input));
+            event.into_iter().for_each(|event| self.on_transport(event));
+            if bytes > BATCH_BYTES {
+                break;
+            }
+        }
+        false
+    }
+
+    /// Ticks the engine if that is due, and returns when it is due next and until when it rests.
+    fn tick(&mut self) -> Option<(Micros, Option<Micros>)> {
         let (running, now) = (self.running.as_mut()?, self.clock.now());
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
@@ -132,7 +158,7 @@ impl Host {
         }
         let engine = &self.running.as_ref()?.engine;
         self.node.set_conditions(engine.is_alone(), engine.is_overloaded());
-        Some(engine.deadline())
+        Some((engine.deadline(), engine.rests_until(now.steady)))
     }
 
     fn on_transport(&mut self, event: meshrow_net::Event) {
@@ -230,7 +256,7 @@ impl Host {
                         Lane::Live => meshrow_net::Lane::Live,
                         Lane::Bulk => meshrow_net::Lane::Bulk,
                     };
-                    self.transport.send(to, lane, frame);
+                    self.has_sent |= self.transport.send(to, lane, frame);
                 }
                 Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
                 Some(Action::Confirmed { request, confirmed, holders }) => {
@@ -256,4 +282,8 @@ impl Host {
             }
         }
     }
+}
+
+async fn frames_of(frames: &mut Events, resting: bool) -> Option<meshrow_net::Event> {
+    if resting { frames.recv_near().await } else { frames.recv().await }
 }

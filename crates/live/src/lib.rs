@@ -9,6 +9,7 @@
 //! The query's own text always decides the rows. The `plan` module only works out which changes
 //! cannot matter, and where it cannot tell, the whole query runs again.
 
+mod blocks;
 mod changes;
 mod error;
 mod lane;
@@ -16,6 +17,7 @@ mod lines;
 mod plan;
 mod query;
 mod result;
+mod room;
 mod stream;
 mod subscription;
 mod view;
@@ -32,6 +34,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lane::Lanes;
+use crate::room::{Room, Share};
 use crate::stream::Stream;
 pub use crate::stream::{Id, Listener, Start};
 use crate::subscription::{Subscription, Topic};
@@ -56,6 +59,7 @@ struct Streams {
     by_id: HashMap<Id, Arc<Stream>>,
     /// Clients that ask for the same thing share one subscription.
     by_topic: HashMap<u128, Arc<Stream>>,
+    room: Arc<Room>,
 }
 
 impl Live {
@@ -155,7 +159,7 @@ impl Streams {
             let message = format!("this node has {MAX_SUBSCRIPTIONS} subscriptions already");
             return Err(ApiError::new(Code::Overloaded, message));
         }
-        let stream = Arc::new(Stream::new(hash));
+        let stream = Arc::new(Stream::new(hash, Share::of(self.room.clone())));
         self.by_id.insert(stream.id, stream.clone());
         self.by_topic.insert(hash, stream.clone());
         Ok(stream)

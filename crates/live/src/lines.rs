@@ -104,6 +104,8 @@ impl Lines {
     /// All the lines, and then `last`.
     pub fn finish(mut self, last: &[u8]) -> Result<Bytes> {
         self.spool.write_all(last)?;
-        Ok(self.spool.finish()?)
+        let lines = self.spool.finish()?;
+        // Small ones are kept in their thousands, and their buffers may be half empty.
+        Ok(if lines.len() < 64 << 10 { Bytes::copy_from_slice(&lines) } else { lines })
     }
 }

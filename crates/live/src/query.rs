@@ -117,10 +117,10 @@ impl Query {
             if let Some(listing) = &mut listing {
                 listing.row(id, &cells)?;
             }
-            let new = Row { id, run: *run, cells: cells.clone() };
+            let new = Row { id, run: *run, cells: &cells[..] };
             rows.put(&identity, old.as_ref(), new, view.readers.dir())
         })?;
-        rows.sweep(&prefix, *run, |row| report(ChangeKind::Delete, row.id, &row.cells))
+        rows.sweep(&prefix, *run, |row| report(ChangeKind::Delete, row.id, row.cells))
     }
 }
 

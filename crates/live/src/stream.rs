@@ -14,11 +14,14 @@ use tokio::sync::{oneshot, watch};
 
 use crate::error::{Result as Worked, start_over};
 use crate::lines::{Lines, line};
+use crate::room::Share;
 
 /// How long a listener that asked for boundaries goes without a line.
 const HEARTBEAT: Duration = Duration::from_secs(5);
 /// About what a kept chunk costs besides its lines.
 const CHUNK_OVERHEAD: usize = 128;
+/// However little room there is, a listener may be this many chunks behind.
+const LEAST_CHUNKS: usize = 4;
 
 /// Names a subscription. It prints as a UUID, which Corrosion's clients require.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,7 +71,7 @@ struct Log {
     chunks: VecDeque<Chunk>,
     /// The id of the last change.
     last: u64,
-    weight: usize,
+    share: Share,
     ended: Option<ApiError>,
 }
 
@@ -83,11 +86,11 @@ struct Chunk {
 }
 
 impl Stream {
-    pub fn new(hash: u128) -> Self {
+    pub fn new(hash: u128, share: Share) -> Self {
         // Ids start at a random number, so that an id from another life of the same query, or from
         // another node, is never taken for one of these. They stay exact as JavaScript's numbers.
         let last = fastrand::u64(1 << 32..1 << 52);
-        let log = Log { chunks: VecDeque::new(), last, weight: 0, ended: None };
+        let log = Log { chunks: VecDeque::new(), last, share, ended: None };
         let (log, joining) = (watch::Sender::new(log), Mutex::default());
         Self { id: Id(fastrand::u128(..)), hash, log, joining }
     }
@@ -109,7 +112,7 @@ impl Stream {
         self.log.borrow().last
     }
 
-    /// Appends changes and a boundary, and keeps about `keep` bytes of the latest.
+    /// Appends changes and a boundary, and keeps up to `keep` bytes of the latest.
     pub fn publish(&self, changes: Lines, keep: usize) -> Worked<()> {
         let after = self.last_id();
         let last = after + changes.count;
@@ -122,9 +125,14 @@ impl Stream {
                 return false;
             }
             log.chunks.push_back(Chunk { after, lines, boundary_len: boundary.len(), weight });
-            (log.last, log.weight) = (last, log.weight + weight);
-            while let Some(old) = log.chunks.pop_front_if(|_| log.weight > keep) {
-                log.weight -= old.weight;
+            log.last = last;
+            log.share.want(keep);
+            log.share.take(weight);
+            while log.chunks.len() > LEAST_CHUNKS
+                && log.share.is_exceeded()
+                && let Some(old) = log.chunks.pop_front()
+            {
+                log.share.give_back(old.weight);
             }
             true
         });

@@ -161,7 +161,7 @@ impl Subscription {
                 followed => {
                     followed?;
                     if let Some(listing) = listing {
-                        query.rows.each(|row| listing.row(row.id, &row.cells))?;
+                        query.rows.each(|row| listing.row(row.id, row.cells))?;
                     }
                     return Ok(false);
                 }

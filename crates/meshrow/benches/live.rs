@@ -123,6 +123,10 @@ async fn main() -> Result<()> {
     let statements =
         hosts.iter().map(|host| Statement::new(KEYED, host.clone())).chain([WHOLE.into()]);
     let all: Vec<_> = statements.map(|statement| watch(&node, statement, state.clone())).collect();
+    while all[..hosts.len()].iter().any(|watched| watched.seen.lock().unwrap().resets == 0) {
+        sleep(PROBE_GAP).await;
+    }
+    println!("the keyed subscriptions were ready in {:.2?}", started.elapsed());
     while all.iter().any(|watched| watched.seen.lock().unwrap().resets == 0) {
         sleep(PROBE_GAP).await;
     }

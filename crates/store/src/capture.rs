@@ -239,7 +239,7 @@ impl Recorder {
             return Ok(());
         }
         let effect = Effect { table: layout.id, op, key, cells };
-        self.out.append(|out| self.writer.write(effect, out))?;
+        self.out.add_effect(&mut self.writer, effect)?;
         self.rows += 1;
         let limit = if self.rows > self.limits.rows {
             format!("{} rows", self.limits.rows)

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use meshrow_core::rows::{Effect, EffectWriter};
 
 const MEMORY_BYTES: usize = 1 << 20;
 
@@ -81,17 +82,41 @@ impl Spool {
         if self.buffer.len() >= MEMORY_BYTES { self.spill() } else { Ok(()) }
     }
 
+    /// Appends an effect, with no copy of a long value.
+    pub(crate) fn add_effect(
+        &mut self,
+        writer: &mut EffectWriter,
+        effect: Effect,
+    ) -> io::Result<()> {
+        let (mut buffer, mut outcome) = (std::mem::take(&mut self.buffer), Ok(()));
+        writer.write_around(effect, &mut buffer, |buffer, long| {
+            if outcome.is_ok() {
+                outcome = self.write_out(buffer).and_then(|()| self.write_out(long));
+            }
+            buffer.clear();
+        });
+        self.buffer = buffer;
+        outcome.and_then(|()| self.append(|_| {}))
+    }
+
     fn spill(&mut self) -> io::Result<()> {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        self.write_out(&buffer)?;
+        buffer.clear();
+        self.buffer = buffer;
+        Ok(())
+    }
+
+    fn write_out(&mut self, bytes: &[u8]) -> io::Result<()> {
         if let Some(claim) = &mut self.claim {
-            claim.grow(self.buffer.len())?;
+            claim.grow(bytes.len())?;
         }
         let file = match &mut self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.dir)?),
         };
-        file.write_all(&self.buffer)?;
-        self.spilled += self.buffer.len();
-        self.buffer.clear();
+        file.write_all(bytes)?;
+        self.spilled += bytes.len();
         Ok(())
     }
 

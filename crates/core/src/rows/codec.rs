@@ -30,6 +30,7 @@ const SHORT_TEXT: u8 = 128;
 const MIN_HEX_PAIRS: usize = 4;
 /// Longer values are never repeats, so that a few bytes cannot stand for gigabytes.
 const MAX_REPEAT_BYTES: usize = 256;
+const LONG_BYTES: usize = 1 << 20;
 
 /// Bytes that no [`EffectWriter`] wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,17 +61,37 @@ pub struct EffectWriter {
 
 impl EffectWriter {
     pub fn write(&mut self, effect: Effect, out: &mut Vec<u8>) {
+        self.write_around(effect, out, |out, long| out.extend_from_slice(long));
+    }
+
+    /// Like [`write`](Self::write), but leaves it to `put_long` to add the bytes of a value of
+    /// megabytes, which it need not copy.
+    pub fn write_around(
+        &mut self,
+        mut effect: Effect,
+        out: &mut Vec<u8>,
+        mut put_long: impl FnMut(&mut Vec<u8>, &[u8]),
+    ) {
         let previous = self.previous.as_ref().filter(|previous| same_shape(previous, &effect));
         match previous {
             Some(_) => put_varint(out, SAME_SHAPE),
             None => put_shape(out, &effect),
         }
         let mut earlier = previous.into_iter().flat_map(values);
-        for value in values(&effect) {
-            if earlier.next() == Some(value) && may_repeat(value) {
-                out.push(REPEAT);
-            } else {
-                put_value(out, value);
+        let Effect { key, cells, .. } = &mut effect;
+        for value in key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)) {
+            let is_repeat = earlier.next() == Some(value) && may_repeat(value);
+            let tag = if matches!(value, Value::Text(_)) { LONG_TEXT } else { BLOB };
+            match value {
+                _ if is_repeat => out.push(REPEAT),
+                Value::Text(bytes) | Value::Blob(bytes) if bytes.len() > LONG_BYTES => {
+                    out.push(tag);
+                    put_varint(out, bytes.len() as u64);
+                    put_long(out, bytes);
+                    // What is kept of it must still be too long to repeat.
+                    *bytes = vec![0; MAX_REPEAT_BYTES + 1];
+                }
+                _ => put_value(out, value),
             }
         }
         drop(earlier);
@@ -301,6 +322,18 @@ mod tests {
             let effects = random_effects(&mut fastrand::Rng::with_seed(seed));
             assert_eq!(decode(&encode(effects.clone())), Ok(effects), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn values_of_megabytes_come_back_beside_short_ones() {
+        let long = vec![0; LONG_BYTES + 1];
+        let values = [&long[..], &long, &long[..=MAX_REPEAT_BYTES], &long, &[]];
+        let effects = values.map(|bytes| Effect {
+            key: vec![Value::Text(bytes.into())],
+            cells: vec![(1, Value::Blob(bytes.into())), (2, 7.into())],
+            ..Effect::default()
+        });
+        assert!(decode(&encode(effects.clone())).unwrap() == effects);
     }
 
     #[test]

@@ -192,6 +192,10 @@ impl RowVersions {
 }
 
 fn set<T>(entries: &mut Vec<(ColumnId, T)>, column: ColumnId, value: T) {
+    // Cells mostly come in order of id.
+    if entries.last().is_none_or(|last| last.0 < column) {
+        return entries.push((column, value));
+    }
     match entries.binary_search_by_key(&column, |entry| entry.0) {
         Ok(at) => entries[at].1 = value,
         Err(at) => entries.insert(at, (column, value)),

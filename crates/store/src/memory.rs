@@ -4,13 +4,17 @@
 //! and go by the thousand. With the C library's allocator that was an eighth of the writer's time.
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_int, c_long, c_void};
 
 use libmimalloc_sys as mi;
 use rusqlite::ffi;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Freed memory goes back to the system after a small multiple of this. Any sooner, and each batch
+/// has to fault its pages in again.
+const PURGE_MILLIS: c_long = 200;
 
 /// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
 pub fn configure() {
@@ -27,13 +31,14 @@ pub fn configure() {
     };
     // SAFETY: each option gets the one argument that it takes, and SQLite copies the methods.
     unsafe {
+        mi::mi_option_set_default(mi::mi_option_purge_delay, PURGE_MILLIS);
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &methods);
         // Counting allocations takes a lock that all threads share.
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
     }
 }
 
-/// Returns freed memory to the system at once, and not within a few seconds.
+/// Returns freed memory to the system at once, and not within a second.
 pub fn give_back() {
     // SAFETY: it takes no pointers, and any thread may call it.
     unsafe { mi::mi_collect(true) }

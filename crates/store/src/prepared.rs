@@ -32,10 +32,12 @@ impl Prepared {
     pub fn first<'a>(conn: &Connection, sql: &'a str) -> Result<(Self, &'a str)> {
         let (mut stmt, mut tail) = (ptr::null_mut(), ptr::null());
         let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
+        // This leaves the connection's few quick buffers to the statements that are running.
+        let flags = ffi::SQLITE_PREPARE_PERSISTENT;
         // SAFETY: the connection is open, and SQLite reads at most `len` bytes from `start`.
         unsafe {
             let db = conn.handle();
-            check(db, ffi::sqlite3_prepare_v3(db, start, len, 0, &mut stmt, &mut tail))?;
+            check(db, ffi::sqlite3_prepare_v3(db, start, len, flags, &mut stmt, &mut tail))?;
         }
         let empty = || Error::client(Code::BadSql, "the statement is empty");
         let prepared = Self(NonNull::new(stmt).ok_or_else(empty)?);

@@ -21,9 +21,6 @@ use crate::{Error, Written};
 /// within these bounds. Longer batches are cheaper for each row, but nothing in them is visible or
 /// acknowledged before they end.
 const LONGEST: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(80));
-/// It also stops once a client's write has been in it for half as long as it was in the queue,
-/// or for this long if that is more.
-const LEAST_FOR_CLIENT: Duration = Duration::from_millis(2);
 
 /// What became of a client's write, unless the disk failed.
 enum Done {
@@ -80,13 +77,12 @@ impl<'a> Batch<'a> {
         self.replica.begin()?;
         let (mut since, mut queue) = (Instant::now(), self.shared.queue.lock());
         let mut deadline = since + (queue.behind_for(since) / 4).clamp(LONGEST.0, LONGEST.1);
-        let mut next = queue.pop();
+        let mut next = queue.pop().map(|job| queue.widen(job, since, deadline));
         drop(queue);
         while let Some(job) = next {
             let is_client = matches!(job, Job::Write(_));
             if let Job::Write(write) = &job {
-                let waited = since.saturating_duration_since(write.since);
-                deadline = deadline.min(since + LEAST_FOR_CLIENT.max(waited / 2));
+                deadline = deadline.min(since + write.patience(since));
             }
             self.work(job)?;
             let (now, mut queue) = (Instant::now(), self.shared.queue.lock());
@@ -94,7 +90,8 @@ impl<'a> Batch<'a> {
             since = now;
             // Clients whose writes have run do not wait for a long job as well.
             let long_too = self.replies.is_empty();
-            next = if now < deadline { queue.pop_if(long_too) } else { None };
+            let job = if now < deadline { queue.pop_if(long_too) } else { None };
+            next = job.map(|job| queue.widen(job, now, deadline));
         }
         Ok(())
     }
@@ -102,6 +99,7 @@ impl<'a> Batch<'a> {
     fn work(&mut self, job: Job) -> Result<(), Error> {
         match job {
             Job::Apply(txn) => self.apply(txn),
+            Job::Together(txns) => self.apply_together(txns),
             Job::Author(draft) => {
                 let txn = self.author.control(&self.replica.ledger, self.shared.wall(), draft);
                 txn.map_or(Ok(()), |txn| self.apply(txn))
@@ -138,6 +136,29 @@ impl<'a> Batch<'a> {
         self.replica.record(&txn, &[])?;
         self.txns.push(txn);
         Ok(())
+    }
+
+    /// Whether a transaction is ready may rest on those before it, so their rows are merged on
+    /// trust. The engine seldom hands over one that is not.
+    fn apply_together(&mut self, mut txns: Vec<Txn>) -> Result<(), Error> {
+        txns.retain(|txn| !self.replica.ledger.contains(txn.id()));
+        let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
+        let counts = match self.replica.db.apply_together(&rows) {
+            Err(meshrow_store::Error::Unappliable(_)) => Vec::new(),
+            counts => counts?,
+        };
+        let mut txns = txns.into_iter().peekable();
+        for (done, count) in counts.iter().enumerate() {
+            let Some(txn) = txns.next_if(|txn| self.replica.ledger.check(txn) == Verdict::Ready)
+            else {
+                self.replica.db.retract(counts.len() - done)?;
+                break;
+            };
+            self.replica.record(&txn, &[])?;
+            self.rows += count;
+            self.txns.push(txn);
+        }
+        txns.try_for_each(|txn| self.apply(txn))
     }
 
     fn write(&mut self, work: Work, key: Option<&Key>) -> Result<Done, Error> {

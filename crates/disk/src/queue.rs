@@ -1,6 +1,7 @@
 //! Work that waits for the writer, and whose turn it is.
 
 use std::collections::VecDeque;
+use std::iter::once;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,6 +28,12 @@ const LONG_WRITE: Duration = Duration::from_millis(500);
 const GRACE_DIVISOR: u32 = 8;
 /// Effects of this size take a few milliseconds, or ten at the worst.
 const LONG_BYTES: usize = 16 << 10;
+/// About how fast effects are applied.
+const BYTES_PER_MILLI: u32 = 4000;
+/// A write that comes while gathered transactions are applied has to wait for all of them.
+const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
+const FEWEST_TOGETHER: usize = 8;
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 
@@ -50,9 +57,19 @@ pub struct Write {
     pub since: Instant,
 }
 
+impl Write {
+    /// How long other work may hold up its reply from `now` on. A writer that is behind gains by
+    /// longer batches, so this grows with the wait so far.
+    pub fn patience(&self, now: Instant) -> Duration {
+        LEAST_PATIENCE.max(now.saturating_duration_since(self.since) / 2)
+    }
+}
+
 pub enum Job {
     Write(Write),
     Apply(Txn),
+    /// Peers' row changes that [`Queue::widen`] has gathered.
+    Together(Vec<Txn>),
     Author(Draft),
 }
 
@@ -65,7 +82,7 @@ impl Job {
         match self {
             Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
             Self::Author(draft) => is_schema(Some(&draft.control)),
-            Self::Write(_) => false,
+            Self::Write(_) | Self::Together(_) => false,
         }
     }
 }
@@ -205,6 +222,28 @@ impl Queue {
         let (write, bytes) = self.writes.pop_front()?;
         self.write_bytes -= bytes;
         Some(Job::Write(write))
+    }
+
+    /// Joins a peer's row changes with those that follow it, as far as there is time before
+    /// `deadline`, and within the patience of a waiting write.
+    pub fn widen(&mut self, job: Job, now: Instant, deadline: Instant) -> Job {
+        let patience = self.writes.front().map_or(LONGEST_TOGETHER, |it| it.0.patience(now));
+        let time = deadline.saturating_duration_since(now).min(patience).min(LONGEST_TOGETHER);
+        let mut room = (time * BYTES_PER_MILLI).as_millis() as usize;
+        let mut fits = |job: &Job| match job {
+            Job::Apply(txn) if txn.control().is_none() => {
+                room.checked_sub(txn.rows().len()).map(|left| room = left).is_some()
+            }
+            _ => false,
+        };
+        let count = once(&job).chain(&self.replication).take_while(|job| fits(job)).count();
+        if count < FEWEST_TOGETHER {
+            return job;
+        }
+        let txn = |job| if let Job::Apply(txn) = job { Some(txn) } else { None };
+        Job::Together(
+            once(job).chain(self.replication.drain(..count - 1)).filter_map(txn).collect(),
+        )
     }
 
     /// Counts the time that the last job took.

@@ -2,6 +2,7 @@
 
 mod merge;
 mod pages;
+mod rows;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
@@ -235,17 +236,6 @@ impl Database {
     fn take_back(&mut self) -> Result<()> {
         self.own("ROLLBACK TO client", &[])?;
         self.own("RELEASE client", &[]).map(drop)
-    }
-
-    /// Merges a peer's transaction, and gives the number of its row changes.
-    ///
-    /// Transactions may come in any order. One may come again, unless it is at or below a point
-    /// that has been pruned.
-    pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
-        let applied = self.replica.apply(&self.conn, stamp, rows);
-        let count = applied.map_err(|error| self.undo(error.blame_peer()))?;
-        self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(count)
     }
 
     /// Carries out an encoded [`Change`]. Gives `false`, having done nothing, if the schema is not

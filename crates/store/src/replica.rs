@@ -1,5 +1,7 @@
 //! The merge rule, run against the user tables and their versions.
 
+mod ordered;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

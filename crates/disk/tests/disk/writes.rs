@@ -155,3 +155,23 @@ fn a_write_that_has_run_is_acknowledged_without_waiting_for_a_peer_s_long_transa
         is_last = txns.iter().any(|txn| txn.stamp() == token);
     }
 }
+
+#[test]
+fn transactions_applied_together_leave_no_trace_of_one_that_is_early_or_cannot_be_applied() {
+    let (a_dir, b_dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let a = Host::found(a_dir.path(), Options::default());
+    let b = Host::open(b_dir.path(), Options::default());
+    let insert = |n| a.write(&format!("INSERT INTO t VALUES ({n}, 0)")).unwrap().token;
+    let tokens: Vec<_> = (0..60).map(insert).collect();
+    let mut txns = everything(&a);
+    let rows = txns.split_off(txns.len() - 60);
+    b.opened.run.apply(txns.into_iter().chain(rows[..20].to_vec()).chain(rows[21..40].to_vec()));
+    block_on(b.disk.wait_for(tokens[19]));
+    assert_eq!(b.rows(), 20);
+
+    let bad = Txn::of_rows(rows[40].id(), tokens[40].time, vec![], vec![255; 9].into());
+    b.opened.run.apply(rows[20..40].iter().chain([&bad]).chain(&rows[41..]).cloned());
+    block_on(b.disk.wait_for(tokens[39]));
+    wait_until("it is named", || b.disk.stats().stuck.is_some());
+    assert_eq!((b.rows(), b.disk.stats().rows_applied), (40, 40));
+}

@@ -47,6 +47,9 @@ struct Args {
     /// Wait for each batch to be due.
     #[arg(long)]
     paced: bool,
+    /// Apply a batch's transactions in turn, and not together in key order.
+    #[arg(long)]
+    one_by_one: bool,
     /// First make this many markers, and never prune.
     #[arg(long, default_value_t = 0)]
     markers: u64,
@@ -137,8 +140,13 @@ fn apply(
         }
         let began = Instant::now();
         db.begin()?;
-        for txn in batch {
-            rows += db.apply_rows(txn.stamp, &txn.rows)?;
+        if args.one_by_one {
+            for txn in batch {
+                rows += db.apply_rows(txn.stamp, &txn.rows)?;
+            }
+        } else {
+            let txns: Vec<_> = batch.iter().map(|txn| (txn.stamp, &txn.rows)).collect();
+            rows += db.apply_together(&txns)?.iter().sum::<u64>();
         }
         if args.markers == 0 {
             // The point moves every ten seconds, as seals do.

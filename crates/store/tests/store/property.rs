@@ -255,6 +255,19 @@ impl World {
         if again { "repeated" } else { "delivered" }
     }
 
+    /// Delivers several at once, which are then merged in key order.
+    fn deliver_together(&mut self, at: usize) -> &'static str {
+        let unpruned = self.txns.values().filter(|txn| txn.stamp.time > self.pruned[at]);
+        let lacking = |txn: &&Txn| !self.held[at].contains(&txn.stamp);
+        let mut txns: Vec<_> =
+            unpruned.filter(lacking).take(self.rng.usize(..12)).cloned().collect();
+        self.rng.shuffle(&mut txns);
+        let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp, &txn.rows)).collect();
+        self.nodes[at].batch(|db| db.apply_together(&rows)).unwrap();
+        txns.iter().for_each(|txn| self.hold(at, txn.stamp));
+        if txns.len() > 1 { "together" } else { "idle" }
+    }
+
     /// Prunes as far as every node holds everything and will write nothing more.
     fn prune(&mut self, at: usize) -> &'static str {
         let unspread = self.txns.keys().find(|s| !self.held.iter().all(|held| held.contains(s)));
@@ -305,6 +318,14 @@ impl World {
             0..20 => self.write(at),
             20..25 => self.absorb(at),
             25 => self.migrate(at),
+            _ => self.step(at),
+        }
+    }
+
+    fn step_in_bulk(&mut self, at: usize) -> &'static str {
+        match self.rng.u8(..10) {
+            0..4 => self.write(at),
+            4 => self.deliver_together(at),
             _ => self.step(at),
         }
     }
@@ -368,4 +389,9 @@ fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
 fn merging_whole_files_across_schema_changes_equals_the_same_replay() {
     let paths = ["absorbed", "absorbed an older schema", "migrated", "pruned markers", "delivered"];
     check_histories(World::step_apart, &paths);
+}
+
+#[test]
+fn merging_transactions_together_in_key_order_equals_the_same_replay() {
+    check_histories(World::step_in_bulk, &["together", "delivered", "pruned markers"]);
 }

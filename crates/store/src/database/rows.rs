@@ -1,0 +1,42 @@
+//! Peers' transactions.
+
+use bytes::Bytes;
+use meshrow_core::ids::Stamp;
+
+use super::{Database, Step};
+use crate::{Error, Result};
+
+/// Fewer effects than this take are not worth sorting.
+const SORTED_BYTES: usize = 2 << 10;
+
+impl Database {
+    /// Merges a peer's transaction, and gives the number of its row changes.
+    ///
+    /// Transactions may come in any order. One may come again, unless it is at or below a point
+    /// that has been pruned.
+    pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
+        if rows.len() >= SORTED_BYTES {
+            return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
+        }
+        let applied = self.replica.apply(&self.conn, stamp, rows);
+        let count = applied.map_err(|error| self.undo(error.blame_peer()))?;
+        self.batch.push(Step::Rows(stamp, rows.clone()));
+        Ok(count)
+    }
+
+    /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
+    pub fn apply_together(&mut self, txns: &[(Stamp, &Bytes)]) -> Result<Vec<u64>> {
+        let each = txns.iter().map(|(stamp, rows)| (*stamp, &rows[..]));
+        let applied = self.replica.apply_in_key_order(&self.conn, each);
+        let counts = applied.map_err(|error| self.undo(error.blame_peer()))?;
+        self.batch.extend(txns.iter().map(|&(stamp, rows)| Step::Rows(stamp, rows.clone())));
+        Ok(counts)
+    }
+
+    /// Takes back the last `count` transactions of the call just before. This does the rest of
+    /// the batch again.
+    pub fn retract(&mut self, count: usize) -> Result<()> {
+        self.batch.truncate(self.batch.len().saturating_sub(count));
+        self.redo().map_err(Error::blame_storage)
+    }
+}

@@ -48,6 +48,14 @@ struct Candidate {
     insist: bool,
 }
 
+/// The start of an image, which the host kept over a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Partial {
+    pub image: ImageId,
+    pub source: SocketAddr,
+    pub chunks: u64,
+}
+
 /// The node that is being asked or fetched from.
 struct Contact {
     to: Candidate,
@@ -70,6 +78,8 @@ struct Download {
     chunks: u64,
     total_bytes: u64,
     have: u64,
+    /// The host has the chunks up to here already.
+    kept: u64,
     began: Micros,
     bad_chunks: u32,
     /// Whether the chunk after `have` has been asked for again.
@@ -80,6 +90,7 @@ pub struct Fetch {
     pub outcast: bool,
     /// What this node holds, while it would take an image of changes.
     pub held: Option<Base>,
+    pub partial: Option<Partial>,
     /// Whether any running node's image would do, since this node has nothing to keep.
     takes_any: bool,
     site: Site,
@@ -107,6 +118,7 @@ impl Fetch {
         Self {
             outcast,
             held: None,
+            partial: None,
             takes_any,
             site,
             donors,
@@ -171,6 +183,10 @@ impl Fetch {
         let mut all: Vec<_> = near.chain(donors).collect();
         all.sort_by_key(|candidate| candidate.far);
         self.candidates = all.into();
+        if let Some(Partial { source: address, .. }) = self.partial {
+            let far = !self.site.neighbours.contains(&address);
+            self.candidates.push_front(Candidate { address, far, relay: true, insist: true });
+        }
     }
 
     fn ask_next(&mut self, now: Micros) {
@@ -200,8 +216,10 @@ impl Fetch {
             Message::No => self.lose_source(now, to),
             Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
             Message::Chunk { image, index, data } if !asking && self.image() == Some(image) => {
-                let have = self.download.as_ref().map_or(0, |download| download.have);
-                if index == have {
+                let (have, kept) = self.download.as_ref().map_or((0, 0), |d| (d.have, d.kept));
+                if have < kept {
+                    // It is asked for again when the host has caught up.
+                } else if index == have {
                     out.push_back(Output::Store { image, index, data });
                 } else if index > have && self.download.as_ref().is_some_and(|d| !d.rewound) {
                     self.confirm(now, true, out);
@@ -258,11 +276,15 @@ impl Fetch {
             Stage::Downloading(Contact { to, heard_at: now, gained_at: now, repeat_at: now });
         let is_new = self.image() != Some(offer.id);
         if is_new {
+            // With all of them the source would take this node for finished.
+            let partial = self.partial.take().filter(|partial| partial.image == offer.id);
+            let kept = partial.map_or(0, |partial| partial.chunks.min(offer.chunks() - 1));
             self.download = Some(Download {
                 image: offer.id,
                 chunks: offer.chunks(),
                 total_bytes: offer.total_bytes,
                 have: 0,
+                kept,
                 began: now,
                 bad_chunks: 0,
                 rewound: false,
@@ -276,7 +298,8 @@ impl Fetch {
         if let (Stage::Downloading(contact), Some(download)) = (&mut self.stage, &mut self.download)
         {
             (contact.repeat_at, download.rewound) = (now + REPEAT_FETCH, rewind);
-            let fetch = Message::Fetch { image: download.image, have: download.have, rewind };
+            let (image, have) = (download.image, download.have.max(download.kept));
+            let fetch = Message::Fetch { image, have, rewind };
             out.push_back(Output::Send(contact.to.address, fetch));
         }
     }
@@ -285,13 +308,20 @@ impl Fetch {
         let Some(download) = self.download.as_mut().filter(|d| d.image == image) else { return };
         (download.have, download.bad_chunks) = (download.have + 1, 0);
         let is_whole = download.have == download.chunks;
-        self.confirm(now, false, out);
+        let has_caught_up = download.have == download.kept;
+        self.confirm(now, has_caught_up, out);
         if is_whole {
             self.stage = Stage::Installing;
             out.push_back(Output::Install(image));
         } else if let Stage::Downloading(contact) = &mut self.stage {
-            contact.gained_at = now;
+            (contact.heard_at, contact.gained_at) = (now, now);
         }
+    }
+
+    /// The next chunk of `image`, if it is one that the host kept.
+    pub fn next_kept(&self, image: ImageId) -> Option<u64> {
+        let download = self.download.as_ref().filter(|download| download.image == image)?;
+        (download.have < download.kept).then_some(download.have)
     }
 
     /// The next chunk is the last.
@@ -304,6 +334,7 @@ impl Fetch {
 
     /// Asks for a bad chunk again, unless it has been bad too often.
     pub fn retry_chunk(&mut self, now: Micros, out: &mut Outputs) -> bool {
+        self.download.iter_mut().for_each(|download| download.kept = 0);
         self.confirm(now, true, out);
         self.download.as_mut().is_some_and(|download| {
             download.bad_chunks += 1;
@@ -345,6 +376,7 @@ impl Fetch {
             contact.repeat_at = now + REPEAT_ASK;
             let Candidate { address, far, relay, insist } = contact.to;
             let resume = self.download.as_ref().map(|download| (download.image, download.have));
+            let resume = resume.or(self.partial.map(|partial| (partial.image, partial.chunks)));
             let (region, held) = (self.site.region.clone(), self.held.clone());
             let ask = Ask { region, far, relay, insist, avoid, resume, held };
             out.push_back(Output::Send(address, Message::Ask(ask)));

@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use self::fetch::Fetch;
-pub use self::fetch::Progress;
+pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
 use self::source::{Pacer, Source};
 use crate::engine::{Site, State};
@@ -87,6 +87,8 @@ pub struct Transfer {
     /// Another node's image.
     fetched: Option<Source>,
     fetch: Option<Fetch>,
+    /// For the next fetch.
+    partial: Option<Partial>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
     /// An image of changes was begun and never finished, so the next search is for pages.
@@ -104,6 +106,7 @@ impl Transfer {
             own: None,
             fetched: None,
             fetch: None,
+            partial: None,
             avoid: None,
             changes_failed: false,
             pacer: Pacer::new(budget),
@@ -114,6 +117,16 @@ impl Transfer {
 
     pub fn set_state(&mut self, state: State) {
         self.state = state;
+    }
+
+    /// The next search tries to finish this image. If it does, the host stores the chunks that it
+    /// kept after the [`Output::Receive`], as [`Transfer::next_kept`] names them.
+    pub fn resume(&mut self, partial: Partial) {
+        self.partial = Some(partial);
+    }
+
+    pub fn next_kept(&self, image: ImageId) -> Option<u64> {
+        self.fetch.as_ref()?.next_kept(image)
     }
 
     /// Starts to look for an image, as the engine's `Action::Snapshot` asks.
@@ -130,6 +143,7 @@ impl Transfer {
         // A running node was cut off, and may have much of its own to keep.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
         fetch.held = (self.state == State::Ready && takes_changes).then(|| held.base());
+        fetch.partial = self.partial.take();
         self.fetch = Some(fetch);
         self.tick(now);
     }

@@ -15,6 +15,8 @@ const MAX_FAR_CLIENTS: usize = 2;
 const CLIENT_SILENCE: Micros = 4 * SECOND;
 /// An image is deleted once nobody has used it for this long.
 const IDLE_LIFE: Micros = 10 * SECOND;
+/// ...or this long after a client fell silent, since it may be starting again.
+const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
 /// A client may have this much unconfirmed, plus what it confirmed in about the last few round
@@ -88,7 +90,7 @@ pub struct Source {
     /// The compressed bytes before each stored chunk, and after the last.
     offsets: Vec<u64>,
     fresh_until: Micros,
-    used_at: Micros,
+    keep_until: Micros,
     ticked_at: Micros,
     clients: Vec<Client>,
     finished: Vec<Client>,
@@ -102,7 +104,7 @@ impl Source {
             base,
             offsets: vec![0],
             fresh_until: now + FRESH,
-            used_at: now,
+            keep_until: now + IDLE_LIFE,
             ticked_at: now,
             clients: Vec::new(),
             finished: Vec::new(),
@@ -223,9 +225,12 @@ impl Source {
     /// `needed` says that this node itself still uses the image.
     pub fn tick(&mut self, now: Micros, needed: bool, pacer: &mut Pacer, out: &mut Outputs) {
         self.ticked_at = now;
-        self.clients.retain(|client| now < client.heard_at + CLIENT_SILENCE);
+        let silent = |client: &mut Client| now >= client.heard_at + CLIENT_SILENCE;
+        if self.clients.extract_if(.., silent).count() > 0 {
+            self.keep_until = now + AWAIT_RESTART;
+        }
         if needed || !self.clients.is_empty() {
-            self.used_at = now;
+            self.keep_until = self.keep_until.max(now + IDLE_LIFE);
         }
         while let Some((at, index)) = self.clients.iter().enumerate().find_map(|(at, client)| {
             Some((at, self.next_for(client).filter(|_| pacer.free_at(client.far) <= now)?))
@@ -242,7 +247,7 @@ impl Source {
     }
 
     pub fn is_unused(&self, now: Micros) -> bool {
-        now >= self.used_at + IDLE_LIFE
+        now >= self.keep_until
     }
 
     pub fn deadline(&self, pacer: &Pacer) -> Micros {

@@ -4,6 +4,7 @@ mod adopt;
 mod changes;
 mod difference;
 mod install;
+mod leftover;
 mod make;
 mod memory;
 mod progress;
@@ -24,11 +25,12 @@ use std::{fs, io};
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Lane, Site, State};
 use meshrow_core::ids::Micros;
-use meshrow_core::ledger::Base;
-use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
+use meshrow_core::ledger::{Base, Ledger};
+use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Progress, Transfer};
 
 use self::changes::{ChunkReader, Incoming};
 use self::install::Awaited;
+use self::leftover::Leftover;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
 use self::receive::{Pages, Received, Receiving};
@@ -110,6 +112,8 @@ struct Snapshots<'scope, 'env> {
     own: HashMap<ImageId, Sender<make::Order>>,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
+    /// What an earlier run had fetched.
+    leftover: Option<Leftover>,
     /// In its place, for an image of changes.
     incoming: Option<Incoming>,
     /// The merge that waits for the image being received.
@@ -119,6 +123,8 @@ struct Snapshots<'scope, 'env> {
     /// An image that waits for the node to stop answering.
     awaits_outcast: Option<ImageId>,
     installing: Option<ImageId>,
+    /// What the last image that was accepted holds.
+    offered: Ledger,
     epoch: Instant,
     phases: Phases,
     reported_at: Instant,
@@ -134,12 +140,14 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             own: HashMap::new(),
             images: HashMap::new(),
             receiving: None,
+            leftover: Leftover::find(context.dir),
             incoming: None,
             merge: None,
             state: State::Waiting,
             outcast: false,
             awaits_outcast: None,
             installing: None,
+            offered: Ledger::default(),
             epoch,
             phases: Phases::new(),
             reported_at: epoch,
@@ -164,11 +172,23 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             Ok(input) => self.on_input(input),
             Err(RecvTimeoutError::Timeout) => self.transfer.tick(self.now()),
         }
-        while let Some(output) = self.transfer.poll() {
-            self.carry_out(output);
+        loop {
+            while let Some(output) = self.transfer.poll() {
+                self.carry_out(output);
+            }
+            self.report();
+            let Some(kept) = self.next_kept() else { return true };
+            self.carry_out(kept);
         }
-        self.report();
-        true
+    }
+
+    fn next_kept(&mut self) -> Option<Output> {
+        self.receiving.as_ref()?;
+        let mut leftover = self.leftover.take()?;
+        let image = leftover.partial.image;
+        let (index, data) = (self.transfer.next_kept(image)?, leftover.next_chunk().into());
+        self.leftover = Some(leftover);
+        Some(Output::Store { image, index, data })
     }
 
     fn on_input(&mut self, input: Input) {
@@ -176,6 +196,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         match input {
             Input::Start { donors, outcast, site } => {
                 (self.outcast, self.phases) = (outcast, Phases::new());
+                self.leftover.iter().for_each(|leftover| self.transfer.resume(leftover.partial));
                 self.transfer.start(now, donors, site, outcast, &shared.committed.lock().ledger);
             }
             Input::Frame(from, frame) => match postcard::from_bytes(&frame) {
@@ -203,6 +224,9 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         if let Some(at) = self.phases.installed.take_if(|_| state == State::Ready) {
             tracing::info!("replayed what came after the snapshot in {:.1?}", at.elapsed());
         }
+        if state == State::Ready && self.leftover.take().is_some() {
+            leftover::forget(self.context.dir);
+        }
         if state == State::Ready && stranded::awaits_salvage(self.context.dir) {
             let context = self.context;
             self.spawn("salvage", move || stranded::salvage(context));
@@ -221,6 +245,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             return;
         }
         self.transfer.on_finished(image);
+        leftover::forget(self.context.dir);
         memory::give_back();
         match outcome {
             Ok(()) => {
@@ -229,7 +254,12 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 self.context.run.shared.stats.lock().snapshot_error = None;
             }
             Err(error) => {
-                self.complain("install", &error);
+                let shared = &self.context.run.shared;
+                if self.outcast || self.offered.is_ahead_anywhere(&shared.committed.lock().ledger) {
+                    self.complain("install", &error);
+                } else {
+                    tracing::info!("dropped a snapshot, since pulls had brought all of it");
+                }
                 self.context.run.emit(Event::SnapshotFailed);
             }
         }
@@ -266,6 +296,9 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             }
             Output::Install(image) => self.install(image),
             Output::Failed => {
+                if self.receiving.is_some() {
+                    leftover::forget(self.context.dir);
+                }
                 self.stop_receiving();
                 self.context.run.emit(Event::SnapshotFailed);
             }
@@ -276,11 +309,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         }
     }
 
-    fn add_image(&mut self, id: ImageId) -> Result<Arc<Image>, Error> {
-        let shelf = Shelf::new(&self.context.dir.scratch())?;
+    fn add_image(&mut self, id: ImageId, shelf: Shelf) -> Arc<Image> {
         let image = Arc::new(Image { shelf, cancel: AtomicBool::new(false) });
         self.images.insert(id, image.clone());
-        Ok(image)
+        image
     }
 
     fn make(&mut self, id: ImageId) {
@@ -295,7 +327,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     }
 
     fn make_changes(&mut self, id: ImageId, base: Base) -> Result<(), Error> {
-        let (context, image) = (self.context, self.add_image(id)?);
+        let (context, image) =
+            (self.context, self.add_image(id, Shelf::new(&self.context.dir.scratch())?));
         context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
             if let Err(error) = changes::make(context, id, base, &image.shelf, &image.cancel)
@@ -328,15 +361,22 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
         self.stop_receiving();
         let (context, id) = (self.context, manifest.id);
-        let image = self.add_image(id)?;
-        self.phases.offered = Instant::now();
+        (self.phases.offered, self.offered) = (Instant::now(), manifest.ledger.clone());
         if manifest.base.is_some() {
+            let image = self.add_image(id, Shelf::new(&context.dir.scratch())?);
             return self.receive_changes(manifest, image);
         }
         let graft = if self.outcast { None } else { adopt::begin(context)? };
         let merges = !self.outcast && graft.is_none();
         memory::give_back();
         self.receiving = Some(Receiving::new(context.dir, manifest.clone(), graft)?);
+        let Some(Progress::Fetching { from, .. }) = self.transfer.progress(self.now()) else {
+            return Ok(());
+        };
+        let image = self.add_image(id, leftover::shelf(context.dir, id, from)?);
+        if self.transfer.next_kept(id).is_some() {
+            tracing::info!("resuming the snapshot that was on its way when this node stopped");
+        }
         if merges {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
@@ -415,6 +455,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
 
     fn give_up(&mut self, image: ImageId, verb: &str, error: &Error) {
         self.complain(verb, error);
+        // It may be what fills the disk.
+        self.leftover.take().inspect(|_| leftover::forget(self.context.dir));
         self.transfer.on_broken(image);
     }
 

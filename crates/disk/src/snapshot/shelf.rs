@@ -1,4 +1,4 @@
-//! An image's compressed chunks, kept in an unlinked file to be sent on.
+//! An image's compressed chunks, kept in a file to be sent on.
 
 use std::fs::File;
 use std::io;
@@ -16,32 +16,42 @@ const LEVEL: i32 = 1;
 
 pub struct Shelf {
     file: File,
-    /// Where each chunk ends.
-    ends: Mutex<Vec<u64>>,
+    /// Where each chunk begins, and the last ends.
+    bounds: Mutex<Vec<u64>>,
 }
 
 impl Shelf {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        Ok(Self { file: tempfile::tempfile_in(dir)?, ends: Mutex::default() })
+        Self::after(tempfile::tempfile_in(dir)?)
+    }
+
+    /// One that begins at the end of `file`.
+    pub fn after(file: File) -> io::Result<Self> {
+        Ok(Self { bounds: Mutex::new(vec![file.metadata()?.len()]), file })
     }
 
     /// Adds the next chunk. Only one thread may call this.
     pub fn push(&self, chunk: &[u8]) -> io::Result<()> {
-        let start = self.ends.lock().last().copied().unwrap_or(0);
-        self.file.write_all_at(chunk, start)?;
-        self.ends.lock().push(start + chunk.len() as u64);
+        let (start, record) = (self.bounds.lock().last().copied().unwrap_or(0), framed(chunk));
+        self.file.write_all_at(&record, start)?;
+        self.bounds.lock().push(start + record.len() as u64);
         Ok(())
     }
 
     pub fn get(&self, index: usize) -> io::Result<Bytes> {
-        let ends = self.ends.lock();
-        let end = *ends.get(index).ok_or(io::ErrorKind::NotFound)?;
-        let start = index.checked_sub(1).map_or(0, |before| ends[before]);
-        drop(ends);
+        let bounds = self.bounds.lock();
+        let end = *bounds.get(index + 1).ok_or(io::ErrorKind::NotFound)?;
+        let start = bounds[index] + size_of::<u32>() as u64;
+        drop(bounds);
         let mut chunk = vec![0; (end - start) as usize];
         self.file.read_exact_at(&mut chunk, start)?;
         Ok(chunk.into())
     }
+}
+
+/// The bytes after their length.
+pub fn framed(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
 }
 
 /// The maker sums the plain bytes together with their place, so one check covers every relay's

@@ -173,6 +173,37 @@ fn a_transfer_outlives_its_donor_and_its_receiver_and_shows_its_progress() {
 }
 
 #[test]
+fn a_receiver_that_restarts_fetches_only_what_it_lacks_or_what_was_damaged() {
+    const IMAGE: u64 = 2800 * 11_000;
+    for damaged in [false, true] {
+        let fleet = TestFleet::up_with(2, 1, &["--snapshot-mbit", "40"]);
+        fleet.kill("n1").unwrap();
+        write_much(&fleet.n(0), 0, 28);
+        let (donor, receiver) = (fleet.n(0), fleet.n(1));
+        let (made, sent) =
+            (counter(&donor, "snapshots_made"), counter(&donor, "snapshot_bytes_out"));
+        let incoming = db_path(&fleet, "n1").with_file_name("incoming");
+        fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();
+        eventually("half has come", || incoming.metadata().is_ok_and(|it| it.len() > IMAGE / 2));
+        fleet.kill("n1").unwrap();
+        let mut bytes = std::fs::read(&incoming).unwrap();
+        let (kept, at) = (bytes.len() as u64, bytes.len() * 3 / 4);
+        bytes[at] ^= u8::from(damaged);
+        std::fs::write(&incoming, bytes).unwrap();
+
+        fleet.start("n1").unwrap();
+        receiver.await_health();
+        fleet.converge();
+        assert_eq!((receiver.count(), counter(&donor, "snapshots_made") - made), (2800, 1));
+        // The image also has up to 4 MiB of log.
+        let again =
+            (counter(&donor, "snapshot_bytes_out") - sent).saturating_sub(IMAGE + (4 << 20));
+        assert!(again < kept * 2 / 3, "{again} of {kept} bytes were sent again");
+        eventually("the chunks are deleted", || !incoming.exists());
+    }
+}
+
+#[test]
 fn a_region_of_empty_nodes_takes_one_copy_from_abroad() {
     let fleet = TestFleet::up_with(8, 2, &["--snapshot-wan-mbit", "60"]);
     write_much(&fleet.n(0), 0, 28);

@@ -65,9 +65,11 @@ fn a_still_keeps_its_moment_while_the_file_is_rewritten_and_holds_no_read() {
         for (first, still, expected) in &stills {
             assert!(pages(still) == *first && rows_in(first) == *expected);
         }
-        while node.db.wal_held_for().is_some() {
-            churn(&mut node, rng, time.next().unwrap() + 1);
-        }
+        let is_free = |time| {
+            churn(&mut node, rng, time + 1);
+            node.db.wal_held_for().is_none()
+        };
+        assert!(time.take(1000).any(is_free), "the WAL never started over");
     }
 }
 

@@ -19,6 +19,10 @@ use crate::Result;
 use crate::mapped::Mapped;
 
 const WRITE_BYTES: usize = 256 << 10;
+/// The place of a page that holds nothing. It reads as zeros, which cost nothing to send.
+const FREE: u32 = u32::MAX;
+/// Which word of the first page names the first page of SQLite's list of free ones.
+const FIRST_TRUNK: usize = 8;
 
 /// Reading takes no lock, so a thread of the lowest priority cannot hold up a checkpoint.
 pub struct Still {
@@ -48,8 +52,10 @@ impl Still {
         read_or_zero(self.main.file(), offset, out)?;
         let places = self.places.iter().skip(offset as usize / self.page_size);
         for (page, place) in out.chunks_exact_mut(self.page_size).zip(places) {
-            if let Some(place) = place.load(SeqCst).checked_sub(1) {
-                self.aside.read_exact_at(page, u64::from(place) * self.page_size as u64)?;
+            match place.load(SeqCst) {
+                0 => {}
+                FREE => page.fill(0),
+                at => self.aside.read_exact_at(page, u64::from(at - 1) * self.page_size as u64)?,
             }
         }
         self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
@@ -63,6 +69,24 @@ impl Still {
             lot.add(self, page, bytes.unwrap_or_default())?;
         }
         lot.write(self)
+    }
+
+    /// Pruning leaves up to a third of a file free, and full of old bytes.
+    fn blank_free_pages(&self) -> io::Result<()> {
+        let words = |page: u32| {
+            let mut bytes = vec![0; self.page_size];
+            self.read(u64::from(page - 1) * self.page_size as u64, &mut bytes)?;
+            let words = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes);
+            io::Result::Ok(words.collect::<Vec<_>>())
+        };
+        let (mut trunk, mut seen) = (words(1)?[FIRST_TRUNK], foldhash::HashSet::default());
+        while self.place(trunk).is_some() && seen.insert(trunk) {
+            let words = words(trunk)?;
+            let leaves = words[2..].iter().take(words[1] as usize);
+            leaves.filter_map(|leaf| self.place(*leaf)).for_each(|it| it.store(FREE, SeqCst));
+            trunk = words[0];
+        }
+        Ok(())
     }
 
     fn place(&self, page: u32) -> Option<&AtomicU32> {
@@ -117,6 +141,8 @@ impl Exposure {
             }
         }
         lot.write(&self.still)?;
+        drop(self.hold);
+        self.still.blank_free_pages()?;
         Ok(self.still)
     }
 }

@@ -74,6 +74,16 @@ fn a_still_keeps_its_moment_while_the_file_is_rewritten_and_holds_no_read() {
 }
 
 #[test]
+fn a_still_has_zeros_for_the_pages_that_are_free() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
+    (1..30).for_each(|time| churn(&mut node, rng, time));
+    node.write(30, &["DELETE FROM t WHERE k > 300"]);
+    let pages = pages(&still_of(&node));
+    assert!(pages.iter().filter(|byte| **byte == 0).count() > pages.len() * 3 / 4);
+    assert!(rows_in(&pages) == node.rows("t"));
+}
+
+#[test]
 fn a_still_outlasts_a_snapshot_that_shrinks_the_file_but_not_its_closing() {
     let (rng, [mut node, small]) = (&mut Rng::with_seed(0), fleet(T));
     (1..60).for_each(|time| churn(&mut node, rng, time));

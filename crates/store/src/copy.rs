@@ -20,16 +20,7 @@ const PAGES_PER_STEP: i32 = 1024;
 pub fn copy_to_file(from: &Connection, path: &Path, cancel: &AtomicBool) -> Result<()> {
     let mut to = Connection::open(path)?;
     to.execute_batch(UNSAFE_AND_FAST)?;
-    copy_pages(from, &mut to, cancel)
-}
-
-/// Replaces all of `to` in one transaction.
-pub(crate) fn copy_pages(
-    from: &Connection,
-    to: &mut Connection,
-    cancel: &AtomicBool,
-) -> Result<()> {
-    let backup = Backup::new(from, to)?;
+    let backup = Backup::new(from, &mut to)?;
     loop {
         match backup.step(PAGES_PER_STEP)? {
             StepResult::Done => return Ok(()),

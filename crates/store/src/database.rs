@@ -117,18 +117,6 @@ impl Database {
         Ok(database)
     }
 
-    /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
-    /// and the new only once it is durable.
-    pub fn replace_with(&mut self, other: &Self) -> Result<()> {
-        self.capture.detach(&self.conn)?;
-        self.conn.execute_batch("PRAGMA synchronous = FULL")?;
-        let copy = || copy::copy_pages(&other.conn, &mut self.conn, &AtomicBool::new(false));
-        self.feed.around(copy, Commit::of_anything)?;
-        file::set_stock(&self.conn, false)?;
-        self.replica.versions.reload(&self.conn)?;
-        self.reload_schema()
-    }
-
     fn reload_schema(&mut self) -> Result<()> {
         let catalog = Catalog::load(&self.conn).map_err(|e| Error::from(e).blame_storage())?;
         self.capture.detach(&self.conn)?;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use super::Database;
-use crate::durable::Checkpointer;
-use crate::{Commit, Error, Exposure, Graft, Result};
+use crate::durable::{self, Checkpointer};
+use crate::{Commit, Error, Exposure, Graft, Result, Still};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
@@ -25,8 +25,23 @@ impl Database {
 
     /// Like [`replace_with`](Self::replace_with), but it takes no longer for a larger file.
     pub fn commit_graft(&mut self, graft: Graft) -> Result<()> {
+        self.change_pages(|db| graft.commit(&db.path))
+    }
+
+    /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
+    /// and the new only once it is durable.
+    pub fn replace_with(&mut self, other: &Self) -> Result<()> {
+        let new = match other.checkpointer {
+            Some(_) => other.still(&other.dir)?.finish()?,
+            None => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
+        };
+        self.change_pages(|db| durable::replace(&db.conn, &db.path, &new))
+    }
+
+    fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {
         self.capture.detach(&self.conn)?;
-        self.feed.around(|| graft.commit(&self.conn, &self.path), Commit::of_anything)?;
+        let frames = self.feed.around(|| commit(self), Commit::of_anything)?;
+        self.live()?.on_raw_commit(frames);
         self.replica.versions.reload(&self.conn)?;
         self.reload_schema()
     }

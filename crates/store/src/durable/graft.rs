@@ -4,28 +4,22 @@
 //! straight to their places in the file while readers still see the old state. When they are
 //! synced, one commit in the write-ahead log replaces the first few pages and sets the new length.
 
-use std::ops::Range;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::{io, ptr};
 
-use rusqlite::{Connection, Transaction, TransactionBehavior, ffi};
+use rusqlite::Connection;
 
-use super::hold::{Hold, wal_changed};
+use super::commit::{RawCommit, check_fit};
+use super::hold::Hold;
 use super::keeper::committed_frames;
-use super::repair::WAL_INDEX_HEADER;
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
-use crate::{Error, Result, file};
+use crate::{Error, Result};
 
 /// The kernel caches a file in units as large as the writes that made it, and from then on counts
 /// a whole unit as dirty when one page changes.
 const WRITE_BYTES: usize = 4096;
-/// Where the first page says its size, the file's format and whose file it is.
-const MUST_MATCH: [Range<usize>; 3] = [16..18, 60..64, 68..72];
-/// Connections read the schema again when this changes.
-const SCHEMA_COOKIE: Range<usize> = 40..44;
-const WAL_INDEX_REGION: i32 = 32 << 10;
 
 pub struct Graft {
     main: Mapped,
@@ -84,55 +78,23 @@ impl Graft {
         if committed_frames(writer)? != self.hold.frames {
             return refuse("the file was written to while the snapshot travelled");
         }
-        let first = self.hold.latest()?.next().ok_or_else(wal_changed)??.bytes;
-        let matches =
-            |range: &Range<usize>| self.head.get(range.clone()) == first.get(range.clone());
-        if !MUST_MATCH.iter().all(matches) || !self.len.is_multiple_of(self.hold.page_size as u64) {
-            return refuse("the donor's file has another format or page size");
+        if self.len == 0 || !self.len.is_multiple_of(self.hold.page_size as u64) {
+            return refuse("the donor's file does not end with a whole page");
         }
-        Ok(())
+        check_fit(&self.hold, &self.head)
     }
 
-    /// Readers see the new state once it is durable.
-    pub(crate) fn commit(mut self, writer: &Connection, path: &Path) -> Result<()> {
+    /// Readers see the new state once it is durable. Gives the frames that the log then has.
+    pub(crate) fn commit(mut self, path: &Path) -> Result<u32> {
         self.main.sync()?;
-        let lock = Transaction::new_unchecked(writer, TransactionBehavior::Immediate)?;
-        let cookie =
-            writer.pragma_query_value(None, "schema_version", |row| row.get::<_, i32>(0))?;
-        self.head[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
-        // A write by another program would have its frame overwritten.
-        if committed_frames(&file::connect_unsynced(path)?)? != self.hold.frames {
-            return Err(wal_changed());
+        let (mut commit, size) = (RawCommit::begin(&self.hold, path)?, self.hold.page_size);
+        for (page, bytes) in (1..).zip(self.head.chunks(size)).skip(1) {
+            commit.add(page, bytes)?;
         }
         // From here on a crash may find the commit, so the pages must stay.
         self.found_len = None;
-        let pages = (self.len / self.hold.page_size as u64) as u32;
-        self.hold.wal()?.append_commit(self.hold.frames, &self.head, pages)?;
-        self.hold.file.sync()?;
-        spoil_index(writer)?;
-        Ok(lock.rollback()?)
+        commit.finish(&self.head[..size], (self.len / size as u64) as u32)
     }
-}
-
-/// Makes SQLite build its index of the log again, as after a writer's crash. Opening the index's
-/// file would not do, since closing it drops this process's locks.
-#[allow(unsafe_code)]
-fn spoil_index(writer: &Connection) -> Result<()> {
-    let (mut file, mut index) = (ptr::null_mut::<ffi::sqlite3_file>(), ptr::null_mut());
-    // SAFETY: the connection is in a write, so its file is open, the first region of the index is
-    // mapped, and nobody else writes to the header.
-    unsafe {
-        let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
-        ffi::sqlite3_file_control(writer.handle(), c"main".as_ptr(), op, out);
-        if let Some(map) = file.as_ref().and_then(|file| (*file.pMethods).xShmMap) {
-            map(file, 0, WAL_INDEX_REGION, 0, &raw mut index);
-        }
-        if index.is_null() {
-            return Err(Error::Storage("the write-ahead log has no index".into()));
-        }
-        index.cast::<[u8; WAL_INDEX_HEADER]>().write_volatile([0; WAL_INDEX_HEADER]);
-    }
-    Ok(())
 }
 
 impl Drop for Graft {

@@ -41,6 +41,11 @@ impl Hold {
         Wal::open(&self.file)?.ok_or_else(wal_changed)
     }
 
+    /// The frame of the first page.
+    pub fn last(&self) -> Result<Frame<'_>> {
+        self.latest()?.next().ok_or_else(wal_changed)?
+    }
+
     /// The frames that the log had, newest first.
     pub fn latest(&self) -> Result<impl Iterator<Item = Result<Frame<'_>>>> {
         let wal = self.wal()?;

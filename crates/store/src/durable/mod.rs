@@ -10,8 +10,10 @@
 //! beside a busy writer never gets that far. So the thread makes passes that each leave less, and
 //! the writer copies the last few pages itself.
 
+mod commit;
 mod graft;
 mod hold;
+mod index;
 mod journal;
 mod keeper;
 mod patch;
@@ -29,6 +31,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+pub(crate) use self::commit::replace;
 pub use self::graft::Graft;
 use self::keeper::Keeper;
 pub use self::repair::repair;
@@ -107,6 +110,11 @@ impl Checkpointer {
     /// What has left the log is in the journals.
     pub fn make_durable(&self) -> Result<()> {
         Ok(self.wal.sync()?)
+    }
+
+    /// The log has this many frames, after a commit that SQLite did not make.
+    pub fn on_raw_commit(&self, frames: u32) {
+        self.frames.store(frames, Ordering::Relaxed);
     }
 
     /// Called by the writer between transactions.

@@ -20,7 +20,7 @@ use crate::{Error, Result};
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;
 /// Both copies of the header in SQLite's index of its log.
-pub(super) const WAL_INDEX_HEADER: usize = 96;
+const WAL_INDEX_HEADER: usize = 96;
 
 /// How the write-ahead log that was found stands to the journals.
 enum Found {

@@ -37,6 +37,34 @@ pub struct Still {
 }
 
 impl Still {
+    fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
+        let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
+        Ok(Self {
+            main: Mapped::open(path)?,
+            page_size: number("page_size")? as usize,
+            places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),
+            aside: tempfile::tempfile_in(scratch)?,
+            count: AtomicU32::new(0),
+            spoiled: OnceLock::new(),
+        })
+    }
+
+    /// For a file that has no write-ahead log, and that nobody changes meanwhile.
+    pub(crate) fn of_scratch(conn: &Connection, path: &Path, scratch: &Path) -> Result<Arc<Self>> {
+        let still = Self::new(conn, path, scratch)?;
+        still.blank_free_pages()?;
+        Ok(Arc::new(still))
+    }
+
+    pub(super) fn page(&self, page: u32) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.page_size];
+        self.read(u64::from(page - 1) * self.page_size as u64, &mut bytes).map(|()| bytes)
+    }
+
+    pub(super) fn is_free(&self, page: u32) -> bool {
+        self.place(page).is_some_and(|place| place.load(SeqCst) == FREE)
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.places.len() * self.page_size) as u64
     }
@@ -74,8 +102,7 @@ impl Still {
     /// Pruning leaves up to a third of a file free, and full of old bytes.
     fn blank_free_pages(&self) -> io::Result<()> {
         let words = |page: u32| {
-            let mut bytes = vec![0; self.page_size];
-            self.read(u64::from(page - 1) * self.page_size as u64, &mut bytes)?;
+            let bytes = self.page(page)?;
             let words = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes);
             io::Result::Ok(words.collect::<Vec<_>>())
         };
@@ -168,14 +195,7 @@ impl Stills {
     /// Call it on the writer's thread, between transactions.
     pub fn take(&self, writer: &Connection, path: &Path, scratch: &Path) -> Result<Exposure> {
         let hold = Hold::begin(writer, path)?;
-        let still = Arc::new(Still {
-            main: Mapped::open(path)?,
-            page_size: hold.page_size,
-            places: (0..hold.pages).map(|_| AtomicU32::new(0)).collect(),
-            aside: tempfile::tempfile_in(scratch)?,
-            count: AtomicU32::new(0),
-            spoiled: OnceLock::new(),
-        });
+        let still = Arc::new(Still::new(writer, path, scratch)?);
         self.0.lock().push(Arc::downgrade(&still));
         Ok(Exposure { still, hold })
     }

@@ -1,7 +1,6 @@
 //! Reads SQLite's write-ahead log, whose format is described at <https://sqlite.org/fileformat.html>.
 
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::mapped::Mapped;
@@ -59,7 +58,7 @@ impl<'a> Wal<'a> {
     /// The frame with this number, from 0, unless the generation does not reach it.
     pub fn frame(&self, number: u32) -> io::Result<Option<Frame<'a>>> {
         let len = FRAME_HEADER + self.page_size;
-        let frame = self.file.bytes(HEADER + number as usize * len, len)?;
+        let frame = self.file.bytes(self.offset(number), len)?;
         Ok(frame.filter(|frame| frame[8..16] == self.header[16..24]).map(|frame| {
             let (header, bytes) = frame.split_at(FRAME_HEADER);
             Frame { page: word(header, 0), commits: word(header, 4), bytes, header }
@@ -72,7 +71,7 @@ impl<'a> Wal<'a> {
         let (mut pages, mut committed, mut len) = (Vec::new(), 0, 0);
         while let Some(frame) = self.frame(pages.len() as u32)? {
             sum = self.checksum(self.checksum(sum, &frame.header[..8]), frame.bytes);
-            if frame.page == 0 || sum != [16, 20].map(|at| word(frame.header, at)) {
+            if frame.page == 0 || sum != frame.sum() {
                 break;
             }
             pages.push(frame.page);
@@ -84,32 +83,47 @@ impl<'a> Wal<'a> {
         Ok((pages, len))
     }
 
-    /// Writes a commit of a database's first pages after `frames` frames, of which there must be
-    /// some. `len` is the database's length in pages.
-    pub fn append_commit(&self, frames: u32, pages: &[u8], len: u32) -> io::Result<()> {
-        let last = self.frame(frames.wrapping_sub(1))?.ok_or(io::ErrorKind::NotFound)?;
-        let (mut sum, mut out) = ([16, 20].map(|at| word(last.header, at)), Vec::new());
-        for (page, bytes) in (1u32..).zip(pages.chunks(self.page_size)) {
-            let commits = if page as usize * self.page_size == pages.len() { len } else { 0 };
-            let start = [page, commits].map(u32::to_be_bytes);
-            sum = self.checksum(self.checksum(sum, start.as_flattened()), bytes);
-            out.extend_from_slice(start.as_flattened());
-            out.extend_from_slice(&self.header[16..24]);
-            out.extend_from_slice(sum.map(u32::to_be_bytes).as_flattened());
-            out.extend_from_slice(bytes);
-        }
-        let end = HEADER + frames as usize * (FRAME_HEADER + self.page_size);
-        self.file.file().write_all_at(&out, end as u64)
+    /// Where the frame with this number begins.
+    pub fn offset(&self, number: u32) -> usize {
+        HEADER + number as usize * (FRAME_HEADER + self.page_size)
     }
 
-    fn checksum(&self, [mut a, mut b]: [u32; 2], bytes: &[u8]) -> [u32; 2] {
-        let big_endian = self.header[3] & 1 == 1;
-        for pair in bytes.chunks_exact(8) {
-            let [x, y] = [0, 4].map(|at| word(pair, at));
-            let [x, y] = if big_endian { [x, y] } else { [x.swap_bytes(), y.swap_bytes()] };
-            a = a.wrapping_add(x).wrapping_add(b);
-            b = b.wrapping_add(y).wrapping_add(a);
-        }
-        [a, b]
+    /// Adds to `out` a frame that follows one with the checksum `sum`, and gives its own.
+    pub fn encode(
+        &self,
+        sum: [u32; 2],
+        page: u32,
+        commits: u32,
+        bytes: &[u8],
+        out: &mut Vec<u8>,
+    ) -> [u32; 2] {
+        let start = [page, commits].map(u32::to_be_bytes);
+        let sum = self.checksum(self.checksum(sum, start.as_flattened()), bytes);
+        out.extend_from_slice(start.as_flattened());
+        out.extend_from_slice(&self.header[16..24]);
+        out.extend_from_slice(sum.map(u32::to_be_bytes).as_flattened());
+        out.extend_from_slice(bytes);
+        sum
     }
+
+    fn checksum(&self, sum: [u32; 2], bytes: &[u8]) -> [u32; 2] {
+        let pairs = bytes.as_chunks::<4>().0.as_chunks::<2>().0.iter();
+        match self.header[3] & 1 {
+            1 => checksum(sum, pairs.map(|pair| pair.map(u32::from_be_bytes))),
+            _ => checksum(sum, pairs.map(|pair| pair.map(u32::from_le_bytes))),
+        }
+    }
+}
+
+impl Frame<'_> {
+    pub fn sum(&self) -> [u32; 2] {
+        [16, 20].map(|at| word(self.header, at))
+    }
+}
+
+pub(super) fn checksum(sum: [u32; 2], pairs: impl Iterator<Item = [u32; 2]>) -> [u32; 2] {
+    pairs.fold(sum, |[a, b], [x, y]| {
+        let a = a.wrapping_add(x).wrapping_add(b);
+        [a, b.wrapping_add(y).wrapping_add(a)]
+    })
 }

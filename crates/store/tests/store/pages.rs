@@ -160,3 +160,31 @@ fn a_graft_is_refused_after_a_write_or_for_another_format_and_gives_its_room_bac
     assert_eq!(checked_rows(&program).len(), 1);
     assert!(node.path().metadata().unwrap().len() < image.len() as u64 / 10);
 }
+
+#[test]
+fn another_files_pages_show_at_once_to_a_reader_that_never_waits() {
+    let (rng, [mut node, mut donor]) = (&mut Rng::with_seed(3), fleet(T));
+    (1..10).for_each(|time| churn(&mut node, rng, time));
+    let program = Connection::open(node.path()).unwrap();
+    program.busy_timeout(std::time::Duration::ZERO).unwrap();
+    // The file grows by many regions of the WAL's index, gets free pages, and then hardly changes.
+    let fill = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
+        INSERT INTO t SELECT -i, i, randomblob(5000) FROM n LIMIT 6000";
+    for (time, sql) in
+        (100..).zip([fill, "DELETE FROM t WHERE k < -2000", "UPDATE t SET a = 0 WHERE k = -1"])
+    {
+        donor.write(time, &[sql]);
+        let (dir, image) = (tempfile::tempdir().unwrap(), pages(&still_of(&donor)));
+        fs::write(dir.path().join("staged.db"), image).unwrap();
+        let staged = Database::open_scratch(&dir.path().join("staged.db")).unwrap();
+        program.execute_batch("BEGIN").unwrap();
+        let (before, expected) = (checked_rows(&program), donor.rows("t"));
+        node.db.replace_with(&staged).unwrap();
+        assert!(checked_rows(&program) == before);
+        program.execute_batch("COMMIT").unwrap();
+        assert!(checked_rows(&program) == expected && node.rows("t") == expected);
+        assert!(rows_after_crash(&node) == expected);
+    }
+    (200..240).for_each(|time| churn(&mut node, rng, time));
+    assert!(checked_rows(&program) == node.rows("t"));
+}

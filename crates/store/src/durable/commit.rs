@@ -1,0 +1,125 @@
+//! One commit of whole pages, written to the write-ahead log without SQLite.
+//!
+//! SQLite's backup call searches the log for each page that it writes, so its time grows with the
+//! square of the file's size. It also writes pages that have not changed, and cannot leave any out.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use foldhash::HashMap;
+use rusqlite::Connection;
+
+use super::hold::{Hold, wal_changed};
+use super::index::Index;
+use super::still::Still;
+use super::wal::Wal;
+use crate::copy::WriteBehind;
+use crate::mapped::Mapped;
+use crate::{Error, Result, file};
+
+const LOT_BYTES: usize = 256 << 10;
+/// Where the first page says its size, the file's format and whose file it is.
+const MUST_MATCH: [Range<usize>; 3] = [16..18, 60..64, 68..72];
+/// Both are 2 in a file with a write-ahead log.
+const JOURNAL_MODE: Range<usize> = 18..20;
+/// Connections read the schema again when this changes.
+const SCHEMA_COOKIE: Range<usize> = 40..44;
+
+pub(super) struct RawCommit<'a> {
+    /// Holds the write lock. The writer's own connection would not see that its cache is stale.
+    lock: Connection,
+    hold: &'a Hold,
+    wal: Wal<'a>,
+    sum: [u32; 2],
+    /// The page of each new frame.
+    pages: Vec<u32>,
+    buffer: Vec<u8>,
+    behind: WriteBehind,
+}
+
+/// Fails unless a file that starts with `first` can take the place of the held one.
+pub(super) fn check_fit(hold: &Hold, first: &[u8]) -> Result<()> {
+    let old = hold.last()?.bytes;
+    match MUST_MATCH.iter().all(|range| first.get(range.clone()) == old.get(range.clone())) {
+        true => Ok(()),
+        false => Err(Error::Storage("the donor's file has another format or page size".into())),
+    }
+}
+
+impl<'a> RawCommit<'a> {
+    pub fn begin(hold: &'a Hold, path: &Path) -> Result<Self> {
+        let lock = file::connect_unsynced(path)?;
+        lock.execute_batch("BEGIN IMMEDIATE")?;
+        if !Index::of(&lock)?.ends_at(hold.frames)? {
+            return Err(wal_changed());
+        }
+        let (wal, sum) = (hold.wal()?, hold.last()?.sum());
+        let (pages, buffer, behind) = Default::default();
+        Ok(Self { lock, hold, wal, sum, pages, buffer, behind })
+    }
+
+    /// Any page but the first.
+    pub fn add(&mut self, page: u32, bytes: &[u8]) -> Result<()> {
+        self.frame(page, bytes, 0);
+        if self.buffer.len() >= LOT_BYTES { self.write() } else { Ok(()) }
+    }
+
+    fn frame(&mut self, page: u32, bytes: &[u8], commits: u32) {
+        self.sum = self.wal.encode(self.sum, page, commits, bytes, &mut self.buffer);
+        self.pages.push(page);
+    }
+
+    fn frames(&self) -> u32 {
+        self.hold.frames + self.pages.len() as u32
+    }
+
+    fn write(&mut self) -> Result<()> {
+        let (log, end) = (&self.hold.file, self.wal.offset(self.frames()) as u64);
+        log.file().write_all_at(&self.buffer, end - self.buffer.len() as u64)?;
+        self.buffer.clear();
+        Ok(log.synced(self.behind.follow(log.file(), end))?)
+    }
+
+    /// Makes it durable and then visible, as a database of `len` pages that starts with `first`.
+    /// Gives the frames that the log now has.
+    pub fn finish(mut self, first: &[u8], len: u32) -> Result<u32> {
+        let cookie: i32 = self.lock.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+        let mut first = first.to_vec();
+        first[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
+        first[JOURNAL_MODE].fill(2);
+        self.frame(1, &first, len);
+        self.write()?;
+        self.hold.file.sync()?;
+        Index::of(&self.lock)?.append(&self.pages, len, self.sum)?;
+        self.lock.execute_batch("COMMIT")?;
+        Ok(self.frames())
+    }
+}
+
+/// Commits the pages in which `new` differs from the file, and gives the frames that the log then
+/// has. Call it on the writer's thread, between transactions.
+pub(crate) fn replace(writer: &Connection, path: &Path, new: &Still) -> Result<u32> {
+    let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
+    let (size, mut in_wal) = (hold.page_size, HashMap::default());
+    let first = new.page(1)?;
+    check_fit(&hold, &first)?;
+    let mut commit = RawCommit::begin(&hold, path)?;
+    for frame in hold.latest()? {
+        frame.map(|frame| _ = in_wal.entry(frame.page).or_insert(frame.bytes))?;
+    }
+    let (mut lot, mut page) = (Vec::new(), 1);
+    for offset in (size as u64..new.bytes()).step_by(LOT_BYTES) {
+        lot.resize(LOT_BYTES.min((new.bytes() - offset) as usize), 0);
+        new.read(offset, &mut lot)?;
+        for bytes in lot.chunks(size) {
+            page += 1;
+            let in_file = || main.bytes((page as usize - 1) * size, size);
+            let old = || in_wal.get(&page).map_or_else(in_file, |old| Ok(Some(*old)));
+            if page > hold.pages || !(new.is_free(page) || old()? == Some(bytes)) {
+                commit.add(page, bytes)?;
+            }
+        }
+    }
+    commit.finish(&first, page)
+}

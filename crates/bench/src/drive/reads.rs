@@ -20,9 +20,8 @@ use crate::report::Percentiles;
 /// Where a resolved hostname's rows have their service's id and status.
 const SERVICE_COLUMN: usize = 4;
 const STATUS_COLUMN: usize = 9;
-/// Reads a second that keep one thread about a fifth busy.
-const LANE_RATE: f64 = 5000.0;
-const MOST_LANES: u64 = 16;
+/// Reads a second that keep one thread about a tenth busy, so that few wait for it.
+const LANE_RATE: f64 = 1500.0;
 
 /// Times in milliseconds of the reads due after the warm-up, and problems from the whole run.
 #[derive(Default)]
@@ -75,7 +74,8 @@ impl Log {
 pub(crate) async fn open_loop(run: Arc<Run>) -> Result<Log> {
     let count = run.options.read_nodes.unwrap_or(usize::MAX).min(run.observers.len());
     let rate = run.options.read_rate * count as f64;
-    let lanes = ((rate / LANE_RATE).ceil() as u64).min(MOST_LANES);
+    let cores = std::thread::available_parallelism()?.get() as u64;
+    let lanes = ((rate / LANE_RATE).ceil() as u64).min(cores);
     let lane = |number: u64| {
         let (run, seed) = (run.clone(), run.seed.wrapping_sub(number));
         pace::on_own_thread(move || lane(run, count, seed, rate / lanes as f64))

@@ -116,6 +116,17 @@ impl Mapped {
     }
 }
 
+/// Asks for all of a page at once. Its reader would otherwise wait for memory at each step in turn.
+pub(crate) fn prefetch(page: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in page.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a hint changes nothing, and every x86-64 processor takes it.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+    let _ = page;
+}
+
 impl Drop for Mapped {
     fn drop(&mut self) {
         let mut open = OPEN.lock();

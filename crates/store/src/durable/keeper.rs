@@ -14,7 +14,7 @@ use super::journal::{Folder, Journal, Mark};
 use super::repair::settle;
 use super::still::Stills;
 use super::wal::{Wal, beside};
-use crate::mapped::Mapped;
+use crate::mapped::{Mapped, prefetch};
 use crate::{Error, Result, file};
 
 /// The file is synced, and the journals go, when they reach half its size, within these bounds.
@@ -175,23 +175,18 @@ impl Keeper {
         }
         changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
         self.stills.before_change(changed.iter().map(|(page, ..)| *page), self.shrunk_to);
-        self.journal.start_record(self.mark);
-        let (page_size, mut older) = (self.mark.page_size, Vec::new());
+        let (page_size, mut pages) = (self.mark.page_size, Vec::new());
         for versions in changed.chunk_by(|a, b| a.0 == b.0) {
-            let Some((&(page, number, new), between)) = versions.split_last() else { continue };
-            let old = match self.frames.insert(page, number) {
+            let (page, last, _) = versions[versions.len() - 1];
+            let old = match self.frames.insert(page, last) {
                 _ if whole || page > self.shrunk_to => None,
                 Some(earlier) => Some(frame(earlier)?.bytes),
                 None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
             };
-            older.clear();
-            // A page that was never written reads as zeros, but the disk may hold anything there.
-            if let Some(old) = old.filter(|old| old.iter().any(|byte| *byte != 0)) {
-                // Another program may checkpoint any commit in between, if a power cut ends the log there.
-                older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
-            }
-            self.journal.add(page, &older, new)?;
+            pages.push((old, versions));
         }
+        self.journal.start_record(self.mark);
+        add_patches(&mut self.journal, &pages)?;
         Ok(self.journal.finish_record()?)
     }
 
@@ -218,6 +213,30 @@ impl Keeper {
         let Some(flush) = self.flush.take() else { return Ok(()) };
         Ok(flush.join().unwrap_or_else(|_| Err(io::Error::other("the flush panicked")))?)
     }
+}
+
+/// A frame's page number, its own number and its bytes.
+type Version<'a> = (u32, u32, &'a [u8]);
+
+/// Takes each page's journalled bytes, if it has any, and its versions since.
+fn add_patches(journal: &mut Journal, pages: &[(Option<&[u8]>, &[Version<'_>])]) -> io::Result<()> {
+    let mut older = Vec::new();
+    for (at, (old, versions)) in pages.iter().enumerate() {
+        if let Some((old, versions)) = pages.get(at + 1) {
+            old.iter()
+                .chain(versions.iter().map(|(.., bytes)| bytes).take(4))
+                .for_each(|it| prefetch(it));
+        }
+        let Some((&(page, _, new), between)) = versions.split_last() else { continue };
+        older.clear();
+        // A page that was never written reads as zeros, but the disk may hold anything there.
+        if let Some(old) = old.filter(|old| old.iter().any(|byte| *byte != 0)) {
+            // Another program may checkpoint any commit in between, if a power cut ends the log there.
+            older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
+        }
+        journal.add(page, &older, new)?;
+    }
+    Ok(())
 }
 
 /// Writes the file's dirty pages a few at a time, so that the node's log never syncs behind many.

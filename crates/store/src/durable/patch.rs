@@ -6,8 +6,8 @@
 use meshrow_core::rows::{put_varint, take_varint};
 
 const WORD: usize = 8;
-/// Pages are compared in blocks first, since most are unchanged, and then in words.
-const BLOCK: usize = 16 * WORD;
+/// Pages are compared in blocks, whose words each have a bit in one mask. No page is smaller.
+const BLOCK: usize = 64 * WORD;
 
 /// Appends runs of words: how many to skip, how many follow, and those words. They cover every word
 /// in which any of `older` differs from `new`. With no older versions they cover the whole page.
@@ -29,26 +29,52 @@ pub(super) fn diff(older: &[&[u8]], new: &[u8], out: &mut Vec<u8>) {
         let each = older.iter().map(|old| changed_words(&old.as_chunks().0[block], new));
         let mut changed = each.fold(0, |all, changed| all | changed);
         while changed != 0 {
-            let at = block * BLOCK / WORD + changed.trailing_zeros() as usize;
+            let first = changed.trailing_zeros();
+            let len = (changed >> first).trailing_ones();
+            let at = block * BLOCK / WORD + first as usize;
             if at != run.end {
                 put(std::mem::replace(&mut run, at..at));
             }
-            run.end = at + 1;
-            changed &= changed - 1;
+            run.end = at + len as usize;
+            changed &= u64::MAX.unbounded_shl(first + len);
         }
     }
     put(run);
 }
 
 /// A bit for each word that differs.
-fn changed_words(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u16 {
-    let words = |block: &[u8; BLOCK], at: usize| u64::from_ne_bytes(block.as_chunks().0[at]);
-    let differences: [u64; BLOCK / WORD] =
-        std::array::from_fn(|at| words(old, at) ^ words(new, at));
-    if differences.iter().fold(0, |any, bits| any | bits) == 0 {
-        return 0;
+#[allow(unsafe_code)]
+fn changed_words(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has the instructions.
+        return unsafe { changed_words_avx2(old, new) };
     }
-    differences.iter().rev().fold(0, |mask, bits| mask << 1 | u16::from(*bits != 0))
+    changed_words_anywhere(old, new)
+}
+
+fn changed_words_anywhere(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+    let words = old.as_chunks::<WORD>().0.iter().zip(new.as_chunks::<WORD>().0);
+    words.rev().fold(0, |mask, (old, new)| mask << 1 | u64::from(old != new))
+}
+
+/// It has no branch to mispredict, which the processor would otherwise do at each change.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[allow(unsafe_code)]
+fn changed_words_avx2(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+    use std::arch::x86_64::{
+        _mm256_castsi256_pd, _mm256_cmpeq_epi64, _mm256_loadu_si256, _mm256_movemask_pd,
+    };
+    // SAFETY: the load takes 32 bytes, at any alignment.
+    let load = |bytes: &[u8; 32]| unsafe { _mm256_loadu_si256(bytes.as_ptr().cast()) };
+    let mut same = 0;
+    for (at, (old, new)) in old.as_chunks().0.iter().zip(new.as_chunks().0).enumerate() {
+        let four =
+            _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(load(old), load(new))));
+        same |= (four as u64) << (4 * at);
+    }
+    !same
 }
 
 /// Gives `None` if the patch does not fit the page.
@@ -67,15 +93,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn every_processor_finds_the_same_words_changed() {
+        for at in 0..BLOCK {
+            let (old, mut new) = ([0; BLOCK], [0; BLOCK]);
+            new[at] = 1;
+            let found = [changed_words, changed_words_anywhere].map(|find| find(&old, &new));
+            assert_eq!(found, [1 << (at / WORD); 2]);
+        }
+    }
+
+    #[test]
     fn patches_in_order_mend_any_mix_of_a_page_s_versions() {
         for seed in 0..500 {
             let mut rng = fastrand::Rng::with_seed(seed);
-            let (mut versions, mut patches) = (vec![vec![0; 512]], Vec::new());
+            let (mut versions, mut patches) = (vec![vec![0; 1024]], Vec::new());
             for _ in 0..5 {
                 let (first, mut patch) = (versions.len() - 1, Vec::new());
                 for _ in 0..rng.usize(1..4) {
                     let mut next = versions[versions.len() - 1].clone();
-                    (0..rng.usize(..40)).for_each(|_| next[rng.usize(..512)] = rng.u8(..2));
+                    (0..rng.usize(..40)).for_each(|_| next[rng.usize(..1024)] = rng.u8(..2));
                     versions.push(next);
                 }
                 let mut older: Vec<_> = versions[first..].iter().map(Vec::as_slice).collect();
@@ -83,7 +119,7 @@ mod tests {
                 diff(if rng.u8(..20) == 0 { &[] } else { &older }, new, &mut patch);
                 patches.push(patch);
             }
-            let mut torn: Vec<_> = (0..512).map(|at| rng.choice(&versions).unwrap()[at]).collect();
+            let mut torn: Vec<_> = (0..1024).map(|at| rng.choice(&versions).unwrap()[at]).collect();
             patches.iter().for_each(|patch| apply(patch, &mut torn).unwrap());
             assert_eq!(Some(torn), versions.pop(), "seed {seed}");
         }

@@ -28,7 +28,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
 use crate::Result;
-use crate::mapped::Mapped;
+use crate::mapped::{Mapped, prefetch};
 
 const NAME: &CStr = c"meshrow";
 const UNSHARED_NAME: &CStr = c"meshrow-unshared";
@@ -184,17 +184,6 @@ unsafe extern "C" fn fetch(
         *out = bytes.map_or(ptr::null_mut(), |bytes| bytes.as_ptr().cast_mut().cast());
     }
     SQLITE_OK
-}
-
-/// A search of a page would otherwise wait for memory at each of its steps in turn.
-fn prefetch(page: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in page.chunks(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a hint changes nothing, and every x86-64 processor takes it.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-    }
-    let _ = page;
 }
 
 extern "C" fn unfetch(_: *mut sqlite3_file, _: i64, _: *mut c_void) -> c_int {

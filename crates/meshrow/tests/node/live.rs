@@ -194,3 +194,20 @@ fn watch_prints_the_result_and_then_its_changes() {
     assert_eq!(table, ["id  value", "--  -----", " 1  a", " 2  b"]);
     assert_eq!(changes, ["", "~ 1  c", "- 2  b", "+ 3  b"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_http2_connection_carries_a_thousand_subscriptions() {
+    use hyper_util::{client::legacy, rt::TokioExecutor};
+
+    let fleet = tokio::task::block_in_place(|| TestFleet::up(1, 1));
+    let client = legacy::Client::builder(TokioExecutor::new()).http2_only(true).build_http();
+    let mut streams = Vec::new();
+    for id in 0..1000 {
+        let request = axum::http::Request::post(format!("{}/v1/subscriptions", fleet.n(0).url));
+        let body = json!(["SELECT * FROM items WHERE id = ?", [id]]).to_string();
+        let reply = client.request(request.body(body).unwrap());
+        let reply = tokio::time::timeout(std::time::Duration::from_secs(60), reply).await;
+        streams.push(reply.unwrap_or_else(|_| panic!("subscription {id} never began")).unwrap());
+    }
+    assert!(streams.iter().all(|stream| stream.status() == 200));
+}

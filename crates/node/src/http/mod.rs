@@ -31,6 +31,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(5);
 /// Keeps a lack of file descriptors from spinning the accept loop.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// Each subscription holds a stream of HTTP/2 open, and a client's requests past this wait.
+const MAX_STREAMS: u32 = 16_384;
 
 /// Serves clients until the node stops.
 pub(crate) async fn serve(listener: TcpListener, node: Node) {
@@ -84,7 +86,7 @@ where
     let mut builder = Builder::new(TokioExecutor::new());
     // Pooled connections may idle for as long as they like. TCP keep-alive finds the dead ones.
     builder.http1().header_read_timeout(None);
-    builder.http2().timer(TokioTimer::new());
+    builder.http2().timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS);
     // A client that hangs up is no fault of the node's.
     let _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await;
 }

@@ -68,17 +68,20 @@ pub(crate) struct Door {
     scram: Option<ScramAuth>,
     keys: Arc<RandomPidSecretKeyGenerator>,
     sessions: Sessions,
+    closed: AtomicBool,
 }
 
 impl Door {
     pub fn new(access: &Access) -> anyhow::Result<Self> {
         let tls = access.tls().map(acceptor);
         let scram = (!access.is_open()).then(|| scram(access)).transpose()?;
-        Ok(Self { tls, scram, keys: Arc::default(), sessions: Sessions::default() })
+        let (keys, sessions, closed) = Default::default();
+        Ok(Self { tls, scram, keys, sessions, closed })
     }
 
     /// Tells every session to end once its statement has.
     pub fn close(&self) {
+        self.closed.store(true, SeqCst);
         for (_, signals) in self.sessions.lock().values() {
             signals.closing.store(true, SeqCst);
             signals.close.notify_one();
@@ -132,6 +135,8 @@ impl Door {
                 let (pid, secret) = client.pid_and_secret_key();
                 let signals = Arc::new(Signals::default());
                 self.sessions.lock().insert(pid, (secret, signals.clone()));
+                // The client has been told that it is in, and `close` may have just missed it.
+                signals.closing.fetch_or(self.closed.load(SeqCst), SeqCst);
                 let seat = Seat { pid, signals, sessions: self.sessions.clone() };
                 let access = &node.config().access;
                 let role =

@@ -1,5 +1,6 @@
 //! How long a client's statements may keep a thread that others are waiting for.
 
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
 use meshrow_api::Statement;
@@ -38,7 +39,8 @@ pub(crate) fn value_bytes(size: usize, quadratic: bool) -> usize {
 /// Time that runs out unless rows are changed.
 pub(crate) struct Turn {
     length: Duration,
-    ends: Instant,
+    left: Duration,
+    last_look: Instant,
     rows: Box<dyn Fn() -> u64 + Send>,
     rows_counted: u64,
 }
@@ -46,20 +48,47 @@ pub(crate) struct Turn {
 impl Turn {
     /// `rows` tells how many have been changed so far.
     pub fn new(length: Duration, rows: Box<dyn Fn() -> u64 + Send>) -> Self {
-        Self { length, ends: Instant::now() + length, rows, rows_counted: 0 }
+        Self { length, left: length, last_look: Instant::now(), rows, rows_counted: 0 }
     }
 
     /// Allows for the size of a statement that is about to run, and gives that size.
     pub fn admit(&mut self, statement: &Statement) -> usize {
         let size = statement.size();
-        self.ends = self.ends.min(Instant::now() + self.length) + TIME_FOR_BYTE * size as u32;
+        self.left = self.left.min(self.length) + TIME_FOR_BYTE * size as u32;
         size
     }
 
     pub fn is_over(&mut self, now: Instant) -> bool {
         let rows = (self.rows)();
-        let earned = TIME_FOR_ROW * (rows - std::mem::replace(&mut self.rows_counted, rows)) as u32;
-        self.ends = self.ends.max((self.ends + earned).min(now + self.length));
-        now > self.ends
+        let earned = TIME_FOR_ROW * (rows - replace(&mut self.rows_counted, rows)) as u32;
+        // One long gap is more likely a busy machine, where running it again would only add work.
+        let spent = (now - replace(&mut self.last_look, now)).min(self.length / 4);
+        let most = self.left.max(self.length);
+        self.left = (self.left + earned).saturating_sub(spent).min(most);
+        self.left.is_zero()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_turn_outlasts_bulk_work_and_one_pause_but_not_thinking() {
+        let (rows, step) = (Arc::new(AtomicU64::new(0)), Duration::from_millis(1));
+        let counted = rows.clone();
+        let mut turn = Turn::new(20 * step, Box::new(move || counted.load(Relaxed)));
+        let mut now = Instant::now();
+        let mut after = |time, changed| {
+            now += time;
+            rows.fetch_add(changed, Relaxed);
+            turn.is_over(now)
+        };
+        assert!(!after(1000 * step, 0));
+        assert!((0..10_000).all(|_| !after(step, 100)));
+        assert_eq!((1..).find(|_| after(step, 0)), Some(20));
     }
 }

@@ -59,6 +59,7 @@ async fn a_file_as_people_save_it_gives_what_a_clean_one_gives() {
         ("HEADER match", "\u{feff}\"ID\",n\r\n\"é\",\"1\"\r\nz,".as_bytes()),
         ("HEADER false", "\u{feff}é, 1\r\rz,\r\r".as_bytes()),
         ("FORCE_NULL (n)", "é,1\n\nz,\"\"\n\\.\n".as_bytes()),
+        ("HEADER", "id,n,\n\"é\",\"1\",\n\"z\",\"\",\n,,\n,,\n".as_bytes()),
         ("DELIMITER ';', ENCODING 'WIN1252'", b"\xe9;1\r\nz;\r\n"),
         ("HEADER", &utf16.collect::<Vec<_>>()),
     ] {

@@ -32,6 +32,8 @@ async fn psql_runs_statements_and_describes_the_schema() {
     for (command, expected) in [
         ("INSERT INTO accounts VALUES (3, 1), (4, 1)", "INSERT 0 2\n"),
         ("SELECT * FROM total", "total\n202\n(1 row)\n"),
+        (r"\copy (SELECT * FROM total) TO STDOUT CSV HEADER", "total\n202\n"),
+        (r"\copy accounts FROM PROGRAM 'echo 5,0' CSV", "COPY 1\n"),
         (r"\dt", "public|accounts|table|meshrow\npublic|things|table|meshrow\n(2 rows)"),
         (r"\dt th*", "public|things|table|meshrow\n(1 row)"),
         (r"\dt+ public.acc*", "public|accounts|table"),

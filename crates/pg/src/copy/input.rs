@@ -12,6 +12,7 @@ use super::{Format, Header, Options};
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::rows::spool_failed;
+use crate::types::Type;
 
 /// More than the text of the largest transaction that a node takes, unless most of it is quotes.
 const MAX_BYTES: usize = 1 << 30;
@@ -21,6 +22,7 @@ const MAX_BYTES: usize = 1 << 30;
 pub(crate) struct Target {
     pub name: String,
     pub parameter: Parameter,
+    pub not_null: bool,
 }
 
 /// Collects the data as it comes, in UTF-8 unless it is binary.
@@ -100,11 +102,24 @@ impl Data {
                 continue;
             }
             match std::mem::take(header) {
-                Header::Absent => return self.values(row).map(Some),
+                Header::Absent => {
+                    let values = self.values(row)?;
+                    if !self.is_filler(&values) {
+                        return Ok(Some(values));
+                    }
+                }
                 header => self.check_header(&row, header)?,
             }
         }
         Ok(None)
+    }
+
+    /// Spreadsheets leave rows of bare commas. One is skipped only where it could not be stored.
+    fn is_filler(&self, values: &[Value]) -> bool {
+        self.options.format == Format::Csv
+            && values.len() > 1
+            && values.iter().all(|value| *value == Value::Null)
+            && self.targets.iter().any(|target| target.not_null)
     }
 
     /// PostgreSQL ignores a plain header. One that has the columns in another order is a mistake
@@ -132,14 +147,20 @@ impl Data {
     }
 
     fn values(&self, row: Vec<Field>) -> Result<Vec<Value>> {
-        if row.len() != self.targets.len() {
+        let (options, is_csv) = (&self.options, self.options.format == Format::Csv);
+        let is_blank = |field: &Field| is_csv && field.bytes.trim_ascii().is_empty();
+        if !row.get(self.targets.len()..).is_some_and(|extra| extra.iter().all(is_blank)) {
             return Err(self.miscount(&row));
         }
-        let options = &self.options;
         let value = |(field, target): (&Field, &Target)| {
             let is_null = field.is_null && !options.force_not_null.has(&target.name)
                 || *field.bytes == *options.null.as_bytes() && options.force_null.has(&target.name);
-            if is_null {
+            // Some programs put every value in quotes, and a missing number too.
+            let is_number = matches!(
+                target.parameter,
+                Parameter::Inferred(Type::Int | Type::Float | Type::Bool)
+            );
+            if is_null || is_number && is_blank(field) {
                 return Ok(Value::Null);
             }
             target.parameter.decode(&field.bytes, options.is_binary(), true).map_err(|error| {

@@ -60,8 +60,8 @@ impl Session {
             return Err(Error::new("42P01", format!("no such table: {table}")));
         }
         let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
-        let (table, list, values) = (quote(table), quoted(&columns), values.join(", "));
-        let insert = format!("INSERT INTO {table} ({list}) VALUES ({values})");
+        let (name, list, values) = (quote(table), quoted(&columns), values.join(", "));
+        let insert = format!("INSERT INTO {name} ({list}) VALUES ({values})");
         let insert = self.prepare_own(&insert).await?;
 
         let (format, count) = (i8::from(options.is_binary()), columns.len());
@@ -72,7 +72,11 @@ impl Session {
         ))?;
         self.link.wire.flush().await?;
         let receiver = self.receive_data(options).await?;
-        let target = |(name, &parameter)| Target { name, parameter };
+        let schema = self.schema().await?;
+        let target = |(name, &parameter): (String, _)| {
+            let column = schema.catalog.table(table).and_then(|table| table.column(&name));
+            Target { not_null: column.is_some_and(|column| column.not_null), name, parameter }
+        };
         let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
         let data = block_in_place(|| receiver.finish(targets))?;
 

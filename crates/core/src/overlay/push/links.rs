@@ -100,7 +100,7 @@ impl<T> Link<T> {
 
     fn time(&mut self, sample: Micros) {
         let round_trip = smooth(self.round_trip, sample);
-        self.jitter = (self.jitter - self.jitter / 16).max(sample - round_trip).min(MAX_JITTER);
+        self.jitter = (self.jitter - self.jitter / 128).max(sample - round_trip).min(MAX_JITTER);
         self.round_trip = Some(round_trip);
     }
 

@@ -41,7 +41,7 @@ impl Database {
     fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {
         self.capture.detach(&self.conn)?;
         let frames = self.feed.around(|| commit(self), Commit::of_anything)?;
-        self.live()?.on_raw_commit(frames);
+        self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));
         self.replica.versions.reload(&self.conn)?;
         self.reload_schema()
     }

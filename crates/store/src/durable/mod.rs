@@ -50,6 +50,8 @@ const MAX_TAIL_FRAMES: u32 = 1200;
 /// When commits are so large that the thread never comes that close, the writer takes what is left
 /// once the log has grown by this much more.
 const SLACK_FRAMES: u32 = 50_000;
+/// ...but not before this many passes since a snapshot was installed, since the first takes seconds.
+const PASSES_AFTER_SNAPSHOT: u32 = 6;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 pub(crate) struct Checkpointer {
@@ -60,6 +62,7 @@ pub(crate) struct Checkpointer {
     frames: Arc<AtomicU32>,
     start_at: u32,
     passes: u32,
+    least_passes: u32,
     last_copied: Option<u32>,
     running: bool,
     held_since: Option<Instant>,
@@ -92,6 +95,7 @@ impl Checkpointer {
             frames,
             start_at: START_FRAMES,
             passes: 0,
+            least_passes: 0,
             last_copied: None,
             running: false,
             held_since: None,
@@ -113,7 +117,8 @@ impl Checkpointer {
     }
 
     /// The log has this many frames, after a commit that SQLite did not make.
-    pub fn on_raw_commit(&self, frames: u32) {
+    pub fn on_raw_commit(&mut self, frames: u32) {
+        (self.passes, self.least_passes, self.last_copied) = (0, PASSES_AFTER_SNAPSHOT, None);
         self.frames.store(frames, Ordering::Relaxed);
     }
 
@@ -133,7 +138,7 @@ impl Checkpointer {
             let blocked = self.last_copied.replace(copied) == Some(copied);
             if blocked
                 || frames.saturating_sub(copied) <= tail
-                || frames > self.start_at + SLACK_FRAMES
+                || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
                 return self.finish(frames);
             }
@@ -150,7 +155,7 @@ impl Checkpointer {
     }
 
     fn finish(&mut self, frames: u32) -> Result<()> {
-        (self.passes, self.last_copied) = (0, None);
+        (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
         if self.keeper.lock().finish()? {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();

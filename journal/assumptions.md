@@ -11,7 +11,7 @@ SQLite 3.55.0's source, and ran small fleets. "Read" means reasoned from the sou
 | 2 | Clients that repeated an endless statement starved replication. | Its share of the writer was forgiven whenever its queue ran empty, which happens after each 4 MiB that the engine hands over. | Fixed; see below. |
 | 3 | After a snapshot shrank `data.db` and it grew again, a power cut left a file that was called damaged. It needs a reader to keep the WAL from starting over. | Patches built on page versions that the checkpoint had cut off. | Fixed: pages past the cut are journalled whole. |
 | 4 | The text `'-9223372036854775809'` in an `INT` column was a real at the origin and an integer on peers. | Affinity is not idempotent for -2^63: text becomes that real, and that real becomes an integer. | Refused. |
-| 5 | `SERIALIZABLE` lost an update when the read was inside a savepoint that was rolled back. | The rollback dropped the read's check. | Fixed, except as under Open. |
+| 5 | `SERIALIZABLE` lost an update when the read was inside a savepoint that was rolled back. | The rollback dropped the read's check. | Fixed. |
 | 6 | In a transaction, `JOIN b USING (k)` and `count(*) FROM B` missed its own writes to `b`. | The authorizer is not asked about columns matched by name, and reports a counted table as it was spelt. | Fixed: tables are found by name. |
 | 7 | `JOIN _meshrow_meta USING (key)` read an internal table. | The same. | Fixed for statements. |
 
@@ -24,9 +24,7 @@ generated columns refuses the least integer in its numeric columns: one value re
 
 ### Open
 
-- **One function call cannot be interrupted.** `instr` on 1.5 MB of one letter held the writer for 14 s under `timeout=1`.
 - **Values of tens of megabytes pass the memory target**; see below.
-- **`SERIALIZABLE` does not check a read** that came after a write in the same rolled-back savepoint. The manual says so.
 - **Mending follows the majority** (read). If two nodes copy a flipped bit by snapshot, they can outvote a right row.
 - **An unreadable sector ends the process** (read), since pages are mapped. It says which file.
 - **A query's sort has no limit but its time,** so it can fill the data directory's disk until it fails.
@@ -49,7 +47,7 @@ generated columns refuses the least integer in its numeric columns: one value re
 | An index entry is rewritten when its value changes to an equal one, such as 1 to 1.0 | `OP_IdxDelete` skips only identical records | Holds |
 | Triggers see every change under `OR REPLACE`, `IGNORE`, `FAIL`, `ROLLBACK`, upserts, `UPDATE FROM` and key changes | Run | Holds |
 | The authorizer hears of every table that is read | Run | **False**: bugs 6 and 7 |
-| The progress handler bounds a statement's time | Run | Only between instructions |
+| The progress handler bounds a statement's time | Run | Only between instructions: see [slow statements](slow-statements.md) |
 
 Crash points were read, not run, apart from bug 3: a WAL that is behind, ahead of or absent from the journals; a torn record;
 a cut during a repair or a journal's turn; and another program checkpointing first. Nothing else was found there, nor in the
@@ -66,7 +64,36 @@ queries' plans.
 | A `snow` message has at most 65,535 bytes with its tag | `snow::TransportState` | Holds |
 | Mapped files are not shortened while in use (`memmap2`) | Read | Holds for this process |
 
-`tokio`, `hyper`, `rustls`, `postcard` and `zstd` were not checked.
+## tokio, hyper, rustls, postcard, zstd and snow
+
+A second model read `net`, `node`, `pg`, `client` and the snapshot's compression, which it had not written, against these
+crates' sources and documentation. The rows marked * are about its own code.
+
+| Crate | Assumption | Verdict |
+|---|---|---|
+| hyper 1.13 | A connection carries any number of requests at once | **False**: HTTP/2 stops at 200 by default, so a client's 201st subscription, and all that it sent after, would wait for ever. Now 16,384, with a test of 1,000 |
+| | A client that hangs up drops its request's future, which stops its query | Holds, since `half_close` is off; run |
+| | An idle connection is never timed out | Holds, since the 30 s default for headers is turned off |
+| | TCP keep-alive finds dead clients | Holds, but only after the kernel's two hours, unless there is something to send |
+| tokio 1.55 | `notify_waiters` reaches a `Notified` that exists and has not been polled | Holds |
+| | Shutdown reaches every PostgreSQL session | **False**, by our own race: a session was listed only after its client had been told that it was in. Fixed |
+| | `block_in_place` may be called on a clients' thread | Holds: each is a multi-thread runtime of one worker. It would panic on the engine's, which never calls it |
+| | Dropping a blocking task's handle does not stop it | Holds, and is allowed for by a flag |
+| | What a `select!` drops is safe to drop | Holds: reads are cancel-safe, and a half-written record goes with its connection |
+| rustls 0.23 | A certificate that is trusted can be served | **False** if it is marked as an authority, as OpenSSL's default is. The client now takes that very certificate; run |
+| | webpki checks dates before it reports that mark * | Holds; run with an expired one |
+| | A key that does not match its certificate is refused at the start | Holds (`keys_match`) |
+| | Written bytes are sent only after a flush | Allowed for: a session flushes at `Sync`, `Flush` and the end of a query |
+| postcard 1.2 | A false length cannot make it allocate much | Holds: a sequence longer than the input gives no size hint, and serde caps a map's |
+| | No type needs a self-describing format | Holds: none is untagged, flattened or conditionally skipped. Clients' results are kept as JSON for that reason |
+| | `from_bytes` notices extra bytes | It does not, and nothing relies on it. So a field added at the end needs a new version, or an old node ignores it |
+| zstd 0.13 | A chunk cannot expand past its buffer | Holds: `decompress_to_buffer` fails at the capacity |
+| | A damaged chunk is noticed | Holds by our own sum of the plain bytes |
+| snow 0.10 | A nonce is never used twice | Holds: it fails when they run out, and each connection has fresh keys |
+| | A handshake fits 1,024 bytes | Holds, since names and regions are limited |
+| | The secret is hard to guess from a recorded handshake | **False** for a short one, and for a comment in the secret's file, which was accepted as a secret. Both fixed |
+
+No advisory database was checked. `cargo deny check advisories` clones it from GitHub, which the build machines cannot reach.
 
 ## Random SQL on three nodes
 
@@ -100,4 +127,4 @@ Three clients repeat an endless statement on one node for 150 s, while another n
 | Before | 122 s, and growing |
 | Replication keeps its turn until it has left the writer idle for an eighth of the write's time | 30.1 s and 30.0 s in two runs, catching up between statements |
 
-A share of time alone cannot do better than the 30 s that one transaction may run, since SQLite has one writer.
+A share of time alone cannot do better than the 30 s that one transaction may run. [Slow statements](slow-statements.md) now leave the writer.

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use super::assembly::Assembly;
 use super::outbox::Outbox;
+use super::pace::{OLD, Pace};
 use super::restraint::Restraint;
 use super::{Action, Want};
 use crate::control::{Control, Decree};
@@ -25,6 +26,10 @@ const MAX_WRITER_BYTES: usize = 4 << 20;
 /// The part of that which may be arrears. Live transactions queue behind it, so it is about one
 /// batch of the writer's.
 pub const MAX_ARREARS_BYTES: usize = 96 << 10;
+/// The same for a backlog, which is in no hurry.
+const PACED_BYTES: usize = 24 << 10;
+/// More of a backlog is pulled while less than this waits.
+const BACKLOG_AHEAD_BYTES: usize = 3 << 20;
 /// An origin's queue is dropped after this long without progress.
 const STUCK: Micros = 30 * SECOND;
 
@@ -44,16 +49,21 @@ pub struct Inbox {
     writer_bytes: usize,
     arrears_bytes: usize,
     assembly: Assembly,
+    pace: Pace,
+    awaits_pace: bool,
     /// Something changed that may let a waiting transaction go.
     stirred: bool,
     restraint: Restraint,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Queue {
     txns: BTreeMap<u64, Txn>,
     /// Versions up to this one came in a long pull.
     arrears_to: u64,
+    /// The weight of those, if the pull brought old ones. Then all count as arrears until the queue
+    /// is empty, or the pushed ones behind them would reach the writer in one lump.
+    backlog_bytes: Option<usize>,
     moved_at: Micros,
     /// Who sent the latest of them, and so is likely to hold what they wait for.
     source: Option<SocketAddr>,
@@ -73,6 +83,8 @@ impl Inbox {
             writer_bytes: 0,
             arrears_bytes: 0,
             assembly: Assembly::default(),
+            pace: Pace::default(),
+            awaits_pace: false,
             stirred: false,
             restraint,
         }
@@ -124,9 +136,14 @@ impl Inbox {
 
     /// Lets live transactions overtake this one, and its origin's earlier ones.
     pub fn count_as_arrears(&mut self, id: TxnId) {
-        if let Some(queue) = self.queues.get_mut(&id.origin) {
-            queue.arrears_to = queue.arrears_to.max(id.version);
+        let queue = self.queues.get_mut(&id.origin).filter(|queue| queue.arrears_to < id.version);
+        let Some(queue) = queue else { return };
+        for (_, txn) in queue.txns.range(queue.arrears_to + 1..=id.version) {
+            if queue.backlog_bytes.is_some() || is_old(txn, &self.admitted) {
+                *queue.backlog_bytes.get_or_insert(0) += weight(txn);
+            }
         }
+        queue.arrears_to = id.version;
     }
 
     /// Takes a piece, and says whether it was new and is kept.
@@ -170,7 +187,7 @@ impl Inbox {
 
     fn enqueue(&mut self, now: Micros, source: Option<SocketAddr>, txn: Txn) {
         let id = txn.id();
-        let fresh = || Queue { txns: BTreeMap::new(), arrears_to: 0, moved_at: now, source };
+        let fresh = || Queue { moved_at: now, source, ..Queue::default() };
         let queue = self.queues.entry(id.origin).or_insert_with(fresh);
         queue.source = source.or(queue.source);
         self.waiting_bytes += weight(&txn);
@@ -203,29 +220,63 @@ impl Inbox {
 
     /// Gives the writer all that is ready, as far as it has room.
     pub fn release(&mut self, now: Micros, out: &mut Outbox) {
+        self.stirred |= self.awaits_pace && self.pace.is_due(now);
         while std::mem::take(&mut self.stirred) && !self.queues.is_empty() {
             let any_ended = self.queues.values().any(|queue| queue.is_ended(&self.admitted));
             let needs = if any_ended { self.needs() } else { Needs::new() };
+            let turn = self.backlog_turn(now);
             let mut queues = std::mem::take(&mut self.queues);
             queues.retain(|_, queue| {
-                self.release_from(now, queue, &needs, out);
+                self.release_from(now, queue, &needs, turn, out);
                 !queue.txns.is_empty()
             });
             self.queues = queues;
         }
     }
 
-    fn release_from(&mut self, now: Micros, queue: &mut Queue, needs: &Needs, out: &mut Outbox) {
+    /// The transaction of the backlog that may go now: the oldest, if it is due or a live one waits
+    /// for it.
+    fn backlog_turn(&mut self, now: Micros) -> Option<TxnId> {
+        let heads = || self.queues.values().filter_map(|it| Some((it, it.txns.values().next()?)));
+        let ready = |(queue, head): &(&Queue, &Txn)| {
+            queue.backlog_bytes.is_some()
+                && is_paced(head, &self.admitted)
+                && self.admitted.check(head) == Verdict::Ready
+        };
+        let oldest = heads().filter(ready).map(|(_, head)| head).min_by_key(|head| head.stamp());
+        let is_backlog =
+            |origin| self.queues.get(&origin).is_some_and(|q| q.backlog_bytes.is_some());
+        let turn = oldest.filter(|oldest| {
+            let live = heads().filter(|(queue, _)| queue.backlog_bytes.is_none());
+            let mut needed = live.flat_map(|(_, head)| head.deps());
+            self.pace.is_due(now)
+                || needed.any(|dep| *dep >= oldest.stamp() && is_backlog(dep.origin))
+        });
+        self.awaits_pace = oldest.is_some() && turn.is_none();
+        turn.map(Txn::id)
+    }
+
+    fn release_from(
+        &mut self,
+        now: Micros,
+        queue: &mut Queue,
+        needs: &Needs,
+        turn: Option<TxnId>,
+        out: &mut Outbox,
+    ) {
         while let Some(head) = queue.txns.first_entry() {
             let txn = head.get();
             let verdict = self.admitted.check(txn);
             let needed = || needs.get(&txn.id().origin).is_some_and(|n| n.0 >= txn.stamp().time);
-            let late = txn.id().version <= queue.arrears_to;
+            let pulled = txn.id().version <= queue.arrears_to;
+            let late = pulled || queue.backlog_bytes.is_some();
+            let paced = queue.backlog_bytes.is_some() && is_paced(txn, &self.admitted);
             let waits = match verdict {
                 Verdict::Early => true,
                 Verdict::Ready => {
                     self.is_writer_busy()
                         || late && self.is_in_arrears()
+                        || paced && (turn != Some(txn.id()) || self.arrears_bytes >= PACED_BYTES)
                         || is_ended(txn, &self.admitted) && !needed()
                         || self.restraint.withholds(now, txn, &self.admitted)
                 }
@@ -236,9 +287,17 @@ impl Inbox {
             }
             let txn = head.remove();
             self.waiting_bytes -= weight(&txn);
+            if let Some(bytes) = queue.backlog_bytes.as_mut().filter(|_| pulled) {
+                *bytes = bytes.saturating_sub(weight(&txn));
+            }
             queue.moved_at = now;
             self.stirred = true;
             if verdict == Verdict::Ready {
+                if paced {
+                    self.pace.on_taken(now, &txn);
+                } else if !late && txn.control().is_none() {
+                    self.pace.on_live(now);
+                }
                 self.admitted.apply(&txn);
                 self.writer_bytes += weight(&txn);
                 self.arrears_bytes += if late { weight(&txn) } else { 0 };
@@ -286,9 +345,17 @@ impl Inbox {
 
     /// What is worth pulling of an origin, up to version `until`.
     pub fn want(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Option<Want> {
-        let after = self.admitted.version(origin);
-        let waiting = self.queues.get(&origin).and_then(|queue| queue.txns.keys().next());
-        let until = waiting.map_or(until, |first| until.min(first - 1));
+        let (mut after, queue) = (self.admitted.version(origin), self.queues.get(&origin));
+        // A backlog is fetched ahead, so that it flows while each pull is on its way.
+        if let Some(queue) = queue.filter(|queue| queue.backlog_bytes.is_some())
+            && queue.txns.contains_key(&(after + 1))
+            && self.queues.values().filter_map(|it| it.backlog_bytes).sum::<usize>()
+                < BACKLOG_AHEAD_BYTES
+        {
+            after = after.max(queue.arrears_to);
+        }
+        let waiting = queue.and_then(|queue| queue.txns.range(after + 1..).next());
+        let until = waiting.map_or(until, |(first, _)| until.min(first - 1));
         let wanted = after < until
             && !self.admitted.is_closed(origin)
             && (needs.contains_key(&origin) || !self.admitted.is_ended(origin))
@@ -317,6 +384,15 @@ impl Queue {
     fn is_ended(&self, ledger: &Ledger) -> bool {
         self.txns.values().next().is_some_and(|txn| is_ended(txn, ledger))
     }
+}
+
+fn is_old(txn: &Txn, ledger: &Ledger) -> bool {
+    txn.stamp().time.saturating_add(OLD) < ledger.clock()
+}
+
+/// One of an ended origin goes when it is needed, and not before.
+fn is_paced(txn: &Txn, ledger: &Ledger) -> bool {
+    txn.control().is_none() && is_old(txn, ledger) && !is_ended(txn, ledger)
 }
 
 fn is_ended(txn: &Txn, ledger: &Ledger) -> bool {

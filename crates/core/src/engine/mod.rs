@@ -11,6 +11,7 @@ mod inbox;
 mod io;
 mod lifecycle;
 mod outbox;
+mod pace;
 mod reopen;
 mod repair;
 mod restraint;

@@ -19,7 +19,7 @@ impl Run {
         check_room(&scratch, self.shared.stats.lock().db_bytes)?;
         let copy = NamedTempFile::new_in(scratch)?;
         let frozen = self.on_writer(|writer| writer.replica.freeze())?;
-        meshrow_store::copy_to_file(&frozen.conn, copy.path(), &AtomicBool::new(false))?;
+        meshrow_store::copy_to_file(&frozen, copy.path(), &AtomicBool::new(false))?;
         Ok(copy.into_file())
     }
 }

@@ -30,13 +30,6 @@ pub struct SavedLedger<L = Ledger> {
     pub ledger: L,
 }
 
-/// A read of the SQLite file, held open at a moment when it held exactly `ledger`.
-pub struct Frozen {
-    pub conn: Connection,
-    pub ledger: Ledger,
-    pub position: Position,
-}
-
 impl Bookmarks {
     /// Gives `None` for a file that has never been tied to a log.
     pub fn read(db: &Database) -> Result<Option<Self>, Error> {
@@ -166,12 +159,12 @@ impl Replica {
     }
 
     /// Opens a read that another thread can keep while the writer goes on.
-    pub fn freeze(&mut self) -> Result<Frozen, Error> {
+    pub fn freeze(&mut self) -> Result<Connection, Error> {
         self.save_ledger()?;
         let conn = Connection::open_with_flags(self.db.path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         conn.execute_batch("BEGIN")?;
         meshrow_store::read_meta(&conn, APPLIED)?;
-        Ok(Frozen { conn, ledger: self.ledger.clone(), position: self.applied })
+        Ok(conn)
     }
 
     /// Ties a staged file, which holds exactly `ledger`, to this log as it is now.

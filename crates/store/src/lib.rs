@@ -62,4 +62,4 @@ pub use runner::Request;
 pub use sandbox::timed_out;
 pub use script::{Input, Line, Record, Script, Seen, Step};
 pub use spool::Spool;
-pub use workspace::{Rehearsal, Rehearsals, Workspace};
+pub use workspace::{Rehearsal, Rehearsals, Workspace, fork};

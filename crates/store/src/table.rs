@@ -24,11 +24,12 @@ pub(crate) struct Table {
     pub layout: Arc<Layout>,
     shapes: Vec<Shape>,
     select: Option<Prepared>,
+    probe: Option<Prepared>,
 }
 
 impl Table {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self { layout, shapes: Vec::new(), select: None }
+        Self { layout, shapes: Vec::new(), select: None, probe: None }
     }
 
     /// Runs one effect, less its cells of dropped columns, and says whether it found or made a row.
@@ -46,7 +47,7 @@ impl Table {
             None => self.compile(conn, op, columns().collect())?,
         };
         let Some(prepared) = &mut self.shapes[index].prepared else {
-            return Ok(self.read(conn, key)?.is_some());
+            return self.has(conn, key);
         };
         let values = key.iter().chain(cells.iter().map(|cell| &cell.1));
         Ok(prepared.execute(values.map(Value::as_ref))? > 0)
@@ -79,6 +80,18 @@ impl Table {
         Ok(run
             .step()?
             .then(|| (0..layout.columns.len()).map(|at| run.get(at).to_value()).collect()))
+    }
+
+    pub fn has(&mut self, conn: &Connection, key: &[Value]) -> Result<bool> {
+        let probe = match &mut self.probe {
+            Some(probe) => probe,
+            None => {
+                let (table, filter) = (quote(&self.layout.name), by_key(&self.layout));
+                let sql = format!("SELECT 1 FROM main.{table} WHERE {filter}");
+                self.probe.insert(Prepared::new(conn, &sql)?)
+            }
+        };
+        probe.run(key.iter().map(Value::as_ref))?.step()
     }
 
     /// One cell of a row, unless the row or the column is gone.

@@ -12,6 +12,7 @@ use meshrow_core::ledger::Base;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_core::txn::Txn;
 
+use super::moment::{self, Moment};
 use super::shelf::{self, Packer, Shelf, Unpacker};
 use super::{Context, Input, make, receive};
 use crate::Error;
@@ -27,9 +28,9 @@ pub fn make(
     let (run, began) = (context.run, Instant::now());
     let db_bytes = run.shared.stats.lock().db_bytes;
     shelf::check_room(&context.dir.scratch(), db_bytes / 2)?;
-    let frozen = run.on_writer(|writer| writer.replica.freeze())?;
-    let tail = make::recent_log(context.log, &frozen.ledger);
-    let manifest = Manifest::of_changes(id, frozen.ledger, base.clone());
+    let Moment { pages, ledger, .. } = Moment::take(context)?;
+    let (file, tail) = (moment::read(pages, context.dir)?, make::recent_log(context.log, &ledger));
+    let manifest = Manifest::of_changes(id, ledger, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
     let mut out = ChunkWriter::new(id, shelf, cancel, |bytes, is_last| {
@@ -42,7 +43,7 @@ pub fn make(
     out.write_all(&(tail.len() as u32).to_le_bytes())?;
     out.write_all(&tail)?;
     drop(tail);
-    meshrow_store::write_changes(&frozen.conn, |stamp| !base.holds(stamp), &mut out)?;
+    meshrow_store::write_changes(&file, |stamp| !base.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(
         "made snapshot {id:016x}, {megabytes} MB of changes, in {:.1?}",

@@ -4,9 +4,7 @@
 //! runs on. The writer then adds the last moments' transactions and copies the staged pages over
 //! the live file in one synced SQLite transaction. A crash before that commit leaves the old state.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::io::{self, Read};
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
@@ -18,28 +16,27 @@ use meshrow_core::ledger::{Install, Ledger};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
-use meshrow_store::{Database, Still};
+use meshrow_store::Database;
 use rusqlite::Connection;
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
+use super::moment::{self, Moment};
 use super::receive::Received;
 use super::{Context, ScratchFile, shelf};
 use crate::identity::Identity;
-use crate::replica::Frozen;
 use crate::writer::Writer;
-use crate::{Directory, Error, random_id, replies, stranded};
+use crate::{Error, random_id, replies, stranded};
 
 /// The writer takes over once the staged file is within this much log of the live one.
 const HANDOVER: u64 = 64 << 10;
 const MAX_ROUNDS: usize = 8;
-/// How much of the live file is copied at a time.
-const COPY_BYTES: usize = 1 << 20;
 
 /// A file on its way to becoming the live one.
 struct Staged {
     db: Database,
-    _file: ScratchFile,
+    /// A fork of the live file has none.
+    _file: Option<ScratchFile>,
     donor: Ledger,
     /// It holds the donor's transactions and this node's log up to here.
     position: Position,
@@ -61,7 +58,7 @@ impl Awaited<'_> {
 /// Installs an image in place of an outcast's state.
 pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result<(), Error> {
     let db = Database::open_scratch(image.staged.path())?;
-    let staged = Staged { db, _file: image.staged, donor, position: 0 };
+    let staged = Staged { db, _file: Some(image.staged), donor, position: 0 };
     context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
 }
 
@@ -69,11 +66,11 @@ pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result
 pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
-    let local = context.run.on_writer(|writer| writer.replica.freeze())?;
+    let local = Moment::take(context)?;
     merged_ledger(&local.ledger, &image.manifest, context.run.member)?;
     let (staged, recent) = if starts_from_local(&local.ledger, &image.manifest.ledger) {
-        let Frozen { conn, ledger, .. } = local;
-        drop(conn);
+        let Moment { pages, ledger, .. } = local;
+        drop(pages);
         let Received { staged, recent } = image.wait()?;
         let file = Connection::open(staged.path())?;
         file.execute_batch("BEGIN")?;
@@ -118,57 +115,42 @@ fn starts_from_local(local: &Ledger, donor: &Ledger) -> bool {
 
 fn merge_into_image(
     context: &Context,
-    local: Frozen,
+    local: Moment,
     image: &Awaited,
 ) -> Result<(Staged, Vec<Txn>), Error> {
-    let (Frozen { conn, ledger, position }, donor) = (local, &image.manifest.ledger);
+    let (Moment { pages, ledger, position }, donor) = (local, &image.manifest.ledger);
     let open = |ours: Option<ChunkReader>| {
         let Received { staged, recent } = image.wait()?;
         let mut db = Database::open_scratch(staged.path())?;
         ours.map(|ours| difference::merge(ours, &mut db, donor, None)).transpose()?;
         // Replies that come later are in the log, and repeating some does no harm.
-        replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?.conn, &mut db)?;
-        Ok((Staged { db, _file: staged, donor: donor.clone(), position }, recent))
+        replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?, &mut db)?;
+        Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position }, recent))
     };
     if !ledger.is_ahead_anywhere(donor) {
-        drop(conn);
+        drop(pages);
         return open(None);
     }
+    let conn = moment::read(pages, context.dir)?;
     with_changes_of(context.dir, conn, donor, image.cancel, |ours| open(Some(ours)))
 }
 
-/// Merges the donor's changes into a copy of the live file.
+/// Merges the donor's changes into a fork of the live file.
 fn merge_into_local(
     context: &Context,
     image: &Manifest,
     changes: impl Read + Send,
 ) -> Result<Staged, Error> {
     let (scratch, began) = (context.dir.scratch(), Instant::now());
-    // The copy, its pages in the WAL, and the growth of both.
+    // The pages that change, all of them again in the WAL, and the growth of the live file.
     shelf::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
-    let (local, pages) = context.run.on_writer(move |writer| {
-        Ok((writer.replica.freeze()?, writer.replica.db.still(&scratch)))
-    })?;
-    merged_ledger(&local.ledger, image, context.run.member)?;
-    let file = copy_of(pages?.finish()?, context.dir)?;
-    let (mut db, copied) = (Database::open_scratch(file.path())?, began.elapsed());
-    difference::merge(changes, &mut db, &local.ledger, Some(local.conn))?;
-    let merged = began.elapsed() - copied;
-    tracing::info!(
-        "copied the file in {copied:.1?}, and merged a snapshot into it in {merged:.1?}"
-    );
-    Ok(Staged { db, _file: file, donor: image.ledger.clone(), position: local.position })
-}
-
-fn copy_of(pages: Arc<Still>, dir: &Directory) -> io::Result<ScratchFile> {
-    let (copy, mut buffer) = (ScratchFile::new(dir)?, vec![0; COPY_BYTES]);
-    let mut file = File::create(copy.path())?;
-    for start in (0..pages.bytes()).step_by(COPY_BYTES) {
-        buffer.truncate((pages.bytes() - start) as usize);
-        pages.read(start, &mut buffer)?;
-        file.write_all(&buffer)?;
-    }
-    Ok(copy)
+    let Moment { pages, ledger, position } = Moment::take(context)?;
+    merged_ledger(&ledger, image, context.run.member)?;
+    let original = moment::read(pages.clone(), context.dir)?;
+    let mut db = Database::fork(pages, &scratch)?;
+    difference::merge(changes, &mut db, &ledger, Some(original))?;
+    tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
+    Ok(Staged { db, _file: None, donor: image.ledger.clone(), position })
 }
 
 impl Staged {
@@ -260,8 +242,8 @@ fn replace(
         return Ok(Err(Error::Storage(why.into())));
     }
     let local = replica.freeze()?;
-    let prepared = stranded::keep_from_file(writer.dir, &local.conn, &staged.donor)
-        .and_then(|()| replies::copy(&local.conn, &mut staged.db))
+    let prepared = stranded::keep_from_file(writer.dir, &local, &staged.donor)
+        .and_then(|()| replies::copy(&local, &mut staged.db))
         .and_then(|()| replica.prepare(&mut staged.db, &staged.donor));
     if prepared.is_err() {
         return Ok(prepared);

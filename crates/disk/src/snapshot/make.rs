@@ -14,6 +14,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_store::Still;
 
+use super::moment::Moment;
 use super::shelf::{self, Packer};
 use super::spare::Spare;
 use super::{Context, Input};
@@ -96,11 +97,8 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
     // For the pages that change meanwhile.
     let db_bytes = context.run.shared.stats.lock().db_bytes;
     shelf::check_room(&scratch, db_bytes / 4)?;
-    let (pages, ledger) = context.run.on_writer(move |writer| {
-        writer.replica.save_ledger()?;
-        Ok((writer.replica.db.still(&scratch), writer.replica.ledger.clone()))
-    })?;
-    let (pages, tail) = (pages?.finish()?, recent_log(context.log, &ledger));
+    let Moment { pages, ledger, .. } = Moment::take(context)?;
+    let tail = recent_log(context.log, &ledger);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
     Ok((Plain { id, pages, tail }, Manifest { id, ledger, db_bytes, total_bytes, base: None }))
 }

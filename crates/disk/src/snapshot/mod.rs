@@ -7,6 +7,7 @@ mod install;
 mod leftover;
 mod make;
 mod memory;
+mod moment;
 mod progress;
 mod receive;
 mod shelf;

@@ -12,14 +12,22 @@ use rusqlite::Connection;
 use super::stream::{Part, PartReader, malformed};
 use super::{Tables, open_tables};
 use crate::layout::Layout;
-use crate::versions::Versions;
+use crate::versions::{self, Scan};
 use crate::{Error, Result, key};
 
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub struct Judge {
     tables: Tables,
     /// Opening them takes a while, and a stream may be empty.
-    versions: Option<Versions>,
+    versions: Option<Known>,
+}
+
+/// The file's own versions, walked in step with the stream.
+struct Known {
+    scan: Scan,
+    /// The first key that is not behind the stream, and its versions. Empty past the last.
+    key: Vec<u8>,
+    versions: Vec<u8>,
 }
 
 /// What to write for some keys.
@@ -95,7 +103,7 @@ impl Judge {
         }
         let known = match &mut self.versions {
             Some(versions) => versions,
-            None => self.versions.insert(Versions::open(conn)?),
+            None => self.versions.insert(Known::open(conn)?),
         };
         let (mut settled, mut outcome) = (None, Outcome::default());
         while let Some((stamp, effect)) = reader.next_effect()? {
@@ -104,16 +112,37 @@ impl Judge {
             }
             let versions = match &mut settled {
                 Some(versions) => versions,
-                None => settled.insert(match known.get(encoded, Stamp::default())? {
+                None => settled.insert(match known.get(encoded)? {
                     Some(versions) => versions,
                     None if effect.op == Op::Insert => RowVersions::forgotten(true),
-                    None => RowVersions::forgotten(table.read(conn, &key)?.is_some()),
+                    None => RowVersions::forgotten(table.has(conn, &key)?),
                 }),
             };
             let read = |column| table.cell(conn, &key, column);
             outcome.add(effect, versions.merge(stamp, effect, read)?);
         }
         Ok(settled.map(|versions| (versions, outcome.into_effect(&table.layout, key))))
+    }
+}
+
+impl Known {
+    fn open(conn: &Connection) -> Result<Self> {
+        let mut known = Self { scan: Scan::open(conn)?, key: Vec::new(), versions: Vec::new() };
+        known.advance().map(|()| known)
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        let (key, versions) = self.scan.next()?.unwrap_or_default();
+        key.clone_into(&mut self.key);
+        versions.clone_into(&mut self.versions);
+        Ok(())
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<RowVersions>> {
+        while !self.key.is_empty() && *self.key < *key {
+            self.advance()?;
+        }
+        (self.key == key).then(|| versions::decode(&self.versions)).transpose()
     }
 }
 

@@ -5,6 +5,8 @@
 //! built again from a sort.
 
 use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
 
 use meshrow_core::rows::{Effect, TableId};
 use meshrow_schema::quote;
@@ -14,10 +16,12 @@ use rusqlite::types::Value;
 use super::{Database, Step};
 use crate::changes::Verdict;
 use crate::layout::Layout;
-use crate::{Error, Result, Verdicts, file};
+use crate::{Error, Result, Still, Verdicts, copy};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
 const PAGES_PER_ROW: u64 = 12;
+/// Each page is passed once, so a cache is of little use. Each sorting thread takes as much again.
+const MEMORY: &str = "PRAGMA cache_size = -4096; PRAGMA cache_spill = -4096; PRAGMA threads = 3";
 
 /// One batch that merges another file. After any failure the database must be thrown away.
 pub struct Merge {
@@ -29,6 +33,7 @@ pub struct Merge {
 
 impl Merge {
     pub fn begin(db: &mut Database) -> Result<Self> {
+        db.conn.execute_batch(MEMORY)?;
         db.begin()?;
         db.batch.push(Step::Unrepeatable);
         let pages: u32 = db.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
@@ -86,14 +91,20 @@ impl Merge {
         })?;
         for row in &self.hidden {
             let Value::Text(name) = &row[2] else { continue };
-            let rebuild = format!("REINDEX main.{}", quote(name));
-            file::with_room_to_sort(&db.conn, || db.conn.execute_batch(&rebuild))??;
+            db.conn.execute_batch(&format!("REINDEX main.{}", quote(name)))?;
         }
         db.commit()
     }
 }
 
 impl Database {
+    /// A scratch database that begins as a still of another, with no copy made.
+    pub fn fork(still: Arc<Still>, scratch: &Path) -> Result<Self> {
+        let conn = crate::fork(still, scratch)?;
+        conn.execute_batch(copy::UNSAFE_AND_FAST)?;
+        Self::on(conn, None, &scratch.join("fork"))
+    }
+
     fn edit_schema(
         &mut self,
         edit: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,

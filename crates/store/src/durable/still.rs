@@ -69,6 +69,10 @@ impl Still {
         (self.places.len() * self.page_size) as u64
     }
 
+    pub fn page_bytes(&self) -> u64 {
+        self.page_size as u64
+    }
+
     /// How much has had to be set aside.
     pub fn bytes_aside(&self) -> u64 {
         u64::from(self.count.load(SeqCst)) * self.page_size as u64

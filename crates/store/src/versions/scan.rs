@@ -1,7 +1,5 @@
 //! Reading many layers of versions as one, in key order.
 
-use std::marker::PhantomData;
-
 use meshrow_core::ids::Micros;
 use rusqlite::Connection;
 
@@ -68,21 +66,21 @@ impl Joined {
     }
 }
 
-/// Every key of a file that has versions, in key order. It only reads.
-pub(crate) struct Scan<'a> {
+/// Every key of a file that has versions, in key order. It only reads, and must be dropped
+/// before its connection.
+pub(crate) struct Scan {
     blocks: Blocks,
     runs: Joined,
     recent: Sorted,
-    conn: PhantomData<&'a Connection>,
 }
 
-impl<'a> Scan<'a> {
+impl Scan {
     /// The file must not change meanwhile, as `conn` sees it.
-    pub fn open(conn: &'a Connection) -> Result<Self> {
+    pub fn open(conn: &Connection) -> Result<Self> {
         let mut blocks = Blocks::open(conn)?;
         let runs = spilled::read_runs(conn)?;
         let runs = Joined::open(&mut blocks, spilled::layers(runs.iter()), &[])?;
-        Ok(Self { blocks, runs, recent: Sorted::read(conn)?, conn: PhantomData })
+        Ok(Self { blocks, runs, recent: Sorted::read(conn)? })
     }
 
     /// The next key and its whole encoded versions.

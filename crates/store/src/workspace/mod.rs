@@ -3,6 +3,7 @@
 //! Opening one copies nothing. It reads the pages of one commit, and keeps those that it changes
 //! to itself. Meanwhile the write-ahead log cannot start over, as with any open read.
 
+mod fork;
 mod layer;
 mod overlay;
 mod rehearsal;
@@ -16,6 +17,7 @@ use meshrow_api::StatementResult;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
+pub use self::fork::fork;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 use crate::capture::Capture;

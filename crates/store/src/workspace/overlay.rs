@@ -5,11 +5,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 
 use super::snapshot::Snapshot;
-use crate::Result;
+use crate::{Result, Still};
 
 /// Written blocks past this much go to a nameless file.
 const MEMORY_BYTES: usize = 1 << 20;
@@ -24,6 +25,8 @@ const PAGE_COUNT_VALID_FOR: Range<usize> = 92..96;
 pub(super) struct Overlay {
     dir: PathBuf,
     pub base: Option<Snapshot>,
+    /// In place of `base`.
+    still: Option<Arc<Still>>,
     pub len: u64,
     /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
     places: HashMap<u64, u64>,
@@ -35,7 +38,7 @@ pub(super) struct Overlay {
 impl Overlay {
     pub fn new(dir: PathBuf) -> Self {
         let (places, memory) = (HashMap::default(), Vec::new());
-        Self { dir, base: None, len: 0, places, memory, spill: None, change_count: 0 }
+        Self { dir, base: None, still: None, len: 0, places, memory, spill: None, change_count: 0 }
     }
 
     /// Forgets what was written, and lets go of the snapshot.
@@ -55,7 +58,18 @@ impl Overlay {
         self.clear()?;
         let Some(base) = &mut self.base else { return Ok(0) };
         let (schema, pages) = (base.begin()?, base.pages);
-        self.len = u64::from(pages) * base.page_bytes;
+        self.start(pages).map(|()| schema)
+    }
+
+    /// Becomes a copy of a still for good.
+    pub fn lay_over(&mut self, still: Arc<Still>) -> Result<()> {
+        let pages = (still.bytes() / still.page_bytes()) as u32;
+        self.still = Some(still);
+        self.start(pages)
+    }
+
+    fn start(&mut self, pages: u32) -> Result<()> {
+        self.len = u64::from(pages) * self.block_bytes();
         let mut header = [0; 100];
         self.read(0, &mut header)?;
         // The copy has no write-ahead log. A new count makes SQLite drop the pages in its cache.
@@ -64,8 +78,7 @@ impl Overlay {
         header[CHANGE_COUNT].copy_from_slice(&count);
         header[PAGE_COUNT].copy_from_slice(&pages.to_be_bytes());
         header[PAGE_COUNT_VALID_FOR].copy_from_slice(&count);
-        self.write(0, &header)?;
-        Ok(schema)
+        Ok(self.write(0, &header)?)
     }
 
     /// Gives zeros where there is nothing.
@@ -80,8 +93,22 @@ impl Overlay {
                 (None, _, Some(base)) if block < base.pages.into() => {
                     base.read(block as u32 + 1, offset, out)?;
                 }
-                _ => out.fill(0),
+                _ => self.read_still(block, offset as usize, out)?,
             }
+        }
+        Ok(())
+    }
+
+    fn read_still(&self, block: u64, offset: usize, out: &mut [u8]) -> io::Result<()> {
+        let (size, at) = (self.block_bytes() as usize, block * self.block_bytes());
+        match self.still.as_ref().filter(|still| at < still.bytes()) {
+            Some(still) if out.len() == size => still.read(at, out)?,
+            Some(still) => {
+                let mut page = vec![0; size];
+                still.read(at, &mut page)?;
+                out.copy_from_slice(&page[offset..][..out.len()]);
+            }
+            None => out.fill(0),
         }
         Ok(())
     }
@@ -93,12 +120,15 @@ impl Overlay {
                 self.store(place + offset, &bytes[part])?;
                 continue;
             }
-            let (mut whole, place) = (vec![0; size as usize], self.places.len() as u64 * size);
-            if part.len() < whole.len() {
+            let place = self.places.len() as u64 * size;
+            if part.len() as u64 == size {
+                self.store(place, &bytes[part])?;
+            } else {
+                let mut whole = vec![0; size as usize];
                 self.read(block * size, &mut whole)?;
+                whole[offset as usize..][..part.len()].copy_from_slice(&bytes[part]);
+                self.store(place, &whole)?;
             }
-            whole[offset as usize..][..part.len()].copy_from_slice(&bytes[part]);
-            self.store(place, &whole)?;
             self.places.insert(block, place);
         }
         self.len = self.len.max(at + bytes.len() as u64);
@@ -120,7 +150,8 @@ impl Overlay {
     }
 
     fn block_bytes(&self) -> u64 {
-        self.base.as_ref().map_or(JOURNAL_BLOCK_BYTES, |base| base.page_bytes)
+        let of_still = self.still.as_ref().map(|still| still.page_bytes());
+        self.base.as_ref().map(|base| base.page_bytes).or(of_still).unwrap_or(JOURNAL_BLOCK_BYTES)
     }
 }
 

@@ -1,0 +1,38 @@
+//! The node's state at one moment, which other threads can use while the writer goes on.
+
+use std::sync::Arc;
+
+use meshrow_core::ledger::Ledger;
+use meshrow_log::Position;
+use meshrow_store::Still;
+use rusqlite::Connection;
+
+use super::Context;
+use crate::{Directory, Error};
+
+/// It holds no read open, which would make the WAL grow and slow every lookup.
+pub struct Moment {
+    /// They hold exactly `ledger`, and the log up to `position`.
+    pub pages: Arc<Still>,
+    pub ledger: Ledger,
+    pub position: Position,
+}
+
+impl Moment {
+    pub fn take(context: &Context) -> Result<Self, Error> {
+        let scratch = context.dir.scratch();
+        let (pages, ledger, position) = context.run.on_writer(move |writer| {
+            let replica = &mut writer.replica;
+            replica.save_ledger()?;
+            Ok((replica.db.still(&scratch), replica.ledger.clone(), replica.applied()))
+        })?;
+        Ok(Self { pages: pages?.finish()?, ledger, position })
+    }
+}
+
+/// Opens a read of a moment's pages.
+pub fn read(pages: Arc<Still>, dir: &Directory) -> Result<Connection, Error> {
+    let conn = meshrow_store::fork(pages, &dir.scratch())?;
+    conn.execute_batch("BEGIN")?;
+    Ok(conn)
+}

@@ -4,12 +4,14 @@
 //! origin also waits until a running origin depends on it. Otherwise a retired node, or a frame
 //! that was long on its way, could add to an origin after every member had reported on it.
 
+mod backlog;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
+use self::backlog::{Pace, is_old, is_paced};
 use super::assembly::Assembly;
 use super::outbox::Outbox;
-use super::pace::{OLD, Pace};
 use super::restraint::Restraint;
 use super::{Action, Want};
 use crate::control::{Control, Decree};
@@ -234,28 +236,6 @@ impl Inbox {
         }
     }
 
-    /// The transaction of the backlog that may go now: the oldest, if it is due or a live one waits
-    /// for it.
-    fn backlog_turn(&mut self, now: Micros) -> Option<TxnId> {
-        let heads = || self.queues.values().filter_map(|it| Some((it, it.txns.values().next()?)));
-        let ready = |(queue, head): &(&Queue, &Txn)| {
-            queue.backlog_bytes.is_some()
-                && is_paced(head, &self.admitted)
-                && self.admitted.check(head) == Verdict::Ready
-        };
-        let oldest = heads().filter(ready).map(|(_, head)| head).min_by_key(|head| head.stamp());
-        let is_backlog =
-            |origin| self.queues.get(&origin).is_some_and(|q| q.backlog_bytes.is_some());
-        let turn = oldest.filter(|oldest| {
-            let live = heads().filter(|(queue, _)| queue.backlog_bytes.is_none());
-            let mut needed = live.flat_map(|(_, head)| head.deps());
-            self.pace.is_due(now)
-                || needed.any(|dep| *dep >= oldest.stamp() && is_backlog(dep.origin))
-        });
-        self.awaits_pace = oldest.is_some() && turn.is_none();
-        turn.map(Txn::id)
-    }
-
     fn release_from(
         &mut self,
         now: Micros,
@@ -384,15 +364,6 @@ impl Queue {
     fn is_ended(&self, ledger: &Ledger) -> bool {
         self.txns.values().next().is_some_and(|txn| is_ended(txn, ledger))
     }
-}
-
-fn is_old(txn: &Txn, ledger: &Ledger) -> bool {
-    txn.stamp().time.saturating_add(OLD) < ledger.clock()
-}
-
-/// One of an ended origin goes when it is needed, and not before.
-fn is_paced(txn: &Txn, ledger: &Ledger) -> bool {
-    txn.control().is_none() && is_old(txn, ledger) && !is_ended(txn, ledger)
 }
 
 fn is_ended(txn: &Txn, ledger: &Ledger) -> bool {

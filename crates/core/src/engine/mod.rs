@@ -11,7 +11,6 @@ mod inbox;
 mod io;
 mod lifecycle;
 mod outbox;
-mod pace;
 mod reopen;
 mod repair;
 mod restraint;

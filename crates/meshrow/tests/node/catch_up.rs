@@ -148,6 +148,41 @@ fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
 }
 
 #[test]
+fn two_regions_that_both_wrote_swap_their_changes_and_outlive_a_donor() {
+    let fleet = TestFleet::up_with(6, 2, &["--snapshot-wan-mbit", "100"]);
+    let (west, east) = (fleet.n(0), fleet.n(1));
+    let token = west.write("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0)").token();
+    fleet.all().iter().for_each(|node| drop(node.rows_after(&token, "SELECT 1")));
+    fleet.partition("n1,n3,n5").unwrap();
+    west.write("DELETE FROM items WHERE id = 1").ok();
+    east.write("UPDATE items SET value = 'east' WHERE id IN (1, 2)").ok();
+    east.write("DELETE FROM items WHERE id = 3").ok();
+    let insert = format!("{} INSERT INTO items SELECT", numbers(10));
+    // More than the cut links hold, and more transactions than are pulled beside a snapshot.
+    for first in (1..=150).map(|part| part * 20) {
+        west.write(&format!("{insert} {first} + i, randomblob(30000) FROM n")).ok();
+        east.write(&format!("{insert} {first} + 10 + i, randomblob(30000) FROM n")).ok();
+    }
+    eventually("each side is whole", || fleet.all().iter().all(|node| node.count() == 1502));
+
+    fleet.heal().unwrap();
+    let mut donor = None;
+    eventually("changes flow east", || {
+        let progress = [1, 3, 5].map(|at| fleet.n(at).status()["snapshot"].to_string()).concat();
+        let from = |name: &&str| format!("changes from {}", fleet.node(name).unwrap().peer);
+        donor = ["n0", "n2", "n4"].into_iter().find(|name| progress.contains(&from(name)));
+        donor.is_some()
+    });
+    fleet.kill(donor.unwrap()).unwrap();
+    fleet.start(donor.unwrap()).unwrap();
+    fleet.converge();
+    for node in fleet.all() {
+        assert_eq!(node.rows("SELECT * FROM items WHERE id <= 3"), json!([[2, "east"]]));
+        assert_eq!(node.count(), 3001);
+    }
+}
+
+#[test]
 fn a_transfer_outlives_its_donor_and_its_receiver_and_shows_its_progress() {
     let fleet = TestFleet::up_with(3, 1, &["--snapshot-mbit", "60"]);
     fleet.kill("n2").unwrap();

@@ -1,6 +1,7 @@
 //! The store through its public interface.
 
 mod capture;
+mod changes;
 mod merge;
 mod node;
 mod pages;

@@ -10,6 +10,8 @@ use crate::ids::{Micros, OriginId, SECOND, Stamp};
 /// Changes reach back this much further than their asker needs, so that they also serve its
 /// neighbours.
 const SLACK: Micros = 3 * SECOND;
+/// Pages go to a peer that lacks this many times as many transactions as it alone holds.
+const LOPSIDED: u64 = 4;
 
 /// A set of transactions: each origin's up to some time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub struct Base {
     /// All up to this time are in it.
     floor: Micros,
     times: BTreeMap<OriginId, Micros>,
+    /// In a node's own, how many transactions that is of each open origin.
+    versions: BTreeMap<OriginId, u64>,
 }
 
 impl Base {
@@ -48,11 +52,12 @@ impl Ledger {
     pub fn base(&self) -> Base {
         let floor = self.prune_point();
         let times = self.ends().filter(|(_, time)| *time > floor).collect();
-        Base { schema_number: self.schema_number(), floor, times }
+        let versions = self.origins.iter().map(|(origin, held)| (*origin, held.version)).collect();
+        Base { schema_number: self.schema_number(), floor, times, versions }
     }
 
     /// What this node's changes should leave out for a peer that holds `peer`. Gives `None` if
-    /// changes cannot serve it.
+    /// changes cannot serve it, or would be slower than pages.
     pub fn base_for(&self, peer: &Base) -> Option<Base> {
         // Pulls that began before the ask have taken each of the peer's neighbours a different way
         // into what they all lack, so that is sent from where the earliest origin stops.
@@ -65,8 +70,19 @@ impl Ledger {
         };
         let floor = peer.floor.min(self.prune_point());
         let times = self.ends().filter_map(leave_out).collect();
-        let base = Base { schema_number: self.schema_number(), floor, times };
-        self.has_changes_for(peer, &base).then_some(base)
+        let (schema_number, versions) = (self.schema_number(), BTreeMap::new());
+        let base = Base { schema_number, floor, times, versions };
+        (self.has_changes_for(peer, &base) && !self.is_far_ahead_of(peer)).then_some(base)
+    }
+
+    /// Whether the peer does better to take the whole file and merge its own changes into that.
+    fn is_far_ahead_of(&self, peer: &Base) -> bool {
+        let theirs = |origin| peer.versions.get(origin).copied().unwrap_or(0);
+        let ours = self.origins.iter().map(|(id, held)| held.version.saturating_sub(theirs(id)));
+        let lacked = peer.versions.iter().map(|(id, held)| held.saturating_sub(self.version(*id)));
+        let [ours, lacked] =
+            [ours.fold(0, u64::saturating_add), lacked.fold(0, u64::saturating_add)];
+        self.prune_point() >= peer.floor && ours / LOPSIDED > lacked
     }
 
     /// Whether this node's changes, less `base`, bring a peer that holds `peer` all that it lacks.

@@ -19,7 +19,7 @@ use crate::layout::Layout;
 use crate::{Error, Result, Still, Verdicts, copy};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
-const PAGES_PER_ROW: u64 = 12;
+const PAGES_PER_ROW: u64 = 6;
 /// Each page is passed once, so a cache is of little use. Each sorting thread takes as much again.
 const MEMORY: &str = "PRAGMA cache_size = -4096; PRAGMA cache_spill = -4096; PRAGMA threads = 3";
 

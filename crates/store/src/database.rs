@@ -20,7 +20,7 @@ use rusqlite::Connection;
 
 pub use self::merge::Merge;
 use crate::capture::Capture;
-use crate::durable::Checkpointer;
+use crate::durable::{Checkpointer, Pages};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
@@ -74,6 +74,8 @@ pub struct Database {
     statements: HashMap<&'static str, Prepared>,
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
+    /// The pages of one that has no file.
+    fork: Option<Arc<dyn Pages + Send + Sync>>,
     conn: Connection,
     capture: Capture,
     catalog: Arc<Catalog>,
@@ -106,6 +108,7 @@ impl Database {
             replica: Replica::new(Versions::open(&conn)?),
             statements: HashMap::default(),
             checkpointer,
+            fork: None,
             conn,
             catalog: Arc::default(),
             path: path.to_owned(),

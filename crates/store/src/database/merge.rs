@@ -16,7 +16,7 @@ use rusqlite::types::Value;
 use super::{Database, Step};
 use crate::changes::Verdict;
 use crate::layout::Layout;
-use crate::{Error, Result, Still, Verdicts, copy};
+use crate::{Error, Result, Still, Verdicts, copy, workspace};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
 const PAGES_PER_ROW: u64 = 6;
@@ -100,9 +100,11 @@ impl Merge {
 impl Database {
     /// A scratch database that begins as a still of another, with no copy made.
     pub fn fork(still: Arc<Still>, scratch: &Path) -> Result<Self> {
-        let conn = crate::fork(still, scratch)?;
+        let (conn, pages) = workspace::fork_with_pages(still, scratch)?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
-        Self::on(conn, None, &scratch.join("fork"))
+        let mut db = Self::on(conn, None, &scratch.join("fork"))?;
+        db.fork = Some(pages);
+        Ok(db)
     }
 
     fn edit_schema(

@@ -1,9 +1,10 @@
 //! The file as a run of pages, for snapshots.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use super::Database;
-use crate::durable::{self, Checkpointer};
+use crate::durable::{self, Checkpointer, Pages};
 use crate::{Commit, Error, Exposure, Graft, Result, Still};
 
 impl Database {
@@ -31,11 +32,12 @@ impl Database {
     /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
     /// and the new only once it is durable.
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
-        let new = match other.checkpointer {
-            Some(_) => other.still(&other.dir)?.finish()?,
-            None => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
+        let new: Arc<dyn Pages> = match (&other.fork, &other.checkpointer) {
+            (Some(fork), _) => fork.clone(),
+            (_, Some(_)) => other.still(&other.dir)?.finish()?,
+            _ => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
         };
-        self.change_pages(|db| durable::replace(&db.conn, &db.path, &new))
+        self.change_pages(|db| durable::replace(&db.conn, &db.path, &*new))
     }
 
     fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {

@@ -3,6 +3,7 @@
 //! SQLite's backup call searches the log for each page that it writes, so its time grows with the
 //! square of the file's size. It also writes pages that have not changed, and cannot leave any out.
 
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -97,12 +98,36 @@ impl<'a> RawCommit<'a> {
     }
 }
 
+/// A database that does not change, as a run of pages.
+pub(crate) trait Pages {
+    fn bytes(&self) -> u64;
+    /// Fills `out` with whole pages, from the one at `offset`.
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;
+    /// Whether it is known to hold nothing.
+    fn is_free(&self, page: u32) -> bool;
+}
+
+impl Pages for Still {
+    fn bytes(&self) -> u64 {
+        self.bytes()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        self.read(offset, out)
+    }
+
+    fn is_free(&self, page: u32) -> bool {
+        self.is_free(page)
+    }
+}
+
 /// Commits the pages in which `new` differs from the file, and gives the frames that the log then
 /// has. Call it on the writer's thread, between transactions.
-pub(crate) fn replace(writer: &Connection, path: &Path, new: &Still) -> Result<u32> {
+pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Result<u32> {
     let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
     let (size, mut in_wal) = (hold.page_size, HashMap::default());
-    let first = new.page(1)?;
+    let mut first = vec![0; size];
+    new.read(0, &mut first)?;
     check_fit(&hold, &first)?;
     let mut commit = RawCommit::begin(&hold, path)?;
     for frame in hold.latest()? {

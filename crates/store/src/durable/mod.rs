@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-pub(crate) use self::commit::replace;
+pub(crate) use self::commit::{Pages, replace};
 pub use self::graft::Graft;
 use self::keeper::Keeper;
 pub use self::repair::repair;

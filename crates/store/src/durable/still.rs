@@ -61,7 +61,7 @@ impl Still {
         self.read(u64::from(page - 1) * self.page_size as u64, &mut bytes).map(|()| bytes)
     }
 
-    pub(super) fn is_free(&self, page: u32) -> bool {
+    pub(crate) fn is_free(&self, page: u32) -> bool {
         self.place(page).is_some_and(|place| place.load(SeqCst) == FREE)
     }
 

@@ -18,6 +18,7 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::fork::fork;
+pub(crate) use self::fork::fork_with_pages;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 use crate::capture::Capture;

@@ -81,6 +81,10 @@ impl Overlay {
         Ok(self.write(0, &header)?)
     }
 
+    pub fn has_written(&self, block: u64) -> bool {
+        self.places.contains_key(&block)
+    }
+
     /// Gives zeros where there is nothing.
     pub fn read(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
         for (block, offset, part) in pieces(at, out.len(), self.block_bytes()) {

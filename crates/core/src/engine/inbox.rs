@@ -30,8 +30,6 @@ const MAX_WRITER_BYTES: usize = 4 << 20;
 pub const MAX_ARREARS_BYTES: usize = 96 << 10;
 /// The same for a backlog, which is in no hurry.
 const PACED_BYTES: usize = 24 << 10;
-/// More of a backlog is pulled while less than this waits.
-const BACKLOG_AHEAD_BYTES: usize = 3 << 20;
 /// An origin's queue is dropped after this long without progress.
 const STUCK: Micros = 30 * SECOND;
 
@@ -325,15 +323,11 @@ impl Inbox {
 
     /// What is worth pulling of an origin, up to version `until`.
     pub fn want(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Option<Want> {
-        let (mut after, queue) = (self.admitted.version(origin), self.queues.get(&origin));
-        // A backlog is fetched ahead, so that it flows while each pull is on its way.
-        if let Some(queue) = queue.filter(|queue| queue.backlog_bytes.is_some())
-            && queue.txns.contains_key(&(after + 1))
-            && self.queues.values().filter_map(|it| it.backlog_bytes).sum::<usize>()
-                < BACKLOG_AHEAD_BYTES
-        {
-            after = after.max(queue.arrears_to);
-        }
+        self.want_after(now, Want { origin, after: self.admitted.version(origin), until }, needs)
+    }
+
+    fn want_after(&self, now: Micros, range: Want, needs: &Needs) -> Option<Want> {
+        let (Want { origin, after, until }, queue) = (range, self.queues.get(&range.origin));
         let waiting = queue.and_then(|queue| queue.txns.range(after + 1..).next());
         let until = waiting.map_or(until, |(first, _)| until.min(first - 1));
         let wanted = after < until

@@ -70,6 +70,8 @@ struct View {
     summary: Summary,
     seen_at: Micros,
     pull_at: Option<Micros>,
+    /// Its last answer left more to pull.
+    feeding: bool,
 }
 
 #[derive(Debug)]
@@ -167,7 +169,8 @@ impl Repair {
         // A steady flow of summaries must not put off the pull for ever.
         let planned = self.views.get(&from).and_then(|view| view.pull_at);
         let pull_at = (!sealed_off).then(|| planned.unwrap_or(now + grace));
-        self.views.insert(from, View { summary, seen_at: now, pull_at });
+        let feeding = self.views.get(&from).is_some_and(|view| view.feeding);
+        self.views.insert(from, View { summary, seen_at: now, pull_at, feeding });
         if self.views.len() > MAX_VIEWS {
             let oldest = self.views.iter().min_by_key(|(_, view)| view.seen_at);
             if let Some(peer) = oldest.map(|(peer, _)| *peer) {
@@ -206,6 +209,7 @@ impl Repair {
             return false;
         };
         self.scan_by(now);
+        self.views.entry(from).and_modify(|view| view.feeding = rest == Rest::More);
         match rest {
             Rest::Nothing => false,
             Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, pull.wants),
@@ -266,7 +270,8 @@ impl Repair {
     pub fn tick(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
         self.scan_at = None;
         self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
-        if self.pulls.extract_if(.., |_, pull| pull.expires <= now).count() > 0 {
+        for (_, lost) in self.pulls.extract_if(.., |_, pull| pull.expires <= now) {
+            self.views.entry(lost.peer).and_modify(|view| view.feeding = false);
             self.budget = FIRST_BUDGET;
         }
         self.start_snapshot(now, around);
@@ -302,11 +307,17 @@ impl Repair {
         out: &mut Outbox,
     ) {
         let due = self.views.iter().filter(|(_, view)| view.pull_at.is_some_and(|at| at <= now));
-        let due = by_distance(due.map(|(peer, _)| *peer).collect(), around.nearest);
+        let mut due = by_distance(due.map(|(peer, _)| *peer).collect(), around.nearest);
+        due.sort_by_key(|peer| !self.views[peer].feeding);
         for peer in due {
             let Some(view) = self.views.get_mut(&peer) else { continue };
+            // One pull for all of a backlog's origins brings them in step, in the log's order.
+            if view.feeding && around.inbox.is_stocked() {
+                continue;
+            }
             view.pull_at = None;
-            let want = |(origin, until): &(_, _)| around.inbox.want(now, *origin, *until, needs);
+            let want =
+                |(origin, until): &(_, _)| around.inbox.want_ahead(now, *origin, *until, needs);
             let wants: Vec<_> = view.summary.held.iter().filter_map(want).collect();
             self.pull(now, peer, wants, around.inbox, out);
         }
@@ -320,6 +331,9 @@ impl Repair {
         let mut asks = BTreeMap::<SocketAddr, Vec<Want>>::new();
         for (origin, source) in obstacles {
             let Some(want) = around.inbox.want(now, origin, u64::MAX, needs) else { continue };
+            if around.inbox.is_backlog(origin) && self.is_on_its_way(&want) {
+                continue;
+            }
             let fresh = || Gap { after: want.after, pull_at: now + GAP_GRACE, tries: 0 };
             let gap = self.gaps.entry(origin).or_insert_with(fresh);
             if gap.after != want.after {
@@ -335,6 +349,14 @@ impl Repair {
         for (peer, wants) in asks {
             self.pull(now, peer, wants, around.inbox, out);
         }
+    }
+
+    /// Whether a peer that has it is in the middle of a long run of pulls.
+    fn is_on_its_way(&self, want: &Want) -> bool {
+        self.views.iter().any(|(peer, view)| {
+            let goes_on = view.pull_at.is_some() || self.pulls.values().any(|it| it.peer == *peer);
+            view.feeding && goes_on && view.summary.version(want.origin) > want.after
+        })
     }
 
     fn pull(

@@ -6,8 +6,9 @@
 //! do. One that is behind all the same learns so from the first update that waits, runs until it
 //! has what that needs, and keeps the pace from there.
 
-use super::{Inbox, Queue, is_ended};
-use crate::ids::{Micros, SECOND, TxnId};
+use super::{Inbox, Needs, Queue, is_ended};
+use crate::engine::Want;
+use crate::ids::{Micros, OriginId, SECOND, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::rows::EffectReader;
 use crate::txn::Txn;
@@ -23,6 +24,8 @@ const FIRST_ROWS_PER_SECOND: u64 = 2_000;
 const CREDIT: Micros = SECOND;
 /// After this long without backlog the pace starts afresh, and without live writes none is kept.
 const QUIET: Micros = 2 * SECOND;
+/// More of a backlog is pulled while less than this waits.
+const AHEAD_BYTES: usize = 3 << 20;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
 
@@ -60,6 +63,32 @@ impl Pace {
 }
 
 impl Inbox {
+    pub fn is_backlog(&self, origin: OriginId) -> bool {
+        self.queues.get(&origin).is_some_and(|queue| queue.backlog_bytes.is_some())
+    }
+
+    /// Whether enough of a backlog waits for now.
+    pub fn is_stocked(&self) -> bool {
+        self.queues.values().filter_map(|queue| queue.backlog_bytes).sum::<usize>() >= AHEAD_BYTES
+    }
+
+    /// Like [`want`](Self::want), but past the backlog that waits, so that it flows while each pull
+    /// is on its way.
+    pub fn want_ahead(
+        &self,
+        now: Micros,
+        origin: OriginId,
+        until: u64,
+        needs: &Needs,
+    ) -> Option<Want> {
+        let held = self.admitted.version(origin);
+        let flows =
+            |queue: &&Queue| queue.backlog_bytes.is_some() && queue.txns.contains_key(&(held + 1));
+        let waits = self.queues.get(&origin).filter(flows).filter(|_| !self.is_stocked());
+        let after = waits.map_or(held, |queue| held.max(queue.arrears_to));
+        self.want_after(now, Want { origin, after, until }, needs)
+    }
+
     /// The transaction of the backlog that may go now: the oldest, if it is due or a live one waits
     /// for it.
     pub(super) fn backlog_turn(&mut self, now: Micros) -> Option<TxnId> {
@@ -70,15 +99,13 @@ impl Inbox {
                 && self.admitted.check(head) == Verdict::Ready
         };
         let oldest = heads().filter(ready).map(|(_, head)| head).min_by_key(|head| head.stamp());
-        let is_backlog =
-            |origin| self.queues.get(&origin).is_some_and(|q| q.backlog_bytes.is_some());
         let turn = oldest.filter(|oldest| {
             let live = heads().filter(|(queue, head)| {
                 queue.backlog_bytes.is_none() && !is_old(head, &self.admitted)
             });
             let mut needed = live.flat_map(|(_, head)| head.deps());
             self.pace.is_due(now)
-                || needed.any(|dep| *dep >= oldest.stamp() && is_backlog(dep.origin))
+                || needed.any(|dep| *dep >= oldest.stamp() && self.is_backlog(dep.origin))
         });
         self.awaits_pace = oldest.is_some() && turn.is_none();
         turn.map(Txn::id)
@@ -102,7 +129,7 @@ mod tests {
     use crate::engine::Action;
     use crate::engine::outbox::Outbox;
     use crate::engine::restraint::Restraint;
-    use crate::ids::{FleetId, MILLI, MemberId, OriginId, Stamp};
+    use crate::ids::{FleetId, MILLI, MemberId, Stamp};
     use crate::rows::{self, Effect};
 
     const LIVE: OriginId = OriginId(1);
@@ -223,7 +250,7 @@ mod tests {
     #[test]
     fn more_of_a_backlog_is_wanted_while_some_still_waits() {
         let node = Node::new();
-        let want = node.inbox.want(node.now, AWAY[0], u64::MAX, &node.inbox.needs());
+        let want = node.inbox.want_ahead(node.now, AWAY[0], u64::MAX, &node.inbox.needs());
         assert_eq!(want.map(|want| want.after), Some(1 + BACKLOG / 2));
     }
 }

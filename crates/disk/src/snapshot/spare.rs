@@ -3,10 +3,15 @@
 //! A thread of Linux's idle class gives way at once to any other, where a merely nice one keeps the
 //! core for milliseconds. But it starves on a busy machine, and may not raise its own priority
 //! again. So the caller waits for it only while it keeps a least pace, and otherwise does the job.
+//!
+//! Nor is all idle time free. A virtual machine that never idles runs into its host's quota, and is
+//! stopped for tens of milliseconds. So a job that had to share its core is followed by a rest.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// The least pace. A job takes about a millisecond, so this is an eighth of a core.
 const EACH_JOB: Duration = Duration::from_millis(8);
@@ -14,14 +19,44 @@ const EACH_JOB: Duration = Duration::from_millis(8);
 const SLACK: Duration = Duration::from_millis(400);
 /// How long the caller then works by itself.
 const ALONE: Duration = Duration::from_secs(2);
+/// Rests never slow the jobs below this pace, at which 4M rows take 20 s.
+const RESTED_JOB: Duration = Duration::from_micros(6500);
+/// How much rest may be owed, or saved up for.
+const MOST_REST: Duration = Duration::from_millis(50);
 
-type Job<T> = (u64, mpsc::Sender<T>);
+/// The reply also says for how long other threads had the core.
+type Job<T> = (u64, mpsc::Sender<(T, Duration)>);
 
 pub struct Spare<T> {
     here: Box<dyn FnMut(u64) -> T>,
     jobs: mpsc::Sender<Job<T>>,
     slack: Duration,
     alone_until: Instant,
+    rest: Rest,
+}
+
+#[derive(Default)]
+struct Rest {
+    owed: Duration,
+    affordable: Duration,
+}
+
+impl Rest {
+    /// How long to rest after a job that `took` so long, of which others had the core for `lost`.
+    fn after(&mut self, took: Duration, lost: Duration) -> Duration {
+        self.owed = MOST_REST.min(self.owed + lost * 3 / 2);
+        self.affordable = MOST_REST.min((self.affordable + RESTED_JOB).saturating_sub(took));
+        let rest = self.owed.min(self.affordable);
+        if rest < Duration::from_millis(1) {
+            return Duration::ZERO;
+        }
+        (self.owed, self.affordable) = (self.owed - rest, self.affordable - rest);
+        rest
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 impl<T: Send + 'static> Spare<T> {
@@ -37,11 +72,13 @@ impl<T: Send + 'static> Spare<T> {
         thread::Builder::new().name("snapshot-pack".into()).spawn(move || {
             become_idle();
             for (job, reply) in queue {
-                let _ = reply.send(shared(&mut theirs, job));
+                let (began, used) = (Instant::now(), thread_time());
+                let outcome = shared(&mut theirs, job);
+                let _ = reply.send((outcome, began.elapsed().saturating_sub(thread_time() - used)));
             }
         })?;
         let here = Box::new(move |job| work(&mut ours, job));
-        Ok(Self { here, jobs, slack: SLACK, alone_until: Instant::now() })
+        Ok(Self { here, jobs, slack: SLACK, alone_until: Instant::now(), rest: Rest::default() })
     }
 
     pub fn run(&mut self, job: u64) -> T {
@@ -50,8 +87,9 @@ impl<T: Send + 'static> Spare<T> {
             // A channel for each reply, since the idle thread may lose the core with its lock held.
             let ((reply, done), allowed) = (mpsc::channel(), self.slack + EACH_JOB);
             let _ = self.jobs.send((job, reply));
-            if let Ok(outcome) = done.recv_timeout(allowed) {
+            if let Ok((outcome, lost)) = done.recv_timeout(allowed) {
                 self.slack = SLACK.min(allowed.saturating_sub(began.elapsed()));
+                thread::sleep(self.rest.after(began.elapsed(), lost));
                 return outcome;
             }
             (self.slack, self.alone_until) = (SLACK, Instant::now() + ALONE);
@@ -72,6 +110,19 @@ fn become_idle() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rests_follow_only_a_shared_core_and_keep_the_pace() {
+        let ms = Duration::from_millis;
+        let rests = |took, lost| {
+            let mut rest = Rest::default();
+            (0..1000).map(|_| rest.after(ms(took), ms(lost))).sum::<Duration>()
+        };
+        assert_eq!(
+            [rests(1, 0), rests(2, 1), rests(5, 4), rests(9, 8)],
+            [0, 1500, 1500, 0].map(ms)
+        );
+    }
 
     #[test]
     fn the_caller_does_a_job_that_the_idle_thread_never_finishes() {

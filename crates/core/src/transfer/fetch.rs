@@ -197,6 +197,16 @@ impl Fetch {
         });
     }
 
+    /// A neighbour that asks is looking too, though it may just have said that it was not.
+    pub fn on_canvassed(&mut self, by: SocketAddr) {
+        if let Stage::Canvassing { answers, asked, .. } = &mut self.stage
+            && answers.insert(by, Presence::Looking).is_none()
+            && !self.site.neighbours.contains(&by)
+        {
+            *asked += 1;
+        }
+    }
+
     pub fn on_reply(&mut self, now: Micros, from: SocketAddr, reply: Message, out: &mut Outputs) {
         let contact = match (&mut self.stage, &reply) {
             (Stage::Canvassing { answers, .. }, Message::Here(presence)) => {

@@ -150,7 +150,10 @@ impl Transfer {
 
     pub fn on_message(&mut self, now: Micros, from: SocketAddr, message: Message, held: &Ledger) {
         match message {
-            Message::Who => self.out.push_back(Output::Send(from, Message::Here(self.presence()))),
+            Message::Who => {
+                self.out.push_back(Output::Send(from, Message::Here(self.presence())));
+                self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from));
+            }
             Message::Ask(ask) => {
                 let answer = self.on_ask(now, from, ask, held);
                 self.out.push_back(Output::Send(from, answer));

@@ -261,6 +261,20 @@ fn a_region_takes_one_wan_copy_though_its_nodes_prefer_different_donors() {
 }
 
 #[test]
+fn a_region_takes_one_wan_copy_when_its_nodes_start_during_each_others_search() {
+    for [first, second] in [[2, 3], [3, 2]] {
+        // A silent neighbour draws the search out.
+        let mut net = Net::new(&[0, 0, 1, 1, 1], 2, 0, 1);
+        net.agenda.clear();
+        net.nodes[4].dead = true;
+        net.plan(0, first, Happening::Start);
+        net.plan(10 * MILLI, second, Happening::Start);
+        net.finish();
+        assert!(net.copies(|from, to| net.is_far(from, to)) < 1.1, "node {first} first");
+    }
+}
+
+#[test]
 fn no_node_sends_faster_than_its_budget() {
     let mut net = Net::new(&[0, 0, 0, 1, 2], 1, 0, 1);
     net.finish();

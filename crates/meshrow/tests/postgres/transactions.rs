@@ -346,3 +346,28 @@ async fn a_long_transaction_sees_each_commit_of_others_beside_its_own_writes() {
     send(&client, "COMMIT").await;
     assert_eq!(text(&other, "SELECT sum(n) FROM things").await, "60");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_in_one_query_string_never_conflicts() {
+    let (cluster, _) = Cluster::start(1).await;
+    let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+    let read = "SELECT balance FROM accounts WHERE id = 1";
+    let mut tasks = tokio::task::JoinSet::new();
+    for sql in [
+        format!("{bump}; {read}"),
+        format!("BEGIN; {bump}; {read}; DELETE FROM things; COMMIT"),
+        format!("SELECT balance + 1 FROM accounts WHERE id = 1 FOR UPDATE; {bump}"),
+    ] {
+        let client = cluster.connect("n0").await;
+        tasks.spawn(async move {
+            let mut numbers = Vec::new();
+            for _ in 0..100 {
+                numbers.push(text(&client, &sql).await.parse::<u32>().unwrap());
+            }
+            numbers
+        });
+    }
+    let mut numbers = tasks.join_all().await.concat();
+    numbers.sort();
+    assert_eq!(numbers, (101..=400).collect::<Vec<_>>());
+}

@@ -4,6 +4,7 @@ mod blocks;
 mod commands;
 mod copy;
 mod extended;
+mod finish;
 mod lease;
 mod statements;
 mod transaction;
@@ -240,10 +241,14 @@ impl Session {
         while let Some(&statement) = statements.get(at) {
             let schema = self.schema().await?;
             let mut prepared = Prepared::parse(text, statement, &schema)?;
-            if matches!(prepared.command, Command::Write(_)) && at >= searched {
-                let run = statements[at..].iter().take_while(|it| is_write(it, &schema)).count();
+            if matches!(prepared.command, Command::Write(_) | Command::Read { locking: true })
+                && at >= searched
+            {
+                let (run, writes) = self.for_the_writer(&statements[at..], &schema);
                 searched = at + run;
-                if let Some(ending) = self.commits_after(statements.get(searched), &schema) {
+                if writes
+                    && let Some(ending) = self.commits_after(statements.get(searched), &schema)
+                {
                     self.finish_with(text, &statements[at..searched], &schema, ending == 1).await?;
                     at = searched + ending;
                     continue;
@@ -281,54 +286,6 @@ impl Session {
             _ => false,
         }
     }
-
-    /// If the transaction commits right before `next` or with it: how many statements say so.
-    fn commits_after(&self, next: Option<&&[Token]>, schema: &Schema) -> Option<usize> {
-        let transaction = self.transaction.as_deref();
-        let explicit = transaction.is_some_and(|transaction| transaction.explicit);
-        match next.map(|next| Command::parse(next, &schema.catalog)) {
-            _ if !transaction.is_none_or(Transaction::is_plain) => None,
-            None if !explicit => Some(0),
-            Some(Ok(Command::Commit)) if explicit => Some(1),
-            _ => None,
-        }
-    }
-
-    /// Commits with these writes as the last statements. The client awaits none of their results
-    /// singly, so they need no rehearsal.
-    async fn finish_with(
-        &mut self,
-        text: &str,
-        writes: &[&[Token<'_>]],
-        schema: &Schema,
-        explicit: bool,
-    ) -> Result<()> {
-        let prepare = |&tokens: &&[Token]| {
-            let prepared = Prepared::parse(text, tokens, schema)?;
-            match tokens.iter().any(|token| token.is("RETURNING")) {
-                true => prepared.describe(tokens, &[], schema),
-                false => Ok(prepared),
-            }
-        };
-        let writes = unhurried(text, || writes.iter().map(prepare).collect::<Result<Vec<_>>>())?;
-        let lines = writes.iter().map(|it| Arc::new(self.line(it, Vec::new()))).collect();
-        self.check_may(Role::Write)?;
-        let results = self.commit(lines).await.inspect_err(|error| {
-            // As if a statement had failed, and so the COMMIT had been skipped.
-            if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {
-                self.begin().explicit = true;
-            }
-        })?;
-        for (prepared, result) in writes.iter().zip(&results) {
-            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
-            let outcome = self.outcome(prepared, result, layout)?;
-            self.link.answer(outcome).await?;
-        }
-        if explicit {
-            self.link.answer(Outcome::done("COMMIT")).await?;
-        }
-        Ok(())
-    }
 }
 
 fn tokens_of(text: &str) -> Result<Vec<Token<'_>>> {
@@ -340,10 +297,6 @@ fn tokens_of(text: &str) -> Result<Vec<Token<'_>>> {
         );
     }
     Ok(tokenize(text))
-}
-
-fn is_write(tokens: &[Token], schema: &Schema) -> bool {
-    matches!(Command::parse(tokens, &schema.catalog), Ok(Command::Write(_)))
 }
 
 /// Runs `work` on `text`. If that is long, other sessions first move to another thread.

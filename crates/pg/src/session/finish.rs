@@ -1,0 +1,97 @@
+//! Statements that come in one query string with their commit, and so run just once, on the writer.
+//!
+//! The client awaits none of their results singly. They need no rehearsal, and nothing can change
+//! between them and the commit.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use meshrow_node::Role;
+use meshrow_schema::lexer::Token;
+
+use super::transaction::Transaction;
+use super::{Outcome, Session, unhurried};
+use crate::error::{Result, state};
+use crate::prepared::Prepared;
+use crate::rows::Layout;
+use crate::schema::Schema;
+use crate::settings::Isolation;
+use crate::sql::Command;
+
+impl Session {
+    /// How many statements from the first on the commit would have the writer run anyway, and
+    /// whether any of those writes.
+    pub(super) fn for_the_writer(&self, statements: &[&[Token]], schema: &Schema) -> (usize, bool) {
+        let named =
+            |tokens: &[Token]| schema.catalog.named_in(tokens).0.into_iter().map(|it| it.id);
+        let (mut updated, mut unseen, mut writes) = (HashSet::new(), Vec::new(), false);
+        let count = statements
+            .iter()
+            .take_while(|&&tokens| match Command::parse(tokens, &schema.catalog) {
+                Ok(Command::Write(_)) => {
+                    writes = true;
+                    if tokens.iter().any(|token| token.is_any(&["UPDATE", "REPLACE"])) {
+                        unseen.push(tokens);
+                    }
+                    true
+                }
+                Ok(Command::Read { locking }) if tokens[0].is_any(&["SELECT", "WITH"]) => {
+                    updated.extend(unseen.drain(..).flat_map(named));
+                    locking
+                        || self.isolation() == Isolation::Serializable
+                        || named(tokens).any(|table| updated.contains(&table))
+                }
+                _ => false,
+            })
+            .count();
+        (count, writes)
+    }
+
+    /// If the transaction commits right before `next` or with it: how many statements say so.
+    pub(super) fn commits_after(&self, next: Option<&&[Token]>, schema: &Schema) -> Option<usize> {
+        let transaction = self.transaction.as_deref();
+        let explicit = transaction.is_some_and(|transaction| transaction.explicit);
+        match next.map(|next| Command::parse(next, &schema.catalog)) {
+            _ if !transaction.is_none_or(Transaction::is_plain) => None,
+            None if !explicit => Some(0),
+            Some(Ok(Command::Commit)) if explicit => Some(1),
+            _ => None,
+        }
+    }
+
+    /// Commits with these as the last statements.
+    pub(super) async fn finish_with(
+        &mut self,
+        text: &str,
+        last: &[&[Token<'_>]],
+        schema: &Schema,
+        explicit: bool,
+    ) -> Result<()> {
+        let prepare = |&tokens: &&[Token]| {
+            let prepared = Prepared::parse(text, tokens, schema)?;
+            let reads = matches!(prepared.command, Command::Read { .. });
+            match reads || tokens.iter().any(|token| token.is("RETURNING")) {
+                true => prepared.describe(tokens, &[], schema),
+                false => Ok(prepared),
+            }
+        };
+        let last = unhurried(text, || last.iter().map(prepare).collect::<Result<Vec<_>>>())?;
+        let lines = last.iter().map(|it| Arc::new(self.line(it, Vec::new()))).collect();
+        self.check_may(Role::Write)?;
+        let results = self.commit(lines).await.inspect_err(|error| {
+            // As if a statement had failed, and so the COMMIT had been skipped.
+            if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {
+                self.begin().explicit = true;
+            }
+        })?;
+        for (prepared, result) in last.iter().zip(&results) {
+            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
+            let outcome = self.outcome(prepared, result, layout)?;
+            self.link.answer(outcome).await?;
+        }
+        if explicit {
+            self.link.answer(Outcome::done("COMMIT")).await?;
+        }
+        Ok(())
+    }
+}

@@ -41,6 +41,8 @@ pub enum Event {
     Node {
         name: String,
         url: String,
+        #[serde(default)]
+        region: Option<String>,
     },
     Write(Write),
     Read(Read),
@@ -114,6 +116,10 @@ pub enum Route {
     Batch,
     /// One prepared statement, outside `BEGIN`.
     Statement,
+    /// A block that also does harm in a savepoint, fails a statement there and rolls back to it.
+    Savepoints,
+    /// A block that inserts with `COPY`.
+    Copy,
 }
 
 /// One attempt at a transaction. A retry has the same `id` and `Idempotency-Key`.
@@ -125,7 +131,13 @@ pub struct Write {
     pub sent: Time,
     pub done: Time,
     pub strict: bool,
+    /// Strict, with a copy in another region.
+    #[serde(default)]
+    pub other_region: bool,
     pub large: bool,
+    /// It has a statement that keeps SQLite busy for tens of milliseconds.
+    #[serde(default)]
+    pub slow: bool,
     pub key: u32,
     pub edit: Edit,
     #[serde(default)]
@@ -165,6 +177,10 @@ pub enum Via {
     Http,
     File,
     Postgres,
+    /// `COPY (…) TO STDOUT`.
+    Copy,
+    /// Twice in one `REPEATABLE READ` transaction, which must give the same answer.
+    Repeated,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -224,6 +240,8 @@ pub struct Migration {
     pub sent: Time,
     pub done: Time,
     pub statements: Vec<String>,
+    #[serde(default)]
+    pub postgres: bool,
     pub reply: Result<(), Failure>,
 }
 
@@ -240,6 +258,14 @@ pub struct Status {
     pub origin: Option<String>,
     pub prune_point: u64,
     pub stranded: u64,
+    pub counters: Counters,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counters {
+    pub snapshots_installed: u64,
+    pub rows_mended: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -274,6 +300,15 @@ pub enum FaultKind {
     LargeTransaction,
     /// One of three voters was lost while another restarted, which takes `--force`.
     Force,
+    // These are what a long gap was seen to reach.
+    VersionsSpilled,
+    SnapshotOfPages,
+    SnapshotOfChanges,
+    SnapshotInstalling,
+    /// The node that was sending a snapshot was killed or paused.
+    SourceLost,
+    /// The node that was getting one was killed.
+    ReceiverLost,
 }
 
 /// It took effect at some time from `began` to `done`.

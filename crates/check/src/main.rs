@@ -170,7 +170,13 @@ fn target(text: &str) -> Result<Target> {
     let host = url
         .strip_prefix("http://")
         .with_context(|| format!("`{url}` does not start with http://"))?;
-    Ok(Target { name: name.unwrap_or(host).into(), url: url.into(), file: None, postgres: None })
+    Ok(Target {
+        name: name.unwrap_or(host).into(),
+        url: url.into(),
+        region: None,
+        file: None,
+        postgres: None,
+    })
 }
 
 fn judge(history: &Path, outside: &Outside, required: Required) -> Result<bool> {

@@ -4,6 +4,9 @@
 //! began within 30 s must have got the same bytes from all. A running node that gives no answer has not
 //! converged, so one that is stuck catching up, or has crashed by itself, fails this check.
 //! At the end, every live query must have come to the rows that a scan gives.
+//!
+//! Nodes mend rows that have silently diverged. The nemesis damages no file, so under it a mended row is a
+//! fault of replication that the mending would hide.
 
 use std::collections::BTreeMap;
 
@@ -40,6 +43,11 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     check_live_queries(model, finding);
+    let mended = model.timeline.statuses.iter().find(|status| status.counters.rows_mended > 0);
+    if let Some(status) = mended.filter(|_| model.sees_faults) {
+        let (node, at) = (&model.names[status.node], seconds(status.at));
+        finding.violation(format_args!("{node} had mended rows that diverged, by {at}"));
+    }
     finding.needs(model.settles.len(), "pauses");
     finding.note(seconds(slowest), "at the slowest");
 }

@@ -83,6 +83,10 @@ impl Report {
             if first.reply.is_ok() {
                 let strict = if first.strict { " strict" } else { "" };
                 count("writes acknowledged", &format!("{:?}{strict}", first.route));
+                let kinds = [(first.slow, "slow"), (first.other_region, "other_region")];
+                for (_, kind) in kinds.into_iter().filter(|(is, _)| *is) {
+                    count("writes acknowledged", kind);
+                }
             }
             if txn.attempts.len() > 1 {
                 count(
@@ -94,7 +98,19 @@ impl Report {
         model.all_views().for_each(|view| count("reads", &format!("{:?}", view.via)));
         model.failed_reads.iter().for_each(|(_, failure)| count("failed reads", failure.code()));
         for migration in &model.migrations {
-            count("schema changes", migration.reply.as_ref().err().map_or("ok", Failure::code));
+            let outcome = migration.reply.as_ref().err().map_or("ok", Failure::code);
+            count("schema changes", outcome);
+            if migration.postgres {
+                count("schema changes over PostgreSQL", outcome);
+            }
+        }
+        for (node, _) in model.names.iter().enumerate() {
+            let mut before = 0;
+            for status in model.timeline.statuses_of(node) {
+                let installed = status.counters.snapshots_installed;
+                (before..installed).for_each(|_| count("snapshots", "installed"));
+                before = installed;
+            }
         }
         let length =
             model.all_views().map(|view| view.done).max().unwrap_or(0) / crate::history::SECOND;

@@ -4,28 +4,40 @@
 //! writes. The nemesis takes at most two disks between two times when all nodes agree, so a copy remains.
 //!
 //! A node shut in with fewer than two others cannot have two copies, so it must not acknowledge a strict
-//! write that was sent after the cut and answered before the heal.
+//! write that was sent after the cut and answered before the heal. Nor can one that is shut in with its own
+//! region have a copy in another.
 
 use std::collections::HashMap;
 
 use super::Finding;
-use crate::model::{Holder, Model};
+use crate::{
+    history::Write,
+    model::{Holder, Model},
+};
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let timeline = &model.timeline;
-    let (mut orphans, mut withheld) = (0, 0);
+    let (mut orphans, mut withheld, mut kept_home) = (0, 0, 0);
     let mut confirmed_up_to = HashMap::new();
     for txn in model.txns() {
         let first = &txn.attempts[0];
         let shut_in = first.strict
             && timeline.confined(txn.node, first.sent, first.done).is_some_and(|size| size < 3);
+        let at_home = first.other_region && is_shut_in_its_region(model, first);
         if txn.confirmed().is_none() {
+            kept_home += usize::from(at_home && !shut_in && first.token().is_some());
             withheld += usize::from(shut_in && first.token().is_some());
             continue;
         }
         if shut_in {
             finding.violation(format_args!(
                 "{} was confirmed with fewer than two peers in reach",
+                model.describe(txn.id)
+            ));
+        }
+        if at_home {
+            finding.violation(format_args!(
+                "{} was confirmed with no other region in reach",
                 model.describe(txn.id)
             ));
         }
@@ -55,4 +67,11 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.needs(orphans, "strict writes outlived their origin's disk or membership");
     finding.note(model.txns().filter(|txn| txn.confirmed().is_some()).count(), "confirmed");
     finding.note(withheld, "rightly unconfirmed with fewer than two peers in reach");
+    finding.note(kept_home, "with two, but none in another region");
+}
+
+fn is_shut_in_its_region(model: &Model, write: &Write) -> bool {
+    let home = &model.regions[write.node];
+    let mut groups = model.timeline.enclosures(write.node, write.sent, write.done);
+    home.is_some() && groups.any(|group| group.iter().all(|node| model.regions[*node] == *home))
 }

@@ -34,6 +34,7 @@ pub struct Model {
     pub seed: u64,
     pub sees_faults: bool,
     pub names: Vec<String>,
+    pub regions: Vec<Option<String>>,
     txns: Vec<Option<Txn>>,
     /// Each stream's transactions that are certainly committed, in order.
     pub streams: Vec<Vec<Id>>,
@@ -60,7 +61,10 @@ impl Model {
         (model.seed, model.sees_faults) = (seed, sees_faults);
         for event in &events {
             match event {
-                Event::Node { name, .. } => model.names.push(name.clone()),
+                Event::Node { name, region, .. } => {
+                    model.names.push(name.clone());
+                    model.regions.push(region.clone());
+                }
                 Event::Fault(fault) => model.timeline.faults.push(fault.clone()),
                 Event::Status(status) => model.timeline.statuses.push(status.clone()),
                 _ => {}

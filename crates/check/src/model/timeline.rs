@@ -116,15 +116,24 @@ impl Timeline {
     /// The size of the smallest group that held the node and could not exchange messages with the rest,
     /// for the whole of this time.
     pub fn confined(&self, node: NodeId, from: Time, to: Time) -> Option<usize> {
+        self.enclosures(node, from, to).map(<[_]>::len).min()
+    }
+
+    /// Every such group.
+    pub fn enclosures(
+        &self,
+        node: NodeId,
+        from: Time,
+        to: Time,
+    ) -> impl Iterator<Item = &[NodeId]> {
         let before = &self.faults[..self.faults.partition_point(|fault| fault.began <= to)];
         let since_heal = before.iter().rev().take_while(|fault| fault.kind != FaultKind::Heal);
         since_heal
             .filter(|fault| {
                 matches!(fault.kind, FaultKind::Partition | FaultKind::Mute | FaultKind::Deafen)
             })
-            .filter(|fault| fault.done < from && fault.nodes.contains(&node))
-            .map(|fault| fault.nodes.len())
-            .min()
+            .filter(move |fault| fault.done < from && fault.nodes.contains(&node))
+            .map(|fault| &fault.nodes[..])
     }
 
     /// When the node was first seen under each origin after its first.

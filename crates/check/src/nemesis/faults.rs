@@ -112,7 +112,7 @@ impl Nemesis<'_> {
         })
     }
 
-    fn join(&mut self) -> Result<()> {
+    pub(super) fn join(&mut self) -> Result<()> {
         let began = self.recorder.log.now();
         let added = self.fleet.run(Verb::Add { count: 1, region: None, wait: Duration::ZERO })?;
         let nodes: Vec<_> =

@@ -7,6 +7,7 @@
 mod decrees;
 pub(crate) mod disks;
 mod faults;
+mod gap;
 mod losses;
 
 use std::{
@@ -43,6 +44,10 @@ pub struct Schedule {
     /// Deal only these faults that cost a disk or a membership [default: all]
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     pub lasting: Vec<Lasting>,
+    /// Start each round with a cut in which each side commits this many large transactions, and then break
+    /// the snapshots that follow. With 20,000 rows in each, 15 need a snapshot and 40 make versions spill
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub gap: usize,
 }
 
 struct Deck<T> {
@@ -119,6 +124,14 @@ impl Nemesis<'_> {
         sleep(Duration::from_secs(1));
         loop {
             self.back_up()?;
+            if schedule.gap > 0 {
+                self.long_gap(schedule.gap)?;
+                // Otherwise the storm falls on nodes that are still catching up.
+                if self.rng.bool() && !self.runtime.block_on(self.recorder.settle(&self.present()))
+                {
+                    return Ok(());
+                }
+            }
             self.storm(schedule.faults, &mut passing, &mut lasting)?;
             self.restore_all()?;
             self.finish_retirements()?;

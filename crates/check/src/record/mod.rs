@@ -73,6 +73,7 @@ impl Default for Load {
 pub struct Target {
     pub name: String,
     pub url: String,
+    pub region: Option<String>,
     /// The node's SQLite file, if it is on this machine.
     pub file: Option<PathBuf>,
     pub postgres: Option<String>,
@@ -83,6 +84,7 @@ impl From<&meshrow_fleet::Node> for Target {
         Target {
             name: node.name.clone(),
             url: node.http.clone(),
+            region: Some(node.region.clone()),
             postgres: Some(node.pg.clone()),
             file: Some(node.dir.join("data.db")),
         }
@@ -187,7 +189,8 @@ impl Recorder {
     /// Starts a node's clients.
     pub fn add(self: &Arc<Self>, target: Target) -> NodeId {
         let mut nodes = self.nodes.lock().unwrap();
-        self.log.add(Event::Node { name: target.name.clone(), url: target.url.clone() });
+        let Target { name, url, region, .. } = target.clone();
+        self.log.add(Event::Node { name, url, region });
         let node = Arc::new(Node {
             id: nodes.len(),
             target,

@@ -4,20 +4,25 @@ use std::{
     future::poll_fn,
     pin::{Pin, pin},
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
-use futures_util::TryStreamExt;
-use tokio::{task::AbortHandle, time::timeout};
+use futures_util::{SinkExt, TryStreamExt};
+use hyper::body::Bytes;
+use tokio::{
+    task::AbortHandle,
+    time::{error::Elapsed, sleep, timeout},
+};
 use tokio_postgres::{
     Client, Error, NoTls, SimpleQueryMessage,
     error::{Severity, SqlState},
 };
 
-use super::PATIENCE;
+use super::{PATIENCE, writer::Mode};
 use crate::{
-    history::{Failure, Id, Route, Written},
+    history::{Failure, Id, Route, Via, Written},
     http::malformed,
-    workload::{Plan, Workload},
+    workload::{Plan, Step, Workload},
 };
 
 /// A block that has met this many conflicts goes as one query string, which others cannot overtake.
@@ -71,19 +76,44 @@ impl Drop for Session {
 
 impl Postgres {
     /// The first cell of a query's first row.
-    pub async fn cell(&mut self, url: &str, sql: &str) -> Result<String, Failure> {
+    pub async fn cell(&mut self, url: &str, sql: &str, via: Via) -> Result<String, Failure> {
         let query = async {
             let session = self.session(url).await?;
-            let messages = session.client.simple_query(sql).await?;
+            let cell = match via {
+                Via::Copy => copy_out(&session.client, sql).await?,
+                Via::Repeated => repeat(&session.client, sql).await?,
+                _ => first_cell(&session.client, sql).await?,
+            };
             self.session = Some(session);
-            Ok(messages)
+            Ok(cell)
         };
-        let messages = timeout(PATIENCE, query).await.map_err(gave_up)?.map_err(failure)?;
-        let cell = messages.iter().find_map(|message| match message {
-            SimpleQueryMessage::Row(row) => row.get(0),
-            _ => None,
-        });
-        cell.map(String::from).ok_or_else(|| malformed("a result has no row"))
+        timeout(PATIENCE, query).await.map_err(gave_up)?.map_err(failure)?
+    }
+
+    /// Commits a block of DDL, sent one statement at a time.
+    pub async fn migrate(&mut self, url: &str, statements: &[String]) -> Result<(), Failure> {
+        self.committing = false;
+        let block = async {
+            let session = self.session(url).await?;
+            session.client.batch_execute("SET statement_timeout = 3000").await?;
+            session.client.batch_execute("BEGIN").await?;
+            for sql in statements {
+                session.client.batch_execute(sql).await?;
+            }
+            self.committing = true;
+            session.client.batch_execute("COMMIT").await
+        };
+        let reply = timeout(PATIENCE, block).await;
+        self.outcome(reply)
+    }
+
+    fn outcome<T>(&self, reply: Result<Result<T, Error>, Elapsed>) -> Result<T, Failure> {
+        match reply.map_err(gave_up).and_then(|reply| reply.map_err(write_failure)) {
+            Err(Failure::NoReply(message)) if !self.committing => {
+                Err(Failure::Error { code: "broke_before_commit".into(), message, token: None })
+            }
+            reply => reply,
+        }
     }
 
     /// Runs a transaction, and runs it again after each `40001`. If one of those did write, the next
@@ -93,16 +123,11 @@ impl Postgres {
         url: &str,
         workload: &Workload,
         plan: &Plan,
-        strict: bool,
+        mode: Mode,
     ) -> Result<Written, Failure> {
         (self.reruns, self.committing) = (0, false);
-        let reply = timeout(PATIENCE, self.commit(url, workload, plan, strict)).await;
-        match reply.map_err(gave_up).and_then(|reply| reply.map_err(write_failure)) {
-            Err(Failure::NoReply(message)) if !self.committing => {
-                Err(Failure::Error { code: "broke_before_commit".into(), message, token: None })
-            }
-            reply => reply.and_then(|token| written(token, &self.messages)),
-        }
+        let reply = timeout(PATIENCE, self.commit(url, workload, plan, mode)).await;
+        self.outcome(reply).and_then(|token| written(token, &self.messages))
     }
 
     /// The results of the last write, if it committed unconfirmed after giving them.
@@ -126,14 +151,19 @@ impl Postgres {
         url: &str,
         workload: &Workload,
         plan: &Plan,
-        strict: bool,
+        mode: Mode,
     ) -> Result<Option<String>, Error> {
         let session = self.session(url).await?;
-        let settings = match strict {
-            true => "SET meshrow.strict = on; SET statement_timeout = 3000",
-            false => "SET meshrow.strict = off; SET statement_timeout = 0",
+        let (strict, other_region, millis) = match mode {
+            Mode::Plain => ("off", "off", 0),
+            Mode::Strict => ("on", "off", 3000),
+            Mode::OtherRegion => ("off", "on", 3000),
         };
-        session.client.batch_execute(settings).await?;
+        let settings = format!(
+            "SET meshrow.strict = {strict}; SET meshrow.other_region = {other_region}; \
+             SET statement_timeout = {millis}"
+        );
+        session.client.batch_execute(&settings).await?;
         let earlier = session.token();
         loop {
             match self.run(&session.client, workload, plan).await {
@@ -168,13 +198,30 @@ impl Postgres {
             let serializable = plan.route == Route::Serializable;
             let begin = if serializable { "BEGIN ISOLATION LEVEL SERIALIZABLE" } else { "BEGIN" };
             client.batch_execute(begin).await?;
-            for sql in workload.statements(plan) {
-                self.send(client, &sql).await?;
+            for step in workload.steps(plan) {
+                self.step(client, step).await?;
             }
             self.committing = true;
             client.batch_execute("COMMIT").await?;
         }
         Ok(())
+    }
+
+    async fn step(&mut self, client: &Client, step: Step) -> Result<(), Error> {
+        match step {
+            Step::Sql(sql) => self.send(client, &sql).await,
+            Step::Collide(sql) => match client.batch_execute(&sql).await {
+                Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => Ok(()),
+                Err(error) => Err(error),
+                // The transaction did not see its own write. This fails it, with the reason.
+                Ok(()) => client.batch_execute("SELECT a_second_insert_of_one_key_passed").await,
+            },
+            Step::Copy { sql, csv } => {
+                let mut sink = pin!(client.copy_in(&sql).await?);
+                sink.send(Bytes::from(csv)).await?;
+                sink.finish().await.map(drop)
+            }
+        }
     }
 
     /// Keeps the results that come before an error too.
@@ -192,6 +239,38 @@ impl Postgres {
             Some(session) => Ok(session),
             None => Session::open(url).await,
         }
+    }
+}
+
+type Cell = Result<String, Failure>;
+
+async fn first_cell(client: &Client, sql: &str) -> Result<Cell, Error> {
+    let messages = client.simple_query(sql).await?;
+    let cell = messages.iter().find_map(|message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0),
+        _ => None,
+    });
+    Ok(cell.map(String::from).ok_or_else(|| malformed("a result has no row")))
+}
+
+async fn copy_out(client: &Client, sql: &str) -> Result<Cell, Error> {
+    let copy = client.copy_out(&format!("COPY ({sql}) TO STDOUT (FORMAT csv)")).await?;
+    let csv = String::from_utf8(copy.try_collect::<Vec<_>>().await?.concat()).unwrap_or_default();
+    let cell = csv.strip_prefix('"').and_then(|csv| csv.strip_suffix("\"\n"));
+    Ok(cell.map(|cell| cell.replace("\"\"", "\"")).ok_or_else(|| malformed("not one quoted cell")))
+}
+
+/// The manual lets a transaction lose its moment, if it says so with `40001`.
+async fn repeat(client: &Client, sql: &str) -> Result<Cell, Error> {
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+    let first = first_cell(client, sql).await?;
+    sleep(Duration::from_millis(20)).await;
+    let second = first_cell(client, sql).await;
+    client.batch_execute("ROLLBACK").await?;
+    match second {
+        Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => Ok(first),
+        Ok(second) if second != first => Ok(Err(malformed("a repeated read changed"))),
+        second => second,
     }
 }
 

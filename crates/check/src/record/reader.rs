@@ -14,17 +14,20 @@ use crate::{
     workload::Probe,
 };
 
+const POSTGRES: [Via; 4] = [Via::Postgres, Via::Postgres, Via::Copy, Via::Repeated];
+
 pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut rng = recorder.rng(("reader", node.id));
     let rate = recorder.load.read_rate / recorder.first_size as f64;
     let mut previous = Previous::default();
     let mut postgres = Postgres::default();
+    let mut ways = recorder.rng(("way", node.id));
     let mut serving = false;
     while recorder.pace(rate, &mut rng).await {
         // The manual offers the file only while its node runs, so a file read follows an answer.
         let via = match rng.u8(..4) {
             0 if serving && node.target.file.is_some() => Via::File,
-            1 if node.target.postgres.is_some() => Via::Postgres,
+            1 if node.target.postgres.is_some() => POSTGRES[ways.usize(..POSTGRES.len())],
             _ => Via::Http,
         };
         let after = match via == Via::Http && serving && rng.u8(..20) == 0 {
@@ -37,8 +40,8 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         let sent = recorder.log.now();
         let text = match via {
             Via::File => read_file(node.clone(), sql).await,
-            Via::Postgres => {
-                postgres.cell(node.target.postgres.as_deref().unwrap_or_default(), &sql).await
+            Via::Postgres | Via::Copy | Via::Repeated => {
+                postgres.cell(node.target.postgres.as_deref().unwrap_or_default(), &sql, via).await
             }
             Via::Http => read_http(&recorder, &node, &sql, after.as_ref()).await,
         };

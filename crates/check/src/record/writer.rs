@@ -23,11 +23,28 @@ const EDITS: [Edit; 8] = [
     Edit::Delete,
     Edit::DeleteAndInsert,
 ];
-const POSTGRES: [Route; 4] = [Route::Block, Route::Serializable, Route::Batch, Route::Statement];
+const POSTGRES: [Route; 6] = [
+    Route::Block,
+    Route::Serializable,
+    Route::Batch,
+    Route::Statement,
+    Route::Savepoints,
+    Route::Copy,
+];
 const POSTGRES_SHARE: f64 = 0.3;
+const SLOW_SHARE: f64 = 0.02;
+/// The share of strict writes that ask for a copy in another region.
+const OTHER_REGION_SHARE: f64 = 0.3;
 const BACK_OFF: Duration = Duration::from_millis(200);
 /// With [`BACK_OFF`], long enough to outlast most restarts.
 const RETRIES: usize = 50;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    Plain,
+    Strict,
+    OtherRegion,
+}
 
 struct Stream {
     number: usize,
@@ -57,16 +74,23 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
     while recorder.pace(rate, &mut rng).await {
         let mut plan = plan(&recorder, &node, stream.number, &mut rng);
         if node.target.postgres.is_some() && routes.f64() < POSTGRES_SHARE {
-            // A block runs its earlier writes again at each statement, so bulk work goes in one string.
-            plan.route =
-                if plan.large { Route::Batch } else { POSTGRES[routes.usize(..POSTGRES.len())] };
+            let choices = if plan.large { &[Route::Batch, Route::Copy][..] } else { &POSTGRES };
+            plan.route = choices[routes.usize(..choices.len())];
         }
         if plan.route == Route::Statement {
             plan.edit = Edit::Nothing;
         }
+        plan.slow = routes.f64() < SLOW_SHARE && plan.route != Route::Statement;
         let awaited = node.on_strict.lock().unwrap().clone();
         let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
-        let Some(first) = attempt(&recorder, &node, &plan, strict, &mut postgres).await else {
+        let mode = match strict {
+            true if node.target.region.is_some() && routes.f64() < OTHER_REGION_SHARE => {
+                Mode::OtherRegion
+            }
+            true => Mode::Strict,
+            false => Mode::Plain,
+        };
+        let Some(first) = attempt(&recorder, &node, &plan, mode, &mut postgres).await else {
             return;
         };
         if let (Some(awaited), Ok(_)) = (awaited, &first.reply) {
@@ -98,6 +122,7 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
         key: rng.u32(first..=last),
         edit: EDITS[rng.usize(..EDITS.len())],
         large: node.wants_large.swap(false, Relaxed) && recorder.load.large_rows > 0,
+        slow: false,
         route: Route::Http,
     }
 }
@@ -106,7 +131,8 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
 async fn retry(recorder: &Recorder, node: &Node, plan: &Plan, stream: &mut Stream) -> bool {
     let mut survives = true;
     for _ in 0..RETRIES {
-        let Some(write) = attempt(recorder, node, plan, false, &mut Postgres::default()).await
+        let Some(write) =
+            attempt(recorder, node, plan, Mode::Plain, &mut Postgres::default()).await
         else {
             break;
         };
@@ -126,7 +152,7 @@ async fn attempt(
     recorder: &Recorder,
     node: &Node,
     plan: &Plan,
-    strict: bool,
+    mode: Mode,
     postgres: &mut Postgres,
 ) -> Option<Write> {
     let _writing = recorder.gate.read().await;
@@ -136,8 +162,8 @@ async fn attempt(
     let sent = recorder.log.now();
     let (reply, reruns) = match node.target.postgres.as_ref().filter(|_| plan.route != Route::Http)
     {
-        Some(url) => (postgres.write(url, &recorder.workload, plan, strict).await, postgres.reruns),
-        None => (post(recorder, node, plan, strict).await, 0),
+        Some(url) => (postgres.write(url, &recorder.workload, plan, mode).await, postgres.reruns),
+        None => (post(recorder, node, plan, mode).await, 0),
     };
     let shown = reply.as_ref().err().and_then(|failure| postgres.shown(plan, failure));
     let write = Write {
@@ -146,8 +172,10 @@ async fn attempt(
         id: plan.id,
         sent,
         done: recorder.log.now(),
-        strict,
+        strict: mode != Mode::Plain,
+        other_region: mode == Mode::OtherRegion,
         large: plan.large,
+        slow: plan.slow,
         key: plan.key,
         edit: plan.edit,
         route: plan.route,
@@ -163,12 +191,12 @@ async fn post(
     recorder: &Recorder,
     node: &Node,
     plan: &Plan,
-    strict: bool,
+    mode: Mode,
 ) -> Result<Written, Failure> {
-    let path = if strict {
-        "/v1/transactions?strict=true&timeout=3"
-    } else {
-        "/v1/transactions?strict=false"
+    let path = match mode {
+        Mode::Plain => "/v1/transactions?strict=false",
+        Mode::Strict => "/v1/transactions?strict=true&timeout=3",
+        Mode::OtherRegion => "/v1/transactions?other_region=true&timeout=3",
     };
     let body = recorder.workload.transaction(plan);
     let key = format!("{}{}", recorder.workload.prefix, plan.id);

@@ -4,7 +4,7 @@ mod script;
 
 use meshrow_check::{
     check::Promise::{self, *},
-    history::{Edit, Failure, FaultKind, Id, SECOND, Seen},
+    history::{Counters, Edit, Event, Failure, FaultKind, Id, SECOND, Seen, Status},
 };
 use script::{Script, error, schema};
 
@@ -94,6 +94,43 @@ fn a_node_with_one_peer_in_reach_must_not_confirm() {
         let id = script.write_with(0, |write| write.strict = true);
         assert_eq!(script.end(&[id]), broken);
     }
+}
+
+#[test]
+fn a_node_shut_in_with_its_region_must_not_confirm_a_copy_in_another() {
+    for (other_region, broken) in [(true, &[Strict][..]), (false, &NONE)] {
+        let mut script = Script::new();
+        script.fault(FaultKind::Partition, &[0, 1, 2]);
+        let id =
+            script.write_with(0, |write| (write.strict, write.other_region) = (true, other_region));
+        assert_eq!(script.end(&[id]), broken);
+    }
+}
+
+#[test]
+fn a_mended_row_counts_as_divergence() {
+    let mut script = Script::new();
+    let counters = Counters { rows_mended: 1, ..Counters::default() };
+    script.add(Event::Status(Status { counters, ..Status::default() }));
+    assert_eq!(script.end(&[]), [Converges]);
+}
+
+#[test]
+fn a_large_transactions_rows_must_not_outlast_its_origins_next() {
+    for (shown, broken) in [(&[1, 2][..], &[StaysDeleted][..]), (&[2], &NONE)] {
+        let mut script = Script::new();
+        let held = [0, 0].map(|node| script.write_with(node, |write| write.large = true));
+        script.read_with(1, &held, |seen| seen.large = shown.iter().map(|&id| (id, 9)).collect());
+        assert_eq!(script.end(&held), broken);
+    }
+}
+
+#[test]
+fn a_large_transactions_rows_may_wait_for_a_third_origins_delete() {
+    let mut script = Script::new();
+    let all = [0, 2, 0].map(|node| script.write_with(node, |write| write.large = true));
+    script.read_with(1, &[1, 3], |seen| seen.large = vec![(1, 9), (3, 9)]);
+    assert_eq!(script.end(&all), NONE);
 }
 
 #[test]

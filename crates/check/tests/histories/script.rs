@@ -29,9 +29,11 @@ impl Script {
     pub fn new() -> Script {
         let mut events =
             vec![Event::Start { format: FORMAT, seed: 0, unix_ms: 0, sees_faults: true }];
-        events.extend(
-            (0..NODES).map(|node| Event::Node { name: format!("n{node}"), url: String::new() }),
-        );
+        events.extend((0..NODES).map(|node| Event::Node {
+            name: format!("n{node}"),
+            url: String::new(),
+            region: Some("iad".into()),
+        }));
         let mut script = Script {
             events,
             now: 0,
@@ -72,7 +74,9 @@ impl Script {
             sent,
             done,
             strict: false,
+            other_region: false,
             large: false,
+            slow: false,
             key: 0,
             edit: Edit::SetA,
             route: Default::default(),
@@ -134,6 +138,7 @@ impl Script {
             sent,
             done,
             statements: Vec::new(),
+            postgres: false,
             reply,
         }));
     }

@@ -17,10 +17,14 @@
 //!
 //! Each schema change adds a column to `changes`, so that table's columns are the node's order of changes.
 
+mod steps;
+
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
+
+pub use steps::Step;
 
 use crate::{
     history::{ContestRow, Edit, Failure, Id, LARGE_PROBES, NEWEST, Route, Schema, Written},
@@ -29,6 +33,8 @@ use crate::{
 
 /// The insert-once table stays near this size.
 const ONCE_ROWS: u32 = 24;
+/// Counting this far takes longer than a client may hold its node's writer.
+const SLOW_COUNT: u32 = 300_000;
 pub const TABLES: [&str; 5] = ["opened", "closed", "contest", "once", "large"];
 
 pub struct Workload {
@@ -43,6 +49,7 @@ pub struct Plan {
     pub key: u32,
     pub edit: Edit,
     pub large: bool,
+    pub slow: bool,
     pub route: Route,
 }
 
@@ -109,6 +116,14 @@ impl Workload {
             ]),
             json!([format!("INSERT INTO {p}once (id, stream) VALUES (?, ?)"), [id, stream]]),
         ];
+        if plan.slow {
+            // Between the read and the edit, so that peers' edits of the row arrive meanwhile. It is a
+            // write of no rows, because a read would let others overtake a query string.
+            statements.push(json!(format!(
+                "INSERT INTO {p}changes (k) SELECT 1 WHERE 0 > (WITH RECURSIVE s(i) AS \
+                 (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < {SLOW_COUNT}) SELECT max(i) FROM s)"
+            )));
+        }
         statements.extend(self.edit(plan));
         if plan.large {
             statements.push(json!(format!("DELETE FROM {p}large")));
@@ -259,6 +274,10 @@ impl Workload {
             ("table", None) => format!("CREATE TABLE {p}x{id} (k TEXT PRIMARY KEY)"),
             (_, None) => format!("ALTER TABLE {p}contest ADD COLUMN x{id} INTEGER DEFAULT {id}"),
         };
-        vec![format!("ALTER TABLE {p}changes ADD COLUMN c{id}"), change]
+        vec![self.signature(id), change]
+    }
+
+    pub fn signature(&self, id: Id) -> String {
+        format!("ALTER TABLE {}changes ADD COLUMN c{id}", self.prefix)
     }
 }

@@ -39,8 +39,19 @@ brackets each commit, and a follower retakes its snapshot until no commit overla
 ## Fairness
 
 Light subscriptions share one thread, and one that needs over 5 ms gets its own. The budget is the thread's CPU time:
-with wall time, a busy machine would make all 1,000 look heavy at once. One large result is kept in a temporary SQLite file,
-which costs a page write for a changed row but keeps the node's memory bounded.
+with wall time, a busy machine would make all 1,000 look heavy at once. A large result is kept in a temporary file.
+
+## Memory, and the time to begin
+
+That file was a SQLite table at first, and a lookup and an insert for each row were most of the time that a subscription to
+1.8M rows took to begin: 10.9 s until its client had parsed the last row. Rows mostly come in key order, so the file is now
+sorted blocks of 8 KiB with one of them open, and the same took 6.5 s on the same busy machine. The node's part is 1.9 s. The
+1,000 keyed subscriptions beside it were never the cause: they are ready in 0.3 s.
+
+Each subscription could keep 256 KiB of changes for resuming, so a thousand busy ones would in time pass the memory target
+by themselves. They now share 32 MiB. Equal shares would make a large subscription start over at its first hiccup, so each
+gets the same fraction of what it wants. The 268 MiB that we had seen came from runs too short to fill those logs. Most of its
+fall came with the store's new versions and allocator.
 
 ## Resuming
 

@@ -11,38 +11,42 @@ another client's one-row update took 5.03 s. Drivers make this common, since psy
 |---|---|
 | Hold the writer, with an idle timeout | Holding it is measured below, in Corrosion. A timeout short enough for a 50 ms lag budget would break any person at psql, and a busy client still holds the writer for all its round trips |
 | Buffer writes and answer blindly | Rejected on reasoning: row counts, `RETURNING`, constraint errors and reads of one's own writes would be lies |
-| A private connection whose changes stay in its page cache | Rejected on reasoning: it needs a faked write lock, SQLite's rollback then edits the shared WAL index, and an idle client pins the WAL |
 | Keep each statement's row effects and commit those | Rejected on reasoning: `SET n = n + 1` would either lose updates or conflict whenever two clients overlap |
-| **Rehearse and replay** | Chosen |
+| Rehearse the whole list on the writer for each statement, and take it back | Built first. It costs the square of the length, unless writes name whole keys |
+| **Rehearse in a private view, and replay once at the commit** | Chosen |
 
-The session keeps its statements, each with a hash of the result that the client saw. For a new statement the
-writer runs the list in a savepoint and takes it back. `COMMIT` runs the list for good, and fails with `40001` if
-a hash differs. Between statements the client holds nothing.
+The session keeps its statements, each with a hash of the result that the client saw. They run in a
+[workspace](slow-statements.md), which nobody else sees. `COMMIT` has the writer run the list for good, and fails with
+`40001` if a hash differs. The list is the truth, and the workspace only a cache of it: it can be dropped at any time, and
+is after about 5 s, so that an idle client cannot pin the write-ahead log.
 
 Replay must be repeatable, and the key that we recommend is random. So each statement carries a seed and a time.
 `random()` and `randomblob()` are replaced on our connections, and the clock is pinned in the file layer, which
 all of SQLite's date functions ask.
 
+## Following others' commits
+`READ COMMITTED` must see each new commit, and under load there is one before every statement. Beginning again each time
+would bring the square back. So the workspace follows the feed that live queries use, and copies the rows that each commit
+names from the file. It copies rows and not effects, because an effect may have lost a conflict. It begins again only if
+one of those rows is the transaction's own, or if that is cheaper.
+
 ## Its cost
-Replay makes a transaction cost the square of its length. So a write that names whole keys is first rehearsed
-alone, and that result stands if it met none of the transaction's rows. The commit checks every result anyway, so
-a mistake in this shortcut could cause a `40001`, never a wrong commit.
+Seconds for one transaction of N updates from `psql -f`, on 500,000 rows, with 0.04 to 0.06 s for psql to start. Each is the
+range of three runs, on six cores of a busy machine.
 
-Seconds for one transaction of N single-row updates from psycopg, three runs, 500,000 rows, on a machine whose 32
-cores were oversubscribed five times:
+| N | By an index, on the writer | In a workspace | By key and read back, on the writer | In a workspace |
+|---|---|---|---|---|
+| 10 | 0.07 | 0.06 | 0.04 | 0.06 |
+| 100 | 0.13 to 0.17 | 0.08 to 0.10 | 0.11 to 0.15 | 0.11 to 0.12 |
+| 1,000 | 10.4 to 11.4 | 0.37 to 0.46 | 8.2 to 9.1 | 0.42 to 0.67 |
+| 10,000 | not run | 2.8 to 3.3 | not run | 2.6 to 3.6 |
+| 100,000 | not run | 21 to 28 | not run | 35 (one run) |
 
-| N | Always replayed | With the shortcut | Holding the writer (Corrosion) |
-|---|---|---|---|
-| 10 | 0.002 | 0.002 to 0.007 | 0.003 to 0.006 |
-| 100 | 0.11 to 0.12 | 0.02 | 0.03 to 0.05 |
-| 1,000 | 14 to 16 | 0.12 to 0.18 | 0.32 to 0.33 |
-| 10,000 | not run | 2.0 to 2.5 | 4.1 to 5.5 |
-| Another client's update, beside one idle for 5 s (one run) | | 0.004 | 5.03 |
+Updates by key alone had a shortcut on the writer, and are no quicker now: 0.18 to 0.20 s for 1,000 then, and 0.22 to 0.23 s.
+The shortcut, and the analysis of statements that it needed, are gone. Corrosion holds its writer, and took 0.32 s for 1,000
+and 4.1 to 5.5 s for 10,000 from psycopg, in an earlier comparison.
 
-The first column is still what a transaction pays if it does not use whole keys, or reads a table after each
-write to it. Each replay takes its turn with replication, like any write.
-
-With 200 transactions left open on one node of six, and 300 short ones a second beside them, 1,000 row changes a
+While rehearsals still ran on the writer, with 200 transactions left open on one node of six, and 300 short ones a second beside them, 1,000 row changes a
 second had a p99 lag of 143 to 161 ms in the seconds without a fault (one run; the floor was 112 ms).
 
 ## Which reads must hold at the commit
@@ -52,11 +56,23 @@ lock prevents in PostgreSQL. So `READ COMMITTED` checks `FOR UPDATE`, and reads 
 updated.
 
 ## What went wrong
+- `ROLLBACK TO` dropped the savepoint's statements from the list, and so `SERIALIZABLE` forgot what they had shown. They now
+  stay between two marks, and the replay runs, checks and undoes them. A broken constraint is such a result too.
+- A query string ran its trailing writes with the commit, and rehearsed the rest. One that had a slow `SELECT … FOR UPDATE`
+  after a contended write failed 219 times in a row. Reads that the commit would repeat anyway now run with it, once.
 - We asked SQLite's authorizer which tables a read uses. It misses a table that is reached only through `USING`,
   and spells others as the query did, so such a read would have skipped the transaction's own writes. Names in the
   text decide now.
 - Types taken from a result's values can differ between runs, and JDBC asks for them only once. A statement now
   keeps the types that its client was told.
+
+## COPY
+`COPY FROM` is one `INSERT` in the list, which runs for each record. The data stays as it came, in a temporary file, and is
+parsed again for each replay: a million rows as values would pass the node's memory target. We parse CSV ourselves, since
+`NULL` and `""` differ only by their quotes.
+
+Of 69 ways to save one CSV file, none was misread. Eight ordinary ones were refused. Four of those can mean only one thing,
+and are now taken. The other four have another delimiter or other columns, and get an error that says which.
 
 ## Point reads
 The session loop is ours and only the encoding is pgwire's, because one message of look-ahead tells whether a

@@ -71,8 +71,9 @@ updated.
 parsed again for each replay: a million rows as values would pass the node's memory target. We parse CSV ourselves, since
 `NULL` and `""` differ only by their quotes.
 
-Of 69 ways to save one CSV file, none was misread. Eight ordinary ones were refused. Four of those can mean only one thing,
-and are now taken. The other four have another delimiter or other columns, and get an error that says which.
+Of 69 ways to save one CSV file, none was misread. Eight ordinary ones were refused. Three of those can mean only one thing,
+and are now taken. Taking them let a fourth through, with a space after each comma, and stored the spaces as PostgreSQL would.
+So a header like that is now refused. The other four have another delimiter or other columns, and get an error that says which.
 
 ## Point reads
 The session loop is ours and only the encoding is pgwire's, because one message of look-ahead tells whether a

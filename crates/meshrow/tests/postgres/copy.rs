@@ -83,6 +83,7 @@ async fn bad_data_is_refused_with_its_line_and_nothing_is_written() {
         ("CSV", b"3,1\n4,\"1\n", "22P04", "unterminated"),
         ("CSV", b"3,1\n\\.\n4,1\n", "22P04", "end marker"),
         ("CSV HEADER", b"balance,id\n3,4\n", "22P04", "the header has (balance, id)"),
+        ("CSV HEADER", b"id, balance\n3, 4\n", "22P04", "a space follows each delimiter"),
         ("CSV", b"3,1\n\xe9,1\n", "22021", "near line 2"),
         ("BINARY", b"3,1\n", "22P04", "signature"),
         (

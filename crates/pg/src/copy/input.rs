@@ -128,6 +128,13 @@ impl Data {
         let is = |field: &Field, target: &Target| {
             field.bytes.trim_ascii().eq_ignore_ascii_case(target.name.as_bytes())
         };
+        if row.len() > 1 && row[1..].iter().all(|field| field.bytes.starts_with(b" ")) {
+            fail!(
+                BAD_COPY,
+                "a space follows each delimiter of the header, and in the rows such spaces would \
+                 become part of the values: remove them"
+            );
+        }
         let pairs = || row.iter().zip(&self.targets);
         let is_right = match header {
             Header::Matching => row.len() == self.targets.len() && pairs().all(|(a, b)| is(a, b)),

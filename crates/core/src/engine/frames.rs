@@ -61,7 +61,7 @@ impl Engine {
                 }
             }
             Message::Withheld(_) | Message::Vouch { .. } if self.durable.is_retired(member) => {}
-            Message::Withheld(withheld) => self.on_withheld(from, &withheld),
+            Message::Withheld(withheld) => self.on_withheld(steady, from, &withheld),
             Message::Vouch { decree, held } => self.inbox.on_vouch(decree, &held),
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
@@ -169,6 +169,15 @@ impl Engine {
         self.alone &= summary.standing == Standing::Outsider;
         if let Some(gate) = self.gate.as_mut().filter(|_| fresh) {
             gate.on_summary(now.steady, from, &summary, &self.durable);
+        }
+        // What only another newcomer holds may be what every sponsor refuses.
+        let may_find_sponsors =
+            self.gate.as_ref().is_some_and(|gate| !gate.is_friendless(now.steady));
+        if summary.standing == Standing::Outsider
+            && may_find_sponsors
+            && self.durable.member(self.member).is_none()
+        {
+            return;
         }
         let around = surroundings(&self.inbox, &self.nearest, self.state);
         if self.repair.on_summary(now.steady, from, summary, &around) {

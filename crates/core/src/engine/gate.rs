@@ -49,6 +49,7 @@ pub struct Gate {
     quiet_since: Micros,
     looked_at: Micros,
     refused_since: Option<Micros>,
+    turned_away_since: Option<Micros>,
     started_early: bool,
 }
 
@@ -87,6 +88,7 @@ impl Gate {
             quiet_since: now,
             looked_at: now,
             refused_since: None,
+            turned_away_since: None,
             started_early: false,
         }
     }
@@ -147,6 +149,9 @@ impl Gate {
             self.quiet_since = now;
         }
         self.targets.retain(|_, target| now < target.latest_at + ALONE);
+        if self.is_turned_away(now, held) {
+            return Passage::Outcast;
+        }
         if !self.targets.values().all(|target| target.is_reached(held, inbox)) {
             return Passage::CatchingUp;
         }
@@ -166,6 +171,20 @@ impl Gate {
             Passage::Sponsors(_) if is_member => Passage::Open { alone: false },
             passage => passage,
         }
+    }
+
+    /// Whether a newcomer holds what the running peers have long since promised not to take.
+    fn is_turned_away(&mut self, now: Micros, held: &Ledger) -> bool {
+        // A peer with a later seal leaves what that closed out of its summary.
+        let in_step = |(_, target): (_, &Target)| target.latest.decree <= held.decree_number();
+        let lacked =
+            |(origin, version)| self.running().all(|it| it.1.latest.version(origin) < version);
+        let refused = held.member(self.me).is_none()
+            && self.running().next().is_some()
+            && self.running().all(in_step)
+            && held.fixed_holdings().any(lacked);
+        self.turned_away_since = refused.then(|| self.turned_away_since.unwrap_or(now));
+        self.turned_away_since.is_some_and(|since| since + HANDOVER <= now)
     }
 
     /// Whether another copy of this disk has run as this member. That copy's reports may already
@@ -216,12 +235,8 @@ impl Gate {
             .filter(|(_, target)| !self.brought.iter().chain(&fixed).any(|it| lacks(target, it)))
             .map(|(peer, _)| *peer)
             .collect();
-        let ended = self.brought.iter().filter(|brought| held.is_ended(brought.0));
-        // A peer with a later seal leaves what that closed out of its summary.
-        let in_step = self.running().all(|(_, it)| it.latest.decree <= held.decree_number());
-        let fixed = fixed.iter().filter(|_| in_step);
-        let refused =
-            ended.chain(fixed).any(|it| self.running().all(|(_, target)| lacks(target, it)));
+        let mut ended = self.brought.iter().filter(|brought| held.is_ended(brought.0));
+        let refused = ended.any(|it| self.running().all(|(_, target)| lacks(target, it)));
         self.refused_since = refused.then(|| self.refused_since.unwrap_or(now));
         if self.refused_since.is_some_and(|since| since + HANDOVER <= now) {
             return Passage::Outcast;

@@ -60,6 +60,7 @@ pub struct Engine {
     alone: bool,
     /// Present until the node first answers.
     gate: Option<Gate>,
+    turned_away_by: Option<SocketAddr>,
     overlay: Overlay,
     pushes: u64,
     duplicate_pushes: u64,
@@ -92,6 +93,7 @@ impl Engine {
             origin,
             state: State::Waiting,
             alone: false,
+            turned_away_by: None,
             gate: Some(Gate::new(now.steady, member, origin, &ledger, has_seeds)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             pushes: 0,
@@ -224,6 +226,7 @@ impl Engine {
             let around = surroundings(&self.inbox, &self.nearest, self.state);
             self.repair.tick(steady, &around, &mut self.out);
             if let Some(donors) = self.repair.take_donors() {
+                let donors = self.sound_donors(donors);
                 let (outcast, site) = (self.state == State::Outcast, self.site());
                 self.out.act(Action::Snapshot { donors, outcast, site });
             }

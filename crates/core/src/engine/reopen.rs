@@ -21,6 +21,7 @@ impl Engine {
                 self.propose_chore(now, decree);
             }
         } else if now >= since + REOPEN_AFTER
+            && self.durable.member(self.member).is_some()
             && self.gate.as_mut().is_some_and(|gate| gate.lets_start_early(&self.durable))
         {
             self.start_origin(now, false);
@@ -44,16 +45,25 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_withheld(&mut self, from: SocketAddr, withheld: &Withheld) {
+    pub(super) fn on_withheld(&mut self, now: Micros, from: SocketAddr, withheld: &Withheld) {
         let decree = self.durable.decree_number();
-        if !self.has_voice() || withheld.member != self.member || withheld.decree != decree {
+        let is_member = self.state != State::Outcast && self.durable.member(self.member).is_some();
+        if !is_member || withheld.member != self.member || withheld.decree != decree {
             return;
         }
         if self.inbox.restraint().0.can_vouch(withheld, &self.durable) {
             let held = withheld.origins.iter().map(|id| (*id, self.durable.version(*id))).collect();
             self.out.send(from, Message::Vouch { decree, held });
         } else if withheld.is_final {
+            self.repair.demand_snapshot(now, from);
+            self.turned_away_by = Some(from);
             self.move_to(State::Outcast);
         }
+    }
+
+    /// A node that stepped down copies the peer that made it. Others may hold what it just gave up.
+    pub(super) fn sound_donors(&self, donors: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        let sound = self.turned_away_by.filter(|peer| donors.contains(peer));
+        sound.map_or(donors, |peer| vec![peer])
     }
 }

@@ -100,7 +100,7 @@ impl Restraint {
     }
 
     pub fn on_snapshot_failed(&mut self, now: Micros, ledger: &Ledger) {
-        let bound = self.promise(ledger) > ledger.prune_point();
+        let bound = self.promise(ledger) > ledger.prune_point() && ledger.member(self.me).is_some();
         self.term.failed_snapshots += u32::from(bound);
         if self.term.needs_snapshot() {
             self.term.withheld_at.get_or_insert(now);

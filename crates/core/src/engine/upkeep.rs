@@ -31,6 +31,7 @@ pub struct Upkeep {
     report_at: Micros,
     claim_at: Option<Micros>,
     seal_at: Micros,
+    has_published: bool,
     /// While this member has another to retire: the latest decree, and since when.
     replacing: Option<(u64, Micros)>,
     down_since: BTreeMap<MemberId, Micros>,
@@ -45,6 +46,7 @@ impl Upkeep {
             report_at: Micros::MAX,
             claim_at: None,
             seal_at: 0,
+            has_published: false,
             replacing: None,
             down_since: BTreeMap::new(),
             rng,
@@ -178,6 +180,16 @@ impl Upkeep {
     fn seal(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
         if now < self.seal_at || !ledger.awaits_seal() {
             return None;
+        }
+        // If this disk was rolled back, the members may have reported on another copy's origin
+        // without knowing of this one. They know of it once they have applied a decree from it.
+        let origin = ledger.member(self.me)?.started?.origin;
+        self.has_published |= ledger.decree_stamp().origin == origin;
+        if !self.has_published
+            && ledger.holdings_of(self.me).len() > 1
+            && ledger.members().nth(1).is_some()
+        {
+            return Some(Decree::Voters(ledger.voters().to_vec()));
         }
         let seal = ledger.next_seal()?;
         self.seal_at = now + report_period(ledger);

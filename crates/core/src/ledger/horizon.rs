@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{End, Ledger, Member, Origin};
+use super::{End, Ledger, Member};
 use crate::control::{Report, Seal};
 use crate::ids::{MemberId, Micros, OriginId, Stamp};
 
@@ -104,14 +104,14 @@ impl Ledger {
     /// Whether an origin that stops short of `point` began after another of its member's that does
     /// not. Members may have heard that far through the earlier one, and not know of its end.
     fn has_overlap_at(&self, point: Micros) -> bool {
-        let (short, past): (Vec<&Origin>, Vec<_>) =
-            self.origins.values().partition(|o| o.time < point);
-        let latest = short.iter().fold(BTreeMap::new(), |mut latest, held| {
-            let started = latest.entry(held.member).or_insert(held.started);
-            *started = held.started.max(*started);
-            latest
-        });
-        past.iter().any(|held| latest.get(&held.member).is_some_and(|at| *at >= held.started))
+        let mut latest_short = BTreeMap::new();
+        for (&origin, held) in self.origins.iter().filter(|(_, held)| held.time < point) {
+            let start = latest_short.entry(held.member).or_default();
+            *start = Stamp { time: held.started, origin }.max(*start);
+        }
+        self.origins.iter().filter(|(_, held)| held.time >= point).any(|(&origin, held)| {
+            latest_short.get(&held.member) > Some(&Stamp { time: held.started, origin })
+        })
     }
 
     /// Whether this node holds all that a seal covers, or can tell that it never will.

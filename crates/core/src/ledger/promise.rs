@@ -48,11 +48,10 @@ impl Ledger {
     /// The latest point at which the next decree may seal history without hearing more from `me`.
     pub fn promise(&self, me: MemberId) -> Micros {
         match self.member(me) {
-            None => 0,
             Some(member) if member.joined.time <= self.prune_point() => self.settled_by(me),
-            Some(_) if self.has_withdrawn(me) => 0,
+            _ if self.has_withdrawn(me) => 0,
             // The seal's proposer may not know of a new member, so that keeps its sponsor's word.
-            Some(_) => self.promise_of_any().max(self.settled_by(me)),
+            _ => self.promise_of_any().max(self.settled_by(me)),
         }
     }
 
@@ -110,10 +109,11 @@ impl Ledger {
     }
 
     /// Whether the donor holds what `me` has promised not to take. One that has applied the next
-    /// decree holds nothing that it leaves out.
+    /// decree holds nothing that it leaves out. A newcomer takes any, and its sponsor judges it.
     pub(super) fn is_late_in(&self, donor: &Self, me: MemberId) -> bool {
         let promise = self.promise(me);
-        donor.decree_number() <= self.decree_number()
+        self.member(me).is_some()
+            && donor.decree_number() <= self.decree_number()
             && donor.origins.iter().any(|(&origin, held)| {
                 held.version > self.version(origin)
                     && self.is_more_late(origin, held.member, held.started, promise)

@@ -39,6 +39,7 @@ pub enum Fault {
     OriginalReturns,
     Clone,
     LoseMostVoters,
+    LateWrite,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -78,6 +79,9 @@ const OLD_DISKS: [Fault; 7] = [
     Fault::Clone,
 ];
 
+/// Seeds from here on also stage late writes, which chance alone brings to one seed in 500.
+pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
+
 impl Fault {
     pub fn keeps_disks(self) -> bool {
         self < Self::Wipe
@@ -91,7 +95,8 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         3 => OLD_DISKS.contains(fault) && rng.f64() < 0.8,
         _ => rng.f64() < share,
     });
-    on.flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
+    let late = (seed >= LATE_WRITES_FROM).then_some(&(Fault::LateWrite, "fault: late write", 8));
+    on.chain(late).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
 
 /// The names of all faults in [`Counts`].
@@ -108,7 +113,7 @@ pub enum Undo {
 }
 
 impl Scenario {
-    fn afterwards(&mut self, undo: Undo) {
+    pub(super) fn afterwards(&mut self, undo: Undo) {
         let duration = (self.rng.f64().powi(2) * self.longest_fault as f64) as Micros;
         self.undo.at(self.world.now() + duration, undo);
     }
@@ -183,6 +188,7 @@ impl Scenario {
                     .is_some());
             }
             Fault::LoseMostVoters => return self.lose_most_voters(),
+            Fault::LateWrite => return self.stage_late_write(),
             _ => return Ok(self.tamper(fault, host).is_some()),
         }
         Ok(true)
@@ -273,7 +279,7 @@ impl Scenario {
 
     /// Whether the disk may come back unseen without forking the decrees. The manual names the
     /// two cases in which it can: it was a sole voter, or force has overruled what it knows.
-    fn may_return(&self, disk: &Disk) -> bool {
+    pub(super) fn may_return(&self, disk: &Disk) -> bool {
         let (history, sole) = (&self.world.history, [disk.member]);
         let mut later = vec![disk.ledger.latest_digest()];
         let mut was_sole = disk.ledger.voters() == sole;

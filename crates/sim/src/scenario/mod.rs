@@ -4,14 +4,15 @@
 //! uniform mix would.
 
 mod faults;
+mod late;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
-pub use self::faults::fault_names;
 use self::faults::{Fault, Undo};
+pub use self::faults::{LATE_WRITES_FROM, fault_names};
 use crate::disk::Disk;
 use crate::network::Host;
 use crate::queue::Queue;
@@ -133,13 +134,17 @@ impl Scenario {
             {
                 self.world.count(name);
             }
-            while let Some(undo) = self.undo.next_until(self.world.now()) {
-                self.end(undo);
-            }
-            self.world.run(STEP)?;
+            self.step()?;
         }
         trace!(self.world, 1, 0, "and all others are healed");
         self.world.settle()
+    }
+
+    fn step(&mut self) -> Result<(), Violation> {
+        while let Some(undo) = self.undo.next_until(self.world.now()) {
+            self.end(undo);
+        }
+        self.world.run(STEP)
     }
 
     fn any_host(&mut self) -> Host {

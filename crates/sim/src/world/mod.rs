@@ -16,6 +16,7 @@ use meshrow_core::author::Author;
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Event, State};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ledger::Origin;
 use meshrow_core::transfer::ImageId;
 use meshrow_geo::Region;
 
@@ -256,7 +257,27 @@ impl World {
             return;
         }
         let at = self.now();
+        if self.violation.is_none() {
+            self.living().into_iter().for_each(|host| self.trace_ledger(host));
+        }
         self.violation.get_or_insert(Violation { check, at, detail });
+    }
+
+    fn trace_ledger(&self, host: Host) {
+        let Disk { ledger, member, .. } = self.disk(host);
+        let (state, number, point) =
+            (self.state(host), ledger.decree_number(), ledger.prune_point());
+        let promise = ledger.promise(*member);
+        trace!(
+            self,
+            1,
+            host,
+            "ends {state:?} as {member}, decree {number}, sealed {point}, promised {promise}"
+        );
+        for (origin, held) in ledger.origins() {
+            let Origin { member, started, version, time, .. } = held;
+            trace!(self, 1, host, "holds {origin} of {member} to v{version}, {started} to {time}");
+        }
     }
 
     fn has_bug(&self, bug: Bug) -> bool {

@@ -251,7 +251,6 @@ impl World {
     /// Makes the host a new member with the donor's state, keeping what the donor lacks as stranded.
     fn replace(&mut self, host: Host, copy: &Disk) {
         self.count("snapshot: replaced an outcast");
-        self.check_cast_out(host);
         self.machines[host].run = None;
         let fresh = self.empty_disk();
         let Disk { ledger, tables, schema, .. } = copy.clone();

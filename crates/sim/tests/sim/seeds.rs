@@ -53,6 +53,21 @@ fn a_rolled_back_disks_unsent_write_just_before_a_seal_casts_out_no_healthy_memb
 }
 
 #[test]
+fn late_writes_break_no_promise_and_get_history_reopened() {
+    let sweep = Sweep::run(scenario::LATE_WRITES_FROM..scenario::LATE_WRITES_FROM + 40, None, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.counts.contains_key("decree: reopening"));
+}
+
+#[test]
+fn nodes_that_meet_only_a_sealed_off_disk_keep_their_promises() {
+    // An intact node starts beside that disk in the first, and a new one joins it in the second.
+    for seed in [505_543, 501_618] {
+        scenario::run(seed, None, 0).result.unwrap();
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

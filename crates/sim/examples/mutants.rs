@@ -21,7 +21,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("seal-one-round-early", "ledger/horizon.rs", "self.heard_by_all().min(heard)", "heard"),
     ("no-claims", "author.rs", "ledger.vouched(report.heard)", "ledger.vouched(report.heard).into_iter().take(0)"),
     ("count-old-reports", "ledger/horizon.rs", "r.decree >= self.decreed.epoch", "true"),
-    ("break-promises", "engine/restraint.rs", "could_be_late && ledger", "false && could_be_late && ledger"),
+    ("break-promises", "engine/restraint.rs", "let late = could_be_late", "let late = false && could_be_late"),
     ("merge-against-a-promise", "ledger/install.rs", "self.is_late_in(donor, me)", "false && self.is_late_in(donor, me)"),
     ("never-reopen", "engine/upkeep.rs", "now >= since + REOPEN_AFTER + turn", "now < since + turn && false"),
     ("take-ended-origins", "engine/inbox.rs", "is_ended(txn, &self.admitted) && !needed()", "false && needed()"),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::*;
-use crate::control::{Card, Control};
+use crate::control::{Card, Control, Seal};
 use crate::ids::{FleetId, OriginId, TxnId};
 use crate::txn::Txn;
 
@@ -452,4 +452,20 @@ fn decrees_agree_and_replies_are_true_under_loss_crashes_and_rollbacks() {
         decided += fleet.decided.len();
     }
     assert!(decided > 3_000, "only {decided} decrees passed");
+}
+
+#[test]
+fn a_node_that_a_decided_seal_would_close_out_says_that_it_is_blocked() {
+    let mut fleet = Fleet::new(0, 3, 3);
+    fleet.nodes.iter_mut().for_each(|node| node.deaf = true);
+    // The seal leaves out the founder's origin, which every node holds.
+    let seal = Decree::Seal(Seal { point: 1, born: Vec::new(), ends: Vec::new() });
+    for node in 0..3 {
+        let ballot = Ballot { round: 9, draw: 9 };
+        let vote = Vote { slot: 2, promised: ballot, accepted: Some((ballot, seal.clone())) };
+        fleet.nodes[node].disk.vote = Some(vote);
+        fleet.start(node);
+    }
+    let request = fleet.propose(0);
+    assert_eq!(fleet.outcome(request), Err(Refusal::Blocked));
 }

@@ -229,7 +229,8 @@ impl Gate {
         let lacks = |target: &Target, (origin, version): &(OriginId, u64)| {
             target.latest.version(*origin) < *version
         };
-        let fixed: Vec<_> = held.fixed_holdings().collect();
+        let is_newcomer = held.member(self.me).is_none();
+        let fixed: Vec<_> = held.fixed_holdings().filter(|_| is_newcomer).collect();
         let sponsors: Vec<_> = self
             .running()
             .filter(|(_, target)| !self.brought.iter().chain(&fixed).any(|it| lacks(target, it)))

@@ -19,6 +19,8 @@ const FAILED_SNAPSHOTS: u32 = 2;
 const ASK_AFTER: Micros = 3 * SECOND;
 /// The same, before those that cannot are told to step down.
 const FINAL_AFTER: Micros = 12 * SECOND;
+/// What no peer has shown for this long is in no donor's snapshot.
+const OFFER_LIFE: Micros = 4 * SECOND;
 
 /// What to do about a peer's summary.
 #[derive(Debug)]
@@ -45,12 +47,20 @@ struct Term {
     /// The promise of a report that the writer may not have committed yet.
     drafted: Micros,
     withheld_at: Option<Micros>,
-    /// The origins that are kept from growing: at which version, and since when.
-    stopped: BTreeMap<OriginId, (u64, Micros)>,
+    stopped: BTreeMap<OriginId, Stop>,
     /// How much of each origin may be taken all the same.
     vouched: BTreeMap<OriginId, u64>,
     overtaken_at: Option<Micros>,
     failed_snapshots: u32,
+}
+
+/// An origin that is kept from growing.
+#[derive(Debug)]
+struct Stop {
+    limit: u64,
+    since: Micros,
+    /// When a peer last showed more of it.
+    shown_at: Micros,
 }
 
 impl Restraint {
@@ -128,12 +138,13 @@ impl Restraint {
         if self.term.needs_snapshot() {
             self.term.stop_suspects(now, summary, promise, ledger);
         }
-        let stopped = self.term.stopped_in(summary, ledger);
+        let stopped = self.term.stopped_in(now, summary, ledger);
         if stopped.is_empty() {
             // Only a snapshot has what was vouched for, and the writer goes by the ledger alone.
             let vouched = |(origin, version): (&_, &u64)| *version > ledger.version(*origin);
             let stuck = self.term.needs_snapshot() && self.term.vouched.iter().any(vouched);
-            if !stuck || !self.term.stopped.is_empty() || ledger.has_withdrawn(self.me) {
+            let on_offer = self.term.stopped.values().any(|stop| now < stop.shown_at + OFFER_LIFE);
+            if !stuck || on_offer || ledger.has_withdrawn(self.me) {
                 return None;
             }
             self.term.drafted = promise;
@@ -167,7 +178,7 @@ impl Restraint {
     pub fn on_vouch(&mut self, decree: u64, held: &[(OriginId, u64)], ledger: &Ledger) {
         let term = self.term(ledger);
         for (origin, version) in held.iter().filter(|_| decree == ledger.decree_number()) {
-            if term.stopped.get(origin).is_some_and(|stopped| stopped.0 < *version) {
+            if term.stopped.get(origin).is_some_and(|stopped| stopped.limit < *version) {
                 term.stopped.remove(origin);
                 term.vouched.insert(*origin, *version);
             }
@@ -187,14 +198,25 @@ impl Term {
     fn stop(&mut self, now: Micros, origin: OriginId, ledger: &Ledger) {
         let limit = self.limit(origin, ledger);
         self.withheld_at.get_or_insert(now);
-        self.stopped.entry(origin).or_insert((limit, now));
+        self.stopped.entry(origin).or_insert(Stop { limit, since: now, shown_at: now });
     }
 
     /// The origins of which a peer holds more than is taken here, each with since when.
-    fn stopped_in(&mut self, peer: &Summary, held: &Ledger) -> Vec<(OriginId, Micros)> {
-        self.stopped.retain(|origin, (limit, _)| held.version(*origin) <= *limit);
-        let more = self.stopped.iter().filter(|(id, (limit, _))| peer.version(**id) > *limit);
-        more.map(|(origin, (_, since))| (*origin, *since)).collect()
+    fn stopped_in(
+        &mut self,
+        now: Micros,
+        peer: &Summary,
+        held: &Ledger,
+    ) -> Vec<(OriginId, Micros)> {
+        self.stopped.retain(|origin, stop| held.version(*origin) <= stop.limit);
+        let mut shown = Vec::new();
+        for (&origin, stop) in &mut self.stopped {
+            if peer.version(origin) > stop.limit {
+                stop.shown_at = now;
+                shown.push((origin, stop.since));
+            }
+        }
+        shown
     }
 
     /// A snapshot that is refused shows no single transaction to blame.

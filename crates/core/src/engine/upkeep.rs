@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use crate::control::{Card, Decree, Report};
 use crate::council::{Candidate, Presence, desired_voters};
-use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ids::{MILLI, MemberId, Micros, SECOND, Stamp};
 use crate::ledger::Ledger;
 
 /// A voter that has been down for this long gives its seat to a member that is up.
@@ -181,17 +181,16 @@ impl Upkeep {
         if now < self.seal_at || !ledger.awaits_seal() {
             return None;
         }
-        // If this disk was rolled back, the members may have reported on another copy's origin
-        // without knowing of this one. They know of it once they have applied a decree from it.
         let origin = ledger.member(self.me)?.started?.origin;
         self.has_published |= ledger.decree_stamp().origin == origin;
-        if !self.has_published
-            && ledger.holdings_of(self.me).len() > 1
-            && ledger.members().nth(1).is_some()
+        let seal = ledger.next_seal()?;
+        // If this disk was rolled back, the members may have reported on another copy's origin
+        // without knowing of this one. They know of it once they have applied a decree from it.
+        let is_own = |end: &Stamp| ledger.origins()[&end.origin].member == self.me;
+        if !self.has_published && ledger.members().nth(1).is_some() && seal.ends.iter().any(is_own)
         {
             return Some(Decree::Voters(ledger.voters().to_vec()));
         }
-        let seal = ledger.next_seal()?;
         self.seal_at = now + report_period(ledger);
         Some(Decree::Seal(seal))
     }

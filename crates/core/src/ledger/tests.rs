@@ -189,6 +189,8 @@ fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
     original.learn(&nodes[0].log);
     assert!(nodes[0].ledger.can_publish(1, &decree));
     assert!(original.ledger.is_due(1, &decree) && !original.ledger.can_publish(1, &decree));
+    let draft = Control::Decree { number: 1, decree }.into();
+    assert!(original.author.control(&original.ledger, 0, draft).is_none());
 }
 
 #[test]

@@ -17,6 +17,9 @@ const LULL: Micros = 10 * SECOND;
 /// How often a starting node asks several peers.
 const ASK: Micros = 300 * MILLI;
 const CHORES: Micros = 500 * MILLI;
+/// How often a node looks for a decree to propose during a lull. For a voter that is work in
+/// proportion to the fleet.
+const IDLE_REVIEW: Micros = 2 * SECOND;
 const STARTING_CHORES: Micros = 50 * MILLI;
 const CHORE_TIMEOUT: Micros = 5 * SECOND;
 /// How long a request to be recorded or started is given before it is repeated.
@@ -29,6 +32,7 @@ pub struct Timers {
     exchange_at: Micros,
     busy_until: Micros,
     chores_at: Micros,
+    reviewed_at: Micros,
     join_at: Micros,
     start_at: Micros,
 }
@@ -94,6 +98,10 @@ impl Engine {
             let report = restraint.bind(now, report, ledger);
             self.out.act(Action::Author(Control::Report(report).into()));
         }
+        if now >= self.timers.busy_until && now < self.timers.reviewed_at + IDLE_REVIEW {
+            return;
+        }
+        self.timers.reviewed_at = now;
         let is_alive = |peer| self.overlay.is_alive(peer);
         if self.council.is_idle()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::links::{Links, Target};
 use super::message::{Batch, Duty, Plane, is_bulk, size};
 use super::routes::{Route, Way};
-use super::{Errand, Goal};
+use super::{Errand, Goal, spacing};
 use crate::ids::{MILLI, Micros};
 use crate::overlay::directory::Directory;
 
@@ -25,6 +25,8 @@ pub struct Abroad {
     /// This node is the only one in its region.
     alone: bool,
     busy_until: Micros,
+    /// The region's main copies are probably being spaced, so spare ones must wait longer.
+    pub main_is_spaced: bool,
 }
 
 fn far(addr: SocketAddr) -> Target {
@@ -37,7 +39,12 @@ impl Abroad {
         let routes = others
             .map(|(name, members)| Route::new(directory.region(), name.clone(), members))
             .collect();
-        Self { routes, alone: directory.regions()[directory.region()].len() == 1, busy_until: 0 }
+        Self {
+            routes,
+            alone: directory.regions()[directory.region()].len() == 1,
+            busy_until: 0,
+            main_is_spaced: false,
+        }
     }
 
     pub fn rank(&mut self, wall: Micros) {
@@ -52,6 +59,12 @@ impl Abroad {
                 links.keep_warm(now, far(peer));
             }
         }
+    }
+
+    /// Each region, and the time between a busy relay's batches to it.
+    pub fn gaps(&self, links: &Links<Errand>) -> Vec<(Arc<str>, Micros)> {
+        let gap = |route: &Route| spacing::gap(route.proven(links).map(|(_, trip)| trip));
+        self.routes.iter().map(|route| (route.region.clone(), gap(route))).collect()
     }
 
     /// Brings a batch from this region to all the others.
@@ -104,8 +117,15 @@ impl Abroad {
             {
                 links.probe(now, far(peer));
             }
-            let (duty, batch) = (Duty::Enter(plane), errand.batch.clone());
-            match route.way(plane, links) {
+            let (way, batch) = (route.way(plane, links), errand.batch.clone());
+            let duty = match (plane, way) {
+                (Plane::Main, _) => Duty::Enter,
+                (Plane::Spare, Way::Open(entry)) if self.main_is_spaced => {
+                    Duty::StandBy((spacing::gap(links.proven(entry)) / MILLI) as u8)
+                }
+                (Plane::Spare, _) => Duty::StandBy(0),
+            };
+            match way {
                 Way::Open(relay) => {
                     let fallback = errand.towards(Goal::Region(route.region.clone(), plane));
                     links.send(now, far(relay), duty, batch, Some(fallback));

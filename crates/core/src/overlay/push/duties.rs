@@ -23,14 +23,20 @@ impl Push {
         match duty {
             Duty::Spread(plane) => {
                 batch.iter().for_each(|piece| self.to_abroad[plane as usize].push(piece.clone()));
-                self.enter(now, from, plane, &batch, directory);
+                match plane {
+                    Plane::Main => self.enter(now, from, &batch),
+                    Plane::Spare => self.stand_by(now, from, 0, &batch, directory),
+                }
             }
             Duty::Share => {
                 let (source, (abroad, links)) = (directory.region_of(from), self.abroad(directory));
                 abroad.enter(now, Plane::Main, &errand, |r| Some(&r.region) != source, links);
-                self.enter(now, from, Plane::Main, &batch, directory);
+                self.enter(now, from, &batch);
             }
-            Duty::Enter(plane) => self.enter(now, from, plane, &batch, directory),
+            Duty::Enter => self.enter(now, from, &batch),
+            Duty::StandBy(held) => {
+                self.stand_by(now, from, Micros::from(held) * MILLI, &batch, directory)
+            }
             Duty::Detour(regions) => {
                 let (abroad, links) = self.abroad(directory);
                 let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
@@ -41,6 +47,7 @@ impl Push {
                 }
             }
             Duty::Down(mut nodes) => {
+                self.load.add(now, batch.len());
                 self.served_until = now + HOME_SILENCE;
                 batch.iter().for_each(|piece| _ = self.served.insert(now, piece));
                 self.arrivals.extend(batch.iter().map(|piece| (from, piece.clone())));
@@ -51,33 +58,32 @@ impl Push {
         }
     }
 
-    fn enter(
+    fn enter(&mut self, now: Micros, from: SocketAddr, batch: &[Piece]) {
+        self.served.enter(now);
+        self.main_until = now + SECOND;
+        let travelled = self.links.proven(from).unwrap_or(0) / 2;
+        let wanted = now + LONG_WAY.saturating_sub(travelled);
+        batch.iter().for_each(|piece| self.serve(now, wanted, from, piece));
+    }
+
+    /// Keeps spare copies for as long as the main ones may take, which are `held` up on purpose.
+    fn stand_by(
         &mut self,
         now: Micros,
         from: SocketAddr,
-        plane: Plane,
+        held: Micros,
         batch: &[Piece],
         directory: &Directory,
     ) {
         self.served.enter(now);
-        match plane {
-            Plane::Main => {
-                self.main_until = now + SECOND;
-                let travelled = self.links.proven(from).unwrap_or(0) / 2;
-                let wanted = now + LONG_WAY.saturating_sub(travelled);
-                batch.iter().for_each(|piece| self.serve(now, wanted, from, piece));
-            }
-            Plane::Spare => {
-                let (home, links) = self.home(directory);
-                let round_trip = match home.proven(links) {
-                    Some((_, round_trip)) => round_trip,
-                    None if directory.region().is_empty() => 150 * MILLI,
-                    None => 0,
-                };
-                let until = now + SPARE_WAIT + 2 * round_trip;
-                batch.iter().for_each(|piece| self.served.keep_spare(until, from, piece));
-            }
-        }
+        let (home, links) = self.home(directory);
+        let round_trip = match home.proven(links) {
+            Some((_, round_trip)) => round_trip,
+            None if directory.region().is_empty() => 150 * MILLI,
+            None => 0,
+        };
+        let until = now + held + SPARE_WAIT + 2 * round_trip;
+        batch.iter().for_each(|piece| self.served.keep_spare(until, from, piece));
     }
 
     /// Queues a piece for this region, unless the region has had it. It should go by `wanted`.

@@ -43,7 +43,9 @@ pub enum Duty {
     /// The same but for the sender's region, whose uplink is busy.
     Share,
     /// Bring it to your region.
-    Enter(Plane),
+    Enter,
+    /// The same, if the main copy fails to come. That may be held back this many milliseconds.
+    StandBy(u8),
     /// Bring it to these regions, which the sender cannot reach.
     Detour(Vec<String>),
     /// Bring it to these nodes of your region.
@@ -59,9 +61,9 @@ impl Duty {
         match self {
             Self::Probe => 0,
             Self::Down(rest) if rest.is_empty() => 500 * MILLI,
-            Self::Enter(Plane::Main) => 250 * MILLI,
+            Self::Enter => 250 * MILLI,
             Self::Spread(Plane::Spare) => 300 * MILLI,
-            Self::Enter(Plane::Spare) => 1000 * MILLI,
+            Self::StandBy(_) => 1000 * MILLI,
             Self::Spread(Plane::Main) | Self::Down(_) => 60 * MILLI,
             Self::Share | Self::Detour(_) => 100 * MILLI,
         }

@@ -11,6 +11,7 @@ mod links;
 mod message;
 mod queues;
 mod routes;
+mod spacing;
 mod timing;
 mod tree;
 
@@ -20,10 +21,13 @@ use std::sync::Arc;
 use self::abroad::Abroad;
 use self::links::{Links, Target};
 pub use self::message::Message;
-use self::message::{Batch, Plane, is_large};
+use self::message::{Batch, Plane, is_large, size};
 use self::queues::{Arrival, Batcher, Pace, Served};
 use self::routes::{Retries, Route};
-use self::timing::{ABROAD_PACE, CLOSE_KNIT, HOME_PACE, WARM_GAP, WIDE, WIDE_HOME_PACE};
+use self::spacing::{Load, Spacing};
+use self::timing::{
+    ABROAD_PACE, BUSY, CLOSE_KNIT, HOME_PACE, MAX_SPACED_BYTES, WARM_GAP, WIDE, WIDE_HOME_PACE,
+};
 use super::Relay;
 use super::directory::Directory;
 use super::members::Members;
@@ -68,6 +72,8 @@ pub struct Push {
     abroad: Option<Abroad>,
     own: Batcher,
     to_abroad: [Batcher; 2],
+    load: Load,
+    spacing: Spacing,
     to_home: Batcher,
     /// What `to_home` holds, for this node. Handing it over with the batch, and not as it trickles
     /// in, spares a relay a commit for every transaction.
@@ -93,6 +99,8 @@ impl Push {
             own: Batcher::new(Pace::even(0)),
             to_abroad: ABROAD_PACE.map(Batcher::new),
             to_home: Batcher::new(HOME_PACE),
+            load: Load::default(),
+            spacing: Spacing::default(),
             with_home: Vec::new(),
             arrivals: Vec::new(),
             served: Served::default(),
@@ -159,7 +167,11 @@ impl Push {
         // Receipts can wait for the next batch, which wakes the node anyway.
         let next_batch = self.served_until.max(self.to_home.deadline().unwrap_or(0));
         let links = self.links.deadline().map(|due| due.max(next_batch));
-        batchers.into_iter().chain([links, self.served.deadline()]).flatten().min()
+        batchers
+            .into_iter()
+            .chain([links, self.served.deadline(), self.spacing.deadline()])
+            .flatten()
+            .min()
     }
 
     /// A relay has no use for news before its next batch can go. Other nodes get only spare copies
@@ -220,18 +232,46 @@ impl Push {
         }
         for &plane in PLANES {
             for batch in self.to_abroad[plane as usize].take(now) {
-                let (abroad, links) = self.abroad(directory);
-                abroad.spread(now, plane, errand(Goal::Abroad, batch), links);
+                self.spread(now, plane, errand(Goal::Abroad, batch), directory);
             }
         }
+        self.send_spaced(now, now, directory);
         while let Some((from, piece)) = self.served.next_overdue(now) {
             self.serve(now, now, from, &piece);
+        }
+    }
+
+    fn spread(&mut self, now: Micros, plane: Plane, errand: Errand, directory: &Directory) {
+        self.load.add(now, errand.batch.len() * directory.regions().len());
+        let busy = self.wide && self.load.per_second() > BUSY[plane as usize];
+        let small = !is_large(&errand.batch) && size(&errand.batch) <= MAX_SPACED_BYTES;
+        if plane == Plane::Main && busy && small {
+            let (abroad, links) = self.abroad(directory);
+            for (region, gap) in abroad.gaps(links) {
+                self.spacing.push(region, gap, &errand.batch);
+            }
+            return;
+        }
+        if plane == Plane::Main {
+            // What waits must not be overtaken.
+            self.send_spaced(now, Micros::MAX, directory);
+        }
+        let (abroad, links) = self.abroad(directory);
+        abroad.main_is_spaced = busy;
+        abroad.spread(now, plane, errand, links);
+    }
+
+    fn send_spaced(&mut self, now: Micros, horizon: Micros, directory: &Directory) {
+        for (region, batch) in self.spacing.take(now, horizon) {
+            let goal = Goal::Region(region, Plane::Main);
+            self.run(now, Errand { goal, batch, since: now }, directory);
         }
     }
 
     /// Only a tick does this, so that the batch has all the frames that were read with its first.
     fn serve_home(&mut self, now: Micros, directory: &Directory) {
         for batch in self.to_home.take(now) {
+            self.load.add(now, batch.len());
             self.arrivals.append(&mut self.with_home);
             let nodes = self.locals(directory);
             self.run(now, Errand { goal: Goal::Nodes(nodes), batch, since: now }, directory);

@@ -1,6 +1,6 @@
 //! Where pieces wait: to fill a batch, and to see whether a spare copy is needed.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet};
 
 use std::net::SocketAddr;
 
@@ -100,7 +100,9 @@ pub struct Served {
     turn_at: Micros,
     /// Only relays need to know, so other nodes skip the work.
     relay_until: Micros,
-    spares: VecDeque<(Micros, Arrival)>,
+    /// By when they are overdue, and then in the order that they came.
+    spares: BTreeMap<(Micros, u64), Arrival>,
+    kept: u64,
 }
 
 const GENERATION: Micros = 3 * SECOND;
@@ -129,20 +131,21 @@ impl Served {
 
     pub fn keep_spare(&mut self, until: Micros, from: SocketAddr, piece: &Piece) {
         if !self.contains(piece) {
-            self.spares.push_back((until, (from, piece.clone())));
+            self.kept += 1;
+            self.spares.insert((until, self.kept), (from, piece.clone()));
         }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.spares.front().map(|(until, _)| *until)
+        self.spares.first_key_value().map(|((until, _), _)| *until)
     }
 
     /// Drops the spares that are not needed, and returns one whose main copy is overdue.
     pub fn next_overdue(&mut self, now: Micros) -> Option<Arrival> {
-        while self.spares.front().is_some_and(|(_, (_, piece))| self.contains(piece)) {
-            self.spares.pop_front();
+        while self.spares.first_key_value().is_some_and(|(_, (_, piece))| self.contains(piece)) {
+            self.spares.pop_first();
         }
-        self.spares.pop_front_if(|(until, _)| *until <= now).map(|(_, arrival)| arrival)
+        self.spares.first_entry().filter(|spare| spare.key().0 <= now).map(|spare| spare.remove())
     }
 
     fn contains(&self, piece: &Piece) -> bool {

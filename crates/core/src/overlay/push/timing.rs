@@ -1,5 +1,7 @@
 //! How long push waits, at each step.
 
+use std::ops::RangeInclusive;
+
 use super::queues::Pace;
 use crate::ids::{MILLI, Micros, SECOND};
 
@@ -9,10 +11,19 @@ pub const ABROAD_PACE: [Pace; 2] =
 /// A relay's batches to its region. Each costs every node a wake-up, a commit and a sync.
 pub const HOME_PACE: Pace = Pace { hurried_gap: 6 * MILLI, ..Pace::even(20 * MILLI) };
 /// In a wide fleet, pieces from nearby pay for the batches that those from afar bring forward.
-pub const WIDE_HOME_PACE: Pace = Pace { gap: 28 * MILLI, ..HOME_PACE };
+pub const WIDE_HOME_PACE: Pace = Pace { hurried_gap: 8 * MILLI, ..Pace::even(28 * MILLI) };
 /// About the longest crossing. The slowest writes are those that made it, so a piece is hurried
 /// once its crossing and its wait add up to this.
 pub const LONG_WAY: Micros = 132 * MILLI;
+/// From this load a main relay spaces its batches to each region. The spare relay expects that from
+/// a lower one, since the two count apart.
+pub const BUSY: [usize; 2] = [1200, 800];
+/// The time between a busy relay's batches to one region.
+pub const SPACING: RangeInclusive<Micros> = 20 * MILLI..=120 * MILLI;
+/// Spaced batches leave on this grid, so that many share one wake-up.
+pub const SPACING_GRID: Micros = 10 * MILLI;
+/// A longer batch is worth its own frames.
+pub const MAX_SPACED_BYTES: usize = 4 << 10;
 /// A busy relay sends its region the next batch within this time.
 pub const HOME_SILENCE: Micros = 36 * MILLI;
 /// With fewer regions, frames from abroad are too few to be worth reading together.

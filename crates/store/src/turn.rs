@@ -9,6 +9,10 @@ use meshrow_api::Statement;
 const TIME_FOR_ROW: Duration = Duration::from_micros(25);
 /// Compiling and binding, for each byte of a statement.
 const TIME_FOR_BYTE: Duration = Duration::from_nanos(50);
+/// A statement of this size is likely to list rows, which SQLite finds before it changes any.
+const LIST_BYTES: usize = 16 << 10;
+const TIME_FOR_LISTED_BYTE: Duration = Duration::from_micros(1);
+const MOST_FOR_LIST: Duration = Duration::from_millis(250);
 
 /// Nothing can stop a function call, so during a turn values are kept this small.
 const VALUE_BYTES: usize = 1 << 20;
@@ -55,6 +59,9 @@ impl Turn {
     pub fn admit(&mut self, statement: &Statement) -> usize {
         let size = statement.size();
         self.left = self.left.min(self.length) + TIME_FOR_BYTE * size as u32;
+        if size >= LIST_BYTES {
+            self.left += MOST_FOR_LIST.min(TIME_FOR_LISTED_BYTE * size as u32);
+        }
         size
     }
 
@@ -75,6 +82,17 @@ mod tests {
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
     use super::*;
+
+    #[test]
+    fn a_turn_allows_for_finding_the_rows_that_a_statement_lists() {
+        let step = Duration::from_millis(1);
+        for (bytes, steps) in [(1000, 20..22), (200_000, 225..235), (2_000_000, 365..375)] {
+            let mut turn = Turn::new(20 * step, Box::new(|| 0));
+            turn.admit(&Statement::new("", ["k".repeat(bytes).into()]));
+            let start = turn.last_look;
+            assert!(steps.contains(&(1..).find(|n| turn.is_over(start + step * *n)).unwrap()));
+        }
+    }
 
     #[test]
     fn a_turn_outlasts_bulk_work_and_one_pause_but_not_thinking() {

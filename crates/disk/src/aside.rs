@@ -25,14 +25,14 @@ static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Aside {
     /// Present until it starts.
-    request: Option<Request>,
+    request: Option<Arc<Request>>,
     deadline: Instant,
     cancel: Arc<AtomicBool>,
     outcome: Arc<Mutex<Option<Result<Local, ApiError>>>>,
 }
 
 impl Aside {
-    pub fn new(request: Request, deadline: Instant) -> Self {
+    pub fn new(request: Arc<Request>, deadline: Instant) -> Self {
         let cancel = request.cancel().cloned().unwrap_or_default();
         Self { request: Some(request), deadline, cancel, outcome: Arc::default() }
     }

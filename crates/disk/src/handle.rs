@@ -78,7 +78,7 @@ impl Disk {
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        self.submit(Work::Client(Request::Statements(statements), run_time), key)
+        self.submit(Request::Statements(statements), run_time, key)
     }
 
     /// Like [`Disk::write_within`], for a transaction that a client sends a statement at a time.
@@ -87,17 +87,20 @@ impl Disk {
         script: Script,
         run_time: Duration,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        self.submit(Work::Client(Request::Script(script), run_time), Ok(None))
+        self.submit(Request::Script(script), run_time, Ok(None))
     }
 
     fn submit(
         &self,
-        work: Work,
+        request: Request,
+        run_time: Duration,
         key: Result<Option<Key>, ApiError>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
+        let request = Arc::new(request);
+        let work = Work::Client(request.clone(), run_time);
         let queued = key.and_then(|key| self.shared.submit(work, key));
         async move {
-            let answer = queued?;
+            let (answer, _request) = (queued?, request);
             let lost = "the writer failed during this write, which may or may not take effect";
             answer.await.unwrap_or_else(|_| Err(ApiError::new(Code::UnknownOutcome, lost)))
         }

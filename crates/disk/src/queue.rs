@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::iter::once;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -32,7 +33,6 @@ const LONG_BYTES: usize = 16 << 10;
 const BYTES_PER_MILLI: u32 = 4000;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
-const FEWEST_TOGETHER: usize = 8;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
@@ -41,8 +41,9 @@ pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
 pub type Task = Box<dyn FnOnce(&mut Writer) -> Result<(), Error> + Send>;
 
 pub enum Work {
-    /// With the longest that it may run.
-    Client(Request, Duration),
+    /// With the longest that it may run. Its client keeps a clone, so that the thread that
+    /// allocated it frees it.
+    Client(Arc<Request>, Duration),
     Aside(Aside),
     /// Encoded effects, to be written again under a new stamp.
     Rows(Bytes),
@@ -229,7 +230,8 @@ impl Queue {
     pub fn widen(&mut self, job: Job, now: Instant, deadline: Instant) -> Job {
         let patience = self.writes.front().map_or(LONGEST_TOGETHER, |it| it.0.patience(now));
         let time = deadline.saturating_duration_since(now).min(patience).min(LONGEST_TOGETHER);
-        let mut room = (time * BYTES_PER_MILLI).as_millis() as usize;
+        let most = (time * BYTES_PER_MILLI).as_millis() as usize;
+        let mut room = most;
         let mut fits = |job: &Job| match job {
             Job::Apply(txn) if txn.control().is_none() => {
                 room.checked_sub(txn.rows().len()).map(|left| room = left).is_some()
@@ -237,7 +239,7 @@ impl Queue {
             _ => false,
         };
         let count = once(&job).chain(&self.replication).take_while(|job| fits(job)).count();
-        if count < FEWEST_TOGETHER {
+        if count < 2 || most - room < meshrow_store::SORTED_BYTES {
             return job;
         }
         let txn = |job| if let Job::Apply(txn) = job { Some(txn) } else { None };
@@ -290,7 +292,7 @@ mod tests {
 
     fn write(sql: &str) -> Write {
         Write {
-            work: Work::Client(Request::Statements(vec![sql.into()]), Duration::MAX),
+            work: Work::Client(Request::Statements(vec![sql.into()]).into(), Duration::MAX),
             key: None,
             reply: oneshot::channel().0,
             since: Instant::now(),

@@ -19,6 +19,7 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
+pub use self::rows::SORTED_BYTES;
 use crate::capture::Capture;
 use crate::durable::{Checkpointer, Pages};
 use crate::feed::{Commit, Feed};

@@ -44,7 +44,7 @@ mod workspace;
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_remembered, write_changes};
 pub use copy::{WriteBehind, copy_to_file};
-pub use database::{Database, Local, Merge};
+pub use database::{Database, Local, Merge, SORTED_BYTES};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use durable::{Exposure, Graft, Still, repair};

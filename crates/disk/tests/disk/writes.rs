@@ -161,7 +161,7 @@ fn transactions_applied_together_leave_no_trace_of_one_that_is_early_or_cannot_b
     let (a_dir, b_dir) = (tempdir().unwrap(), tempdir().unwrap());
     let a = Host::found(a_dir.path(), Options::default());
     let b = Host::open(b_dir.path(), Options::default());
-    let insert = |n| a.write(&format!("INSERT INTO t VALUES ({n}, 0)")).unwrap().token;
+    let insert = |n| a.write(&format!("INSERT INTO t VALUES ({n}, zeroblob(1000))")).unwrap().token;
     let tokens: Vec<_> = (0..60).map(insert).collect();
     let mut txns = everything(&a);
     let rows = txns.split_off(txns.len() - 60);

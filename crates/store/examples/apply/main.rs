@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Parser;
 use meshrow_core::ids::{OriginId, SECOND, Stamp};
-use meshrow_store::Database;
+use meshrow_store::{Database, SORTED_BYTES};
 use meshrow_workload::Dataset;
 
 use crate::meter::{Meter, percentiles};
@@ -47,7 +47,7 @@ struct Args {
     /// Wait for each batch to be due.
     #[arg(long)]
     paced: bool,
-    /// Apply a batch's transactions in turn, and not together in key order.
+    /// Apply a batch's transactions in turn, however large it is.
     #[arg(long)]
     one_by_one: bool,
     /// First make this many markers, and never prune.
@@ -140,7 +140,7 @@ fn apply(
         }
         let began = Instant::now();
         db.begin()?;
-        if args.one_by_one {
+        if args.one_by_one || batch.iter().map(|txn| txn.rows.len()).sum::<usize>() < SORTED_BYTES {
             for txn in batch {
                 rows += db.apply_rows(txn.stamp, &txn.rows)?;
             }

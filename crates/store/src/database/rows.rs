@@ -6,8 +6,8 @@ use meshrow_core::ids::Stamp;
 use super::{Database, Step};
 use crate::{Error, Result};
 
-/// Fewer effects than this take are not worth sorting.
-const SORTED_BYTES: usize = 2 << 10;
+/// Effects of fewer bytes, about 400 rows, gain nothing by being sorted.
+pub const SORTED_BYTES: usize = 16 << 10;
 
 impl Database {
     /// Merges a peer's transaction, and gives the number of its row changes.

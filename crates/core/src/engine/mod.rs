@@ -275,7 +275,9 @@ impl Engine {
     fn site(&self) -> Site {
         let Card { address, region, .. } = self.card.clone();
         let peers = self.overlay.peers().into_iter();
-        let near = peers.filter(|peer| peer.alive && peer.region == region && peer.addr != address);
+        // An empty node knows only peers that it has just been told of, and has not yet pinged.
+        let peers = peers.filter(|peer| peer.alive || self.durable.is_empty());
+        let near = peers.filter(|peer| peer.region == region && peer.addr != address);
         Site { neighbours: near.map(|peer| peer.addr).collect(), address, region }
     }
 

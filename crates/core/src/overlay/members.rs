@@ -339,7 +339,11 @@ impl Members {
 
     /// Some live peers for a newcomer in `region`: a few of its own, and a few of any.
     fn introductions(&mut self, region: &str) -> Vec<(SocketAddr, String)> {
-        let live = self.directory.peers().filter(|(addr, _)| self.is_alive(*addr));
+        // Nodes that start together must meet before each goes abroad for a snapshot.
+        let has_pinged =
+            |addr| self.contacts.get(&addr).is_some_and(|it| within(it.chose_me, ROUND, self.now));
+        let live =
+            self.directory.peers().filter(|(addr, _)| self.is_alive(*addr) || has_pinged(*addr));
         let (near, far): (Vec<_>, Vec<_>) = live.partition(|(_, theirs)| &***theirs == region);
         let mut picks = self.rng.choose_multiple(near, 4);
         picks.extend(self.rng.choose_multiple(far, 2));

@@ -72,11 +72,8 @@ impl Ledger {
     pub fn fixed_holdings(&self) -> impl Iterator<Item = (OriginId, u64)> {
         let promise = Some(self.promise_of_any()).filter(|at| *at > self.prune_point());
         self.origins.iter().filter_map(move |(&origin, held)| {
-            if held.time < promise? || self.is_retired(held.member) {
-                Some((origin, held.version))
-            } else {
-                (held.started <= promise?).then_some((origin, 1))
-            }
+            let version = || if self.is_ended(origin) { held.version } else { 1 };
+            self.falls_under(origin, promise?).then(|| (origin, version()))
         })
     }
 

@@ -137,6 +137,8 @@ pub struct Pull {
     /// Large transactions that are partly here, each with its first missing piece.
     pub resume: Vec<(TxnId, u32)>,
     pub budget_bytes: u32,
+    /// Whether the sender answers clients, whose writes a snapshot's install would hold up.
+    pub serving: bool,
 }
 
 /// What follows the pieces that answer a pull.

@@ -283,7 +283,7 @@ impl Repair {
             let needs = around.inbox.needs();
             for (id, holder) in std::mem::take(&mut self.urgent) {
                 let want = around.inbox.want(now, id.origin, id.version, &needs);
-                self.pull(now, holder, want, around.inbox, out);
+                self.pull(now, holder, want, around, out);
             }
             if !around.inbox.is_in_arrears() {
                 self.pull_from_views(now, around, &needs, out);
@@ -319,7 +319,7 @@ impl Repair {
             let want =
                 |(origin, until): &(_, _)| around.inbox.want_ahead(now, *origin, *until, needs);
             let wants: Vec<_> = view.summary.held.iter().filter_map(want).collect();
-            self.pull(now, peer, wants, around.inbox, out);
+            self.pull(now, peer, wants, around, out);
         }
     }
 
@@ -347,7 +347,7 @@ impl Repair {
             }
         }
         for (peer, wants) in asks {
-            self.pull(now, peer, wants, around.inbox, out);
+            self.pull(now, peer, wants, around, out);
         }
     }
 
@@ -364,7 +364,7 @@ impl Repair {
         now: Micros,
         peer: SocketAddr,
         wants: impl IntoIterator<Item = Want>,
-        inbox: &Inbox,
+        around: &Surroundings,
         out: &mut Outbox,
     ) {
         let asked: BTreeSet<_> =
@@ -378,9 +378,11 @@ impl Repair {
         }
         // Only one pull at a time is large, so that the answers fit in the inbox.
         let budget_bytes = if self.pulls.is_empty() { self.budget } else { FIRST_BUDGET };
-        let resume = wants.iter().filter_map(|want| inbox.resume(want)).collect();
+        let resume = wants.iter().filter_map(|want| around.inbox.resume(want)).collect();
         let request = self.rng.u64(..1 << 28);
-        out.send(peer, Message::Pull(Pull { request, wants: wants.clone(), resume, budget_bytes }));
+        let pull =
+            Pull { request, wants: wants.clone(), resume, budget_bytes, serving: around.ready };
+        out.send(peer, Message::Pull(pull));
         let expires = now + PULL_PATIENCE + Micros::from(budget_bytes);
         self.pulls.insert(request, Outstanding { peer, wants, expires });
     }

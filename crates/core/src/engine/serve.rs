@@ -13,9 +13,11 @@ use crate::wire::{Message, Pull, Rest};
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
-/// How much dearer a byte of log is than a byte of snapshot. At 4M rows this allows about 30 s of
-/// replay, which is longer than a snapshot takes, but holds up no writes.
+/// How much dearer a byte of log is than a byte of snapshot.
 const REPLAY_SLOWDOWN: u64 = 20;
+/// A node that serves clients would rather replay for up to 30 s than hold up its writes. At 4M rows
+/// this allows 85 MB, and three hours of one region in sixty are about 65.
+const SERVING_SLOWDOWN: u64 = 12;
 /// What a node replays in the time that it takes to arrange any snapshot.
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
 
@@ -56,7 +58,8 @@ impl Server {
             bytes += piece.data.len();
             pieces.push(piece);
         }
-        let rest = if remaining_bytes > SNAPSHOT_OVERHEAD_BYTES + snapshot_bytes / REPLAY_SLOWDOWN {
+        let slowdown = if pull.serving { SERVING_SLOWDOWN } else { REPLAY_SLOWDOWN };
+        let rest = if remaining_bytes > SNAPSHOT_OVERHEAD_BYTES + snapshot_bytes / slowdown {
             Rest::TooMuch
         } else if remaining_bytes > 0 || all.next().is_some() {
             Rest::More

@@ -3,6 +3,7 @@
 mod adopt;
 mod changes;
 mod difference;
+mod inbound;
 mod install;
 mod leftover;
 mod make;
@@ -27,14 +28,13 @@ use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Lane, Site, State};
 use meshrow_core::ids::Micros;
 use meshrow_core::ledger::{Base, Ledger};
-use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Progress, Transfer};
+use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
-use self::changes::{ChunkReader, Incoming};
-use self::install::Awaited;
+use self::changes::Incoming;
 use self::leftover::Leftover;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
-use self::receive::{Pages, Received, Receiving};
+use self::receive::{Received, Receiving};
 use self::shelf::Shelf;
 pub(crate) use self::shelf::check_room;
 use crate::{Directory, Error, Run, random_id, stranded};
@@ -113,10 +113,10 @@ struct Snapshots<'scope, 'env> {
     own: HashMap<ImageId, Sender<make::Order>>,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
-    /// What an earlier run had fetched.
-    leftover: Option<Leftover>,
     /// In its place, for an image of changes.
     incoming: Option<Incoming>,
+    /// What an earlier run had fetched.
+    leftover: Option<Leftover>,
     /// The merge that waits for the image being received.
     merge: Option<Sender<Received>>,
     state: State,
@@ -183,15 +183,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         }
     }
 
-    fn next_kept(&mut self) -> Option<Output> {
-        self.receiving.as_ref()?;
-        let mut leftover = self.leftover.take()?;
-        let image = leftover.partial.image;
-        let (index, data) = (self.transfer.next_kept(image)?, leftover.next_chunk().into());
-        self.leftover = Some(leftover);
-        Some(Output::Store { image, index, data })
-    }
-
     fn on_input(&mut self, input: Input) {
         let (now, shared) = (self.now(), &self.context.run.shared);
         match input {
@@ -234,35 +225,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         }
         if let Some(image) = self.awaits_outcast.take() {
             self.install(image);
-        }
-    }
-
-    fn on_merged(&mut self, image: ImageId, outcome: Result<(), Error>) {
-        if self.installing.take_if(|installing| *installing == image).is_none() {
-            // It failed before the image was whole, unless the image was dropped first.
-            if let (Err(error), true) = (outcome, self.images.contains_key(&image)) {
-                self.give_up(image, "merge", &error);
-            }
-            return;
-        }
-        self.transfer.on_finished(image);
-        leftover::forget(self.context.dir);
-        memory::give_back();
-        match outcome {
-            Ok(()) => {
-                tracing::info!("installed a snapshot in {}", self.phases);
-                self.phases.installed = (self.state != State::Ready).then(Instant::now);
-                self.context.run.shared.stats.lock().snapshot_error = None;
-            }
-            Err(error) => {
-                let shared = &self.context.run.shared;
-                if self.outcast || self.offered.is_ahead_anywhere(&shared.committed.lock().ledger) {
-                    self.complain("install", &error);
-                } else {
-                    tracing::info!("dropped a snapshot, since pulls had brought all of it");
-                }
-                self.context.run.emit(Event::SnapshotFailed);
-            }
         }
     }
 
@@ -340,111 +302,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             memory::give_back();
         });
         Ok(())
-    }
-
-    fn stop_receiving(&mut self) {
-        (self.receiving, self.incoming, self.merge) = (None, None, None);
-    }
-
-    fn receive_changes(&mut self, manifest: Manifest, image: Arc<Image>) -> Result<(), Error> {
-        let (context, id) = (self.context, manifest.id);
-        let (incoming, arrivals) = Incoming::new(id)?;
-        self.incoming = Some(incoming);
-        self.spawn("snapshot-merge", move || {
-            let reader = ChunkReader::new(id, &image.shelf, &image.cancel, arrivals);
-            let merge = |reader| install::merge_changes(context, manifest, reader);
-            let outcome = reader.map_err(Error::from).and_then(merge);
-            context.run.tell_snapshots(Input::Merged(id, outcome));
-        });
-        Ok(())
-    }
-
-    fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
-        self.stop_receiving();
-        let (context, id) = (self.context, manifest.id);
-        (self.phases.offered, self.offered) = (Instant::now(), manifest.ledger.clone());
-        if manifest.base.is_some() {
-            let image = self.add_image(id, Shelf::new(&context.dir.scratch())?);
-            return self.receive_changes(manifest, image);
-        }
-        let graft = if self.outcast { None } else { adopt::begin(context)? };
-        let merges = !self.outcast && graft.is_none();
-        memory::give_back();
-        self.receiving = Some(Receiving::new(context.dir, manifest.clone(), graft)?);
-        let Some(Progress::Fetching { from, .. }) = self.transfer.progress(self.now()) else {
-            return Ok(());
-        };
-        let image = self.add_image(id, leftover::shelf(context.dir, id, from)?);
-        if self.transfer.next_kept(id).is_some() {
-            tracing::info!("resuming the snapshot that was on its way when this node stopped");
-        }
-        if merges {
-            let (merge, whole) = mpsc::channel();
-            self.merge = Some(merge);
-            self.spawn("snapshot-merge", move || {
-                let awaited = Awaited { manifest, whole, cancel: &image.cancel };
-                let outcome = install::merge_with(context, awaited);
-                context.run.tell_snapshots(Input::Merged(id, outcome));
-            });
-        }
-        Ok(())
-    }
-
-    fn store(&mut self, image: ImageId, index: u64, chunk: &[u8]) -> Result<(), Error> {
-        let Some(kept) = self.images.get(&image) else { return Ok(()) };
-        let is_last = match (&mut self.receiving, &mut self.incoming) {
-            (Some(pages), _) => pages
-                .take(index, chunk)?
-                .then(|| kept.shelf.push(chunk))
-                .transpose()?
-                .map(|()| false),
-            (_, Some(changes)) => changes.take(index, chunk, &kept.shelf)?,
-            (None, None) => return Ok(()),
-        };
-        if let Some(is_last) = is_last {
-            if is_last {
-                self.transfer.on_last(image);
-            }
-            self.transfer.on_stored(self.now(), image, chunk.len());
-        } else {
-            tracing::warn!("a snapshot's chunk failed its check, and is fetched again");
-            self.transfer.on_bad_chunk(self.now(), image);
-        }
-        Ok(())
-    }
-
-    fn install(&mut self, id: ImageId) {
-        if self.incoming.take_if(|changes| changes.id == id).is_some() {
-            // Its merge is under way.
-            (self.installing, self.phases.whole) = (Some(id), Instant::now());
-            return;
-        }
-        // What a replaced node has shown may vanish, so it must have stopped answering.
-        if self.outcast && self.state != State::Outcast {
-            self.awaits_outcast = Some(id);
-            return;
-        }
-        let Some(receiving) = self.receiving.take() else { return };
-        let (context, donor) = (self.context, receiving.donor().clone());
-        self.installing = Some(id);
-        self.phases.whole = Instant::now();
-        let image = match receiving.finish() {
-            (Pages::Staged(staged, _), recent) => Received { staged, recent },
-            (Pages::Grafted(graft), recent) => {
-                return self.spawn("snapshot-merge", move || {
-                    let outcome = adopt::finish(context, donor, *graft, recent);
-                    context.run.tell_snapshots(Input::Merged(id, outcome));
-                });
-            }
-        };
-        match self.merge.take() {
-            // A merge that has failed says so itself.
-            Some(merge) => drop(merge.send(image)),
-            None => self.spawn("snapshot-merge", move || {
-                let outcome = install::replace_with(context, donor, image);
-                context.run.tell_snapshots(Input::Merged(id, outcome));
-            }),
-        }
     }
 
     fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'scope) {

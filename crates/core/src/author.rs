@@ -9,20 +9,6 @@ use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::Txn;
 
-/// A control transaction that is yet to be numbered and stamped.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Draft {
-    pub control: Control,
-    /// Dependencies beyond those that the control itself implies.
-    pub deps: Vec<Stamp>,
-}
-
-impl From<Control> for Draft {
-    fn from(control: Control) -> Self {
-        Self { control, deps: Vec::new() }
-    }
-}
-
 /// The origin has not started, or has been ended by a retirement or by another copy of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this node is not a running member of its fleet, so it cannot write")]
@@ -69,8 +55,8 @@ impl Author {
     }
 
     /// Completes a control transaction, or gives `None` if the ledger has overtaken it.
-    pub fn control(&mut self, ledger: &Ledger, wall: Micros, draft: Draft) -> Option<Txn> {
-        let Draft { control, mut deps } = draft;
+    pub fn control(&mut self, ledger: &Ledger, wall: Micros, control: Control) -> Option<Txn> {
+        let mut deps = Vec::new();
         match &control {
             Control::Start { member, .. } => {
                 let record = ledger.member(*member)?;

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
-use meshrow_core::author::Draft;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::ids::OriginId;
 use meshrow_core::txn::Txn;
@@ -71,7 +70,7 @@ pub enum Job {
     Apply(Txn),
     /// Peers' row changes that [`Queue::widen`] has gathered.
     Together(Vec<Txn>),
-    Author(Draft),
+    Author(Control),
 }
 
 impl Job {
@@ -82,7 +81,7 @@ impl Job {
         };
         match self {
             Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
-            Self::Author(draft) => is_schema(Some(&draft.control)),
+            Self::Author(control) => is_schema(Some(control)),
             Self::Write(_) | Self::Together(_) => false,
         }
     }

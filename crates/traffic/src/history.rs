@@ -61,7 +61,7 @@ impl History {
             let (member, card) = (member(node), card(script, node));
             let join = Control::Join { member, card: card.clone() };
             for (by, control) in [(0, join), (node, Control::Start { member, card })] {
-                let txn = author(by).control(&history.founded, 0, control.into());
+                let txn = author(by).control(&history.founded, 0, control);
                 history.found(txn.expect("a new member can join and start"));
             }
         }

@@ -1,6 +1,7 @@
 //! One node: a real engine, and a writer that only takes time.
 
-use meshrow_core::author::{Author, Draft};
+use meshrow_core::author::Author;
+use meshrow_core::control::Control;
 use meshrow_core::engine::{Boot, Engine, Event, Now};
 use meshrow_core::ids::{Micros, SECOND, Stamp};
 use meshrow_core::ledger::Ledger;
@@ -22,7 +23,7 @@ pub fn clocks(now: Micros) -> Now {
 pub enum Job {
     /// A peer's transaction, and which of the script's writes it is.
     Apply(Txn, Option<usize>),
-    Author(Draft),
+    Author(Control),
     Write(usize),
 }
 

@@ -78,7 +78,7 @@ impl Engine {
             }
             Message::Join(card) => {
                 if self.is_ready() && !self.durable.is_retired(member) {
-                    self.out.act(Action::Author(Control::Join { member, card }.into()));
+                    self.out.act(Action::Author(Control::Join { member, card }));
                 }
             }
             Message::Hold(id) => self.on_hold(steady, from, id),

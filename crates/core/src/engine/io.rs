@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::author::Draft;
-use crate::control::{Card, Decree};
+use crate::control::{Card, Control, Decree};
 use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
@@ -180,7 +179,7 @@ pub enum Action {
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),
     /// Write a control transaction, if `Author::control` gives one.
-    Author(Draft),
+    Author(Control),
     /// Read transactions from the log. This node holds all that are wanted.
     Serve {
         request: u64,

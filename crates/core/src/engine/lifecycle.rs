@@ -96,7 +96,7 @@ impl Engine {
         if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
             let (restraint, ledger) = self.inbox.restraint();
             let report = restraint.bind(now, report, ledger);
-            self.out.act(Action::Author(Control::Report(report).into()));
+            self.out.act(Action::Author(Control::Report(report)));
         }
         if now >= self.timers.busy_until && now < self.timers.reviewed_at + IDLE_REVIEW {
             return;
@@ -201,6 +201,6 @@ impl Engine {
         }
         self.correct_clock();
         let start = Control::Start { member: self.member, card: self.card.clone() };
-        self.out.act(Action::Author(start.into()));
+        self.out.act(Action::Author(start));
     }
 }

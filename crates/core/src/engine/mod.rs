@@ -381,7 +381,7 @@ impl Engine {
                 }
                 council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
                 council::Output::Publish { number, decree } => {
-                    self.out.act(Action::Author(Control::Decree { number, decree }.into()));
+                    self.out.act(Action::Author(Control::Decree { number, decree }));
                 }
                 council::Output::Done { request: CHORE, .. } => {}
                 council::Output::Done { request, result } => {

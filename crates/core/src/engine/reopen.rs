@@ -38,7 +38,7 @@ impl Engine {
         match restraint.on_summary(now, sender, summary, ledger) {
             Some(Remedy::Snapshot) => self.repair.demand_snapshot(now, peer),
             Some(Remedy::Withdraw) => {
-                self.out.act(Action::Author(Control::Report(ledger.withdrawal()).into()));
+                self.out.act(Action::Author(Control::Report(ledger.withdrawal())));
             }
             Some(Remedy::Tell(withheld)) => self.out.send(peer, Message::Withheld(withheld)),
             None => {}

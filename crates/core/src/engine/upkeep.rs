@@ -53,8 +53,7 @@ impl Upkeep {
         }
     }
 
-    /// This member's next report, if one is due. `ledger` must be all that the writer will have
-    /// applied when it gets the draft.
+    /// This member's next report, if one is due. The writer must apply all of `ledger` first.
     pub fn report(
         &mut self,
         now: Micros,

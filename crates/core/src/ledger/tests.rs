@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
 use super::*;
-use crate::author::{Author, Draft};
+use crate::author::Author;
 use crate::control::Seal;
 
 /// A member whose transactions the test passes around by hand.
@@ -31,8 +31,8 @@ impl Node {
         txn
     }
 
-    fn control(&mut self, draft: impl Into<Draft>) -> Txn {
-        let txn = self.author.control(&self.ledger, 0, draft.into()).unwrap();
+    fn control(&mut self, control: Control) -> Txn {
+        let txn = self.author.control(&self.ledger, 0, control).unwrap();
         self.commit(txn)
     }
 
@@ -189,7 +189,7 @@ fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
     original.learn(&nodes[0].log);
     assert!(nodes[0].ledger.can_publish(1, &decree));
     assert!(original.ledger.is_due(1, &decree) && !original.ledger.can_publish(1, &decree));
-    let draft = Control::Decree { number: 1, decree }.into();
+    let draft = Control::Decree { number: 1, decree };
     assert!(original.author.control(&original.ledger, 0, draft).is_none());
 }
 

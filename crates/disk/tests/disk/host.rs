@@ -97,7 +97,7 @@ impl Host {
     }
 
     pub fn author(&self, control: Control) -> Txn {
-        self.act(Action::Author(control.clone().into()));
+        self.act(Action::Author(control.clone()));
         self.expect(|event| match event {
             Event::Committed(txns) => txns.into_iter().find(|txn| txn.control() == Some(&control)),
             _ => None,

@@ -174,7 +174,7 @@ impl World {
         trace!(self, 1, host, "is asked for {decree:?}, forced: {forced}");
         if self.has_bug(Bug::DecideAlone) && matches!(decree, Decree::Schema { .. }) {
             let number = self.disk(host).ledger.decree_number() + 1;
-            self.submit(host, Job::Author(Control::Decree { number, decree }.into()));
+            self.submit(host, Job::Author(Control::Decree { number, decree }));
             return None;
         }
         let request = self.next_serial();

@@ -1,6 +1,5 @@
 //! The model of the writer's thread: batches of work that reach the disk at a sync.
 
-use meshrow_core::author::Draft;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
@@ -18,7 +17,7 @@ use crate::verdict::{Bug, Check};
 
 pub enum Job {
     Apply(Txn),
-    Author(Draft),
+    Author(Control),
     SaveVote(Vote),
     Write(Vec<Statement>, Mode),
 }
@@ -107,11 +106,11 @@ impl World {
         batch
     }
 
-    fn author(&mut self, host: Host, wall: Micros, draft: Draft) -> Option<Txn> {
+    fn author(&mut self, host: Host, wall: Micros, draft: Control) -> Option<Txn> {
         let machine = &mut self.machines[host];
         let (run, disk) = (machine.run.as_mut()?, machine.disk.as_ref()?);
         let Some(txn) = run.author.control(&disk.ledger, wall, draft.clone()) else {
-            trace!(self, 1, host, "cannot write {:?}", draft.control);
+            trace!(self, 1, host, "cannot write {draft:?}");
             return None;
         };
         match txn.control() {

@@ -169,8 +169,8 @@ mod tests {
             for origin in AWAY {
                 let (member, card) = (MemberId(origin.0), card.clone());
                 let join = Control::Join { member, card: card.clone() };
-                ledger.apply(&founder.control(&ledger, 0, join.into()).unwrap());
-                let start = Control::Start { member, card }.into();
+                ledger.apply(&founder.control(&ledger, 0, join).unwrap());
+                let start = Control::Start { member, card };
                 ledger.apply(&Author::new(origin).control(&ledger, 0, start).unwrap());
             }
             let (restraint, live_version) = (Restraint::new(MemberId(1), LIVE, &ledger), 3);

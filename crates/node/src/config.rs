@@ -16,7 +16,7 @@ use crate::seeds::Seed;
 const DEFAULT_DIR: &str = "meshrow-data";
 const DEFAULT_HTTP: SocketAddr = loopback(7480);
 const DEFAULT_PEER: SocketAddr = loopback(7481);
-const MAX_DEFAULT_THREADS: usize = 8;
+const MAX_DEFAULT_THREADS: usize = 32;
 const MAX_LABEL_BYTES: usize = 128;
 
 const fn loopback(port: u16) -> SocketAddr {
@@ -89,7 +89,7 @@ pub struct Options {
     #[arg(long, env = "MESHROW_SNAPSHOT_WAN_MBIT", value_name = "MBIT")]
     pub snapshot_wan_mbit: Option<u32>,
 
-    /// Threads that serve clients [default: the cores, up to 8]
+    /// Threads that serve clients [default: 4 for each core, up to 32; 1 on one core]
     #[arg(long, env = "MESHROW_CLIENT_THREADS", value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 
@@ -167,7 +167,7 @@ impl Options {
                 far: self.snapshot_wan_mbit.or(file.snapshot_wan_mbit).map_or(budget.far, bytes),
             },
             client_threads: (self.client_threads.or(file.client_threads))
-                .map_or(cores.min(MAX_DEFAULT_THREADS), NonZeroUsize::get),
+                .map_or(default_threads(cores), NonZeroUsize::get),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
             access: self.clients.resolve(file.clients)?,
             links: self.links,
@@ -232,6 +232,12 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
 
 fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// Busy connections that share a thread wait for each other even while a core is idle. With more
+/// threads than cores few do, and the kernel moves threads to where there is room.
+fn default_threads(cores: usize) -> usize {
+    if cores == 1 { 1 } else { MAX_DEFAULT_THREADS.min(4 * cores) }
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::turn::Turn;
 use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
-const IDLE_READERS: usize = 16;
+const IDLE_READERS: usize = 32;
 /// An open read keeps the write-ahead log from starting over. A query is stopped once the log has
 /// grown by this much under it.
 const MAX_WAL_GROWTH: u64 = 1 << 30;

@@ -22,11 +22,11 @@ One run each, in memory, on a machine with a load of 70 to 110.
 | | Rows | | Stopped after 100 s | Stopped after 60 s | Most of that |
 
 Pages cost the same whatever the gap, and one image serves every asker, empty ones too. Rows win at a minute, but a minute is 17 MB of log, which is pulled
-with no wait at all. They also win at ten minutes on a slow link, at the price of a stall five times as long. So we ship the log and pages, and no third way.
+with no wait at all. They also win at ten minutes on a slow link, at the price of a stall five times as long. So rows never go straight into the live file.
 
 Pages do nothing for the merge. When two halves have each made 32M changes, each must still apply millions of its own rows and markers to
-the image, and that was 60 of the 92 s that such a reunion took. We had guessed 15 s for it, from 2M rows, and had not counted the 2.7M markers. Streaming rows into a
-copy of the local file would overlap that with the transfer, but could not make it shorter. That needs a merge that builds tables in key order and not row by row. It is not built.
+the image, and that was 60 of the 92 s that such a reunion took. We had guessed 15 s for it, from 2M rows, and had not counted the 2.7M markers. So a running node with
+much of its own now takes [changes](merging.md), which go into a view of its file and not into the live one.
 
 ## Who sends to whom
 

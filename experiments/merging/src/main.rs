@@ -10,11 +10,11 @@ use std::sync::mpsc::sync_channel;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::encode;
-use meshrow_store::{Database, Judge, Merge, copy_to_file, digest, read_meta};
+use meshrow_store::{Database, Judge, Merge, copy_to_file, digest, fork, read_meta};
 use meshrow_store::{for_each_remembered, write_changes};
 use rusqlite::Connection;
 
@@ -22,7 +22,7 @@ fn main() -> Result<()> {
     meshrow_store::configure();
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [ours, theirs, work, ways @ ..] = &args[..] else {
-        bail!("usage: OURS.db THEIRS.db WORK_DIR effects|keys|pipeline...");
+        bail!("usage: OURS.db THEIRS.db WORK_DIR effects|keys|pipeline|fork...");
     };
     for file in [ours, theirs] {
         // This brings an older format up to date.
@@ -39,22 +39,30 @@ fn main() -> Result<()> {
     let packed = packed.map(|chunk| chunk.map_or(0, |it| it.len())).sum::<usize>() / 1_000_000;
     println!("changes: {plain} MB, {packed} MB compressed, written in {took:.1?}");
 
+    let mut first = None;
     for way in ways {
         let dir = tempfile::tempdir_in(work)?;
         let (staged, started) = (dir.path().join("staged.db"), Instant::now());
-        copy_to_file(&read(ours)?, &staged, &AtomicBool::new(false))?;
-        let mut db = Database::open_scratch(&staged)?;
+        let live = (way == "fork").then(|| Database::open(ours.as_ref())).transpose()?;
+        let (mut db, original) = if let Some(live) = &live {
+            let still = live.still(dir.path())?.finish()?;
+            let original = fork(still.clone(), dir.path())?;
+            original.execute_batch("BEGIN")?;
+            (Database::fork(still, dir.path())?, original)
+        } else {
+            copy_to_file(&read(ours)?, &staged, &AtomicBool::new(false))?;
+            (Database::open_scratch(&staged)?, read(ours)?)
+        };
         let (copied, started) = (started.elapsed(), Instant::now());
         match way.as_str() {
             "effects" => by_effects(&mut db, &read(theirs)?, lacks)?,
             "keys" => by_keys(&mut db, &stream, lacks)?,
-            "pipeline" => by_pipeline(&mut db, read(ours)?, &stream, lacks)?,
+            "pipeline" | "fork" => by_pipeline(&mut db, original, &stream, lacks)?,
             _ => bail!("there is no way called {way}"),
         }
-        let (took, size) = (started.elapsed(), staged.metadata()?.len() / 1_000_000);
-        let (markers, digest) = (db.markers(), digest(db.connection())?);
-        println!("{way}: copy {copied:.1?}, merge {took:.1?}, {size} MB, {markers} markers");
-        println!("  {digest:?}");
+        println!("{way}: ready in {copied:.1?}, merged in {:.1?}", started.elapsed());
+        let merged = digest(db.connection())?;
+        ensure!(*first.get_or_insert(merged.clone()) == merged, "the ways differ");
     }
     Ok(())
 }

@@ -135,3 +135,14 @@ async fn a_drivers_binary_rows_go_in_and_out() {
     let row = pin!(BinaryCopyOutStream::new(stream, &types)).next().await.unwrap().unwrap();
     assert_eq!((row.get::<&str>(0), row.get::<i64>(1)), ("a", 7));
 }
+
+#[tokio::test]
+async fn a_copy_that_names_no_columns_commits_after_one_is_renamed() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    client.batch_execute("BEGIN").await.unwrap();
+    copy_in(&client, "COPY accounts FROM STDIN", b"3\t7\n").await.unwrap();
+    other.batch_execute("ALTER TABLE accounts RENAME balance TO amount").await.unwrap();
+    client.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(text(&other, "SELECT amount FROM accounts WHERE id = 3").await, "7");
+}

@@ -50,18 +50,19 @@ impl Session {
     async fn copy_from(
         &mut self,
         table: &str,
-        columns: &[String],
+        listed: &[String],
         options: &Options,
         last: bool,
     ) -> Result<u64> {
         self.check_may(Role::Write)?;
-        let columns = self.columns_of(table, columns).await?;
+        let columns = self.columns_of(table, listed).await?;
         if columns.is_empty() {
             return Err(Error::new("42P01", format!("no such table: {table}")));
         }
         let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
-        let (name, list, values) = (quote(table), quoted(&columns), values.join(", "));
-        let insert = format!("INSERT INTO {name} ({list}) VALUES ({values})");
+        // A client that named no columns must not fail because one is renamed before its commit.
+        let list = if listed.is_empty() { String::new() } else { format!("({})", quoted(listed)) };
+        let insert = format!("INSERT INTO {} {list} VALUES ({})", quote(table), values.join(", "));
         let insert = self.prepare_own(&insert).await?;
 
         let (format, count) = (i8::from(options.is_binary()), columns.len());

@@ -63,11 +63,62 @@ Three more runs were void: the benchmark compared digests of all tables while th
 - **One transaction that could not be applied stopped them all.** The writer skipped it, and the engine waited for it to commit, until its 4 MiB
   allowance was full. The writer now says so, and the engine starts again from what is committed.
 
+## A donor that writes nothing
+
+On 57 machines, 50 joiners took the healthy nodes' p99 lag from 160 ms to 6.4 s, and acknowledgements waited as long. A donor copied its file and
+then compressed the copy: 1.5 GB of writes to the disk that its log syncs on.
+
+We tried to reproduce that on one machine, with each node on one core and a real disk, and could not: p99 stayed at 300 ms or so, as it was before
+the join. That machine has 125 GB of memory and never writes a scratch file back. So the cause is still an inference. The writes went, several other things
+changed with them, and on one-core machines four joiners then left the p99 at its usual 154 ms.
+
+| Way to hold one moment | Writes | Verdict |
+|---|---|---|
+| Copy the file under an open read | The file, and its chunks | Lost; kept in `experiments/snapshots` |
+| Compress from an open read | The WAL, for the whole transfer | Not built. The WAL grows by some 25 MB a second, and each page lookup searches all of it |
+| Copy with no read, then send what changed | None | Not built. The ledger would be known only at the end, and a merge begins from it |
+| **Set a page aside before a checkpoint overwrites it** | 36 to 104 MB for 800 | The page journal already reads each page's old version at that point |
+
+Since any chunk can be packed at any time, the donor keeps only its last 96, and packs again for a receiver that is further behind. The first
+chunk leaves after 0.03 to 0.2 s, where it took 2. Free pages go as zeros.
+
+**Idle time.** A nice thread keeps the core for a whole slice, and one of the idle class starves on a busy machine and may not raise its priority
+again. So there are two threads, and the ordinary one does the work whenever the idle one falls under an eighth of a core. With a donor on one real core, reads' p99 did not move (3.1 ms before and during).
+
+We guessed that idle time is free. On one-core virtual machines the donors' reads went from 3 ms to between 8 and 35. Machines that never idled showed 27% steal,
+and those that idled 40% showed under 3%, so we take it that the host's quota stopped them. A job that had to share its core is now followed by a rest of 1.5 times what it lost, down to a
+pace of 20 s for 4M rows. A donor with a core to spare never rests. On one real core, which has no quota, this buys nothing, and a join takes 14 to 18 s where it took 9.
+
+**The window** was 600 ms of data, whatever the round trip. On a link slower than the byte budget, live changes would queue behind that. It is now three round trips' worth.
+
 ## Installing
 
-Other programs hold `data.db` open, so it cannot be renamed away. SQLite's backup call copies the staged pages over it in one WAL
-transaction, synced before it is visible. That writes the whole file twice and holds up the node's own writes for as long as the copy
-takes, which grows with the data. Writing only the pages that differ would not help after a long gap, since few are equal.
+Other programs hold `data.db` open, so it cannot be renamed away. Renaming only when none does was rejected: one that has opened the file and not yet read it
+holds no lock, and would pair the old file with the new WAL.
+
+| Way | Times that a page is written | Writes wait |
+|---|---|---|
+| SQLite's backup call | 4: staged, WAL, page journal, file | 2.2 s for 0.8 GB; 10.8 s for 1.8 GB |
+| **Our own commit of the pages that differ** | 4, or 1 for an equal or free page | 2.4 s for 1.8 GB |
+| **For an empty node: past the file's end, then one small commit** | 1 | 0.03 to 0.2 s |
+
+Those are single runs on a busy machine. The backup call searches the WAL for each page that it writes, so its time grows with the square of the size. We
+write the frames and SQLite's index of them ourselves; both formats are documented. Spoiling the index, so that SQLite builds it again, was simpler and worked, but
+readers get `SQLITE_BUSY` meanwhile.
+
+An empty node's install also ended a second cost. Replaying the transfer's 10 s of changes took 4 to 6 s beside a checkpoint of the whole file, and takes 0.4 to 0.7 s without.
+A node that is merely behind still pays that checkpoint, on its own thread. At first the writer took it over as soon as the WAL was long, and stalled for 0.8 s.
+
+The first version of the empty node's path passed every test and never ran: it asked for a log of length zero, and an empty log has a header. Only the
+phase times in the log showed it. A test now looks at the size of the WAL.
+
+## Hundreds at once
+
+With 894 empty nodes in 60 regions and six donors, the last had its image after 44 s (simulated, 306 MB). A source took four insistent askers from abroad, who shared its
+budget and set the pace for everyone behind them. With two it is 26 s. With three donors and starts spread over 20 s it is 46 s either way.
+
+Nodes that start together did not know of each other when they chose a source, since a seed introduced only peers that had answered its own ping. In 4 of 12 runs on a busy machine, a
+region fetched two copies. Our first fix was for another race, a real one, and did not help. After the second, 0 of 18 runs did.
 
 ## Finding silent divergence
 

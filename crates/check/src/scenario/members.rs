@@ -78,24 +78,31 @@ fn is_own_size(stage: &Stage, node: &Node) -> Result<bool> {
         && length("/v1/status", "peers")? + 1 == stage.nodes.len())
 }
 
-/// The mean size of the frames that nodes send, over a stretch in which nothing was decreed.
+/// The mean size of the frames that nodes send once nothing at all has been committed for a while. Summaries
+/// are the largest frames and go out more often after a commit, so a sooner stretch has another mix.
 fn idle_frame_bytes(stage: &Stage) -> Result<f64> {
     let total =
         |field| stage.nodes.iter().map(|node| stage.status(node, field)).sum::<Result<u64>>();
     let sample = || {
         Ok::<_, anyhow::Error>([
-            total("/decree")?,
             total("/counters/peer_bytes_out")?,
             total("/counters/peer_frames_out")?,
         ])
     };
+    let holdings =
+        || Ok::<_, anyhow::Error>(stage.get(&stage.nodes[0], "/v1/status")?["holdings"].take());
     let (mut bytes, mut frames) = (0, 0);
     stage.wait("the fleet is idle", || {
+        let held = holdings()?;
+        sleep(IDLE);
+        if holdings()? != held {
+            return Ok(false);
+        }
         let first = sample()?;
         sleep(IDLE);
         let last = sample()?;
-        (bytes, frames) = (last[1] - first[1], last[2] - first[2]);
-        Ok(first[0] == last[0])
+        (bytes, frames) = (last[0] - first[0], last[1] - first[1]);
+        Ok(holdings()? == held)
     })?;
     let mean = bytes as f64 / frames as f64;
     let each_second = bytes / IDLE.as_secs() / stage.nodes.len() as u64;

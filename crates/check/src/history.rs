@@ -227,6 +227,9 @@ pub struct Schema {
 pub struct Boundary {
     pub node: NodeId,
     pub subscribed: Time,
+    /// The client has hung up and resumed since the previous boundary.
+    #[serde(default)]
+    pub resumed: bool,
     pub at: Time,
     /// Insert-once rows, each with whether it was joined to its transaction's last row.
     pub added: Vec<(Id, bool)>,

@@ -6,7 +6,8 @@
 //! A key is skipped only where the reader holds an edit of it whose stamp or effect is unknown.
 //!
 //! The manual adds that no clock loses an edit to one that its node had seen, so a transaction's stamp must
-//! be above those of the cells that it found.
+//! be above those of the cells that it found. And one node's transactions run in series, so a transaction must
+//! not find a cell that an earlier one of its origin had overwritten.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +50,8 @@ pub fn check(model: &Model, finding: &mut Finding) {
     }
     keys.values_mut().for_each(|edits| edits.known.sort_by_key(|(txn, _)| txn.stamp));
 
+    keys.values().for_each(|edits| check_series(model, &edits.known, finding));
+
     let (mut compared, mut skipped) = (0, 0);
     for holder in model.holders() {
         let ((first, last), rows) = holder.contest();
@@ -74,6 +77,25 @@ pub fn check(model: &Model, finding: &mut Finding) {
     );
     finding.needs(compared, "rows compared with a replay");
     finding.note(skipped, "skipped for a write in doubt");
+}
+
+fn check_series(model: &Model, edits: &[(&Txn, Effect)], finding: &mut Finding) {
+    let mut previous = BTreeMap::new();
+    for &(txn, effect) in edits {
+        let origin = txn.stamp.map(|stamp| stamp.origin);
+        let Some((earlier, effect)) = previous.insert(origin, (txn, effect)) else { continue };
+        let Some((a, b)) = txn.results.as_ref().and_then(|results| results.found) else { continue };
+        let overwritten = match effect {
+            Effect::Update { a, b } => [a, b],
+            Effect::Insert | Effect::Delete => [true; 2],
+        };
+        let is_older =
+            |id| model.txn(id).and_then(|it| it.stamp).is_some_and(|it| Some(it) < earlier.stamp);
+        if overwritten[0] && is_older(a) || overwritten[1] && is_older(b) {
+            let (txn, earlier) = (model.describe(txn.id), model.describe(earlier.id));
+            finding.violation(format_args!("{txn} found a cell that {earlier} had overwritten"));
+        }
+    }
 }
 
 /// What other nodes get, by the manual's page on SQL.

@@ -12,9 +12,12 @@ use std::collections::HashMap;
 
 use super::Finding;
 use crate::{
-    history::Id,
+    history::{Id, SECOND, Time},
     model::{Fate, Holder, Model, Txn, seconds},
 };
+
+/// How long after its client gave up a write may yet commit.
+const STILL_RUNNING: Time = 60 * SECOND;
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let mut deleters: HashMap<Id, Vec<&Txn>> = HashMap::new();
@@ -57,29 +60,38 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.note(deleters.len(), "deleted");
 }
 
-/// The origin's next one may have found the rows already deleted by a third, which need not have come yet.
 fn check_large(model: &Model, finding: &mut Finding) {
     let large: Vec<_> = model.txns().filter(|txn| txn.large && txn.fate != Fate::Refused).collect();
-    for view in model.all_views() {
-        for txn in view.seen.large.iter().filter_map(|(id, _)| model.txn(*id)) {
-            let Some(stamp) = txn.stamp else { continue };
-            let follows = |later: &&&Txn| {
-                later.stamp.is_some_and(|it| it.origin == stamp.origin && it > stamp)
-            };
-            let Some(next) = large.iter().filter(follows).min_by_key(|later| later.stamp) else {
-                continue;
-            };
-            let may_lie_between =
-                |other: &&&Txn| other.stamp.is_none_or(|it| stamp < it && Some(it) <= next.stamp);
-            if large.iter().filter(may_lie_between).all(|other| view.holds(other)) {
-                let (view, next) = (view.describe(model), model.describe(next.id));
-                finding.violation(format_args!(
-                    "{view} has rows of the large {}, and also {next}, which deleted them",
-                    txn.id
-                ));
-            }
+    let mut judged = 0;
+    for txn in &large {
+        let Some(deleters) = possible_deleters(txn, &large) else { continue };
+        let mut views =
+            model.all_views().filter(|view| deleters.iter().all(|it| view.holds(it))).peekable();
+        judged += usize::from(views.peek().is_some());
+        for view in views.filter(|view| view.seen.large.iter().any(|(id, _)| *id == txn.id)) {
+            let (view, txn) = (view.describe(model), model.describe(txn.id));
+            finding.violation(format_args!(
+                "{view} has rows of the large {txn}, and also what deleted them"
+            ));
         }
     }
+    finding.note(judged, "large transactions' rows stayed away");
+}
+
+/// Its origin's next large transaction, and all that may have deleted its rows before that one ran.
+fn possible_deleters<'a>(txn: &Txn, large: &[&'a Txn]) -> Option<Vec<&'a Txn>> {
+    let stamp = txn.stamp?;
+    let follows =
+        |later: &&&Txn| later.stamp.is_some_and(|it| it.origin == stamp.origin && it > stamp);
+    let next = large.iter().filter(follows).min_by_key(|later| later.stamp)?;
+    let may_lie_between = |other: &&Txn| match other.stamp {
+        Some(it) => stamp < it && Some(it) <= next.stamp,
+        None => {
+            Some(other.sent) < next.acknowledged
+                && other.attempts.iter().any(|write| write.done + STILL_RUNNING > txn.sent)
+        }
+    };
+    Some(large.iter().copied().filter(may_lie_between).collect())
 }
 
 fn inserted_once(txn: &Txn) -> bool {

@@ -52,6 +52,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     finding.note(model.boundaries.len(), "boundaries of live queries");
+    finding.note(model.boundaries.iter().filter(|it| it.resumed).count(), "just after resuming");
     let moving = model
         .views
         .iter()

@@ -1,4 +1,6 @@
 //! A client that follows a live query on one node, and records its rows at each boundary.
+//!
+//! Now and then it hangs up after a change, even in the middle of a transaction, and resumes from there.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -18,6 +20,9 @@ use crate::{
 /// How long a subscription gets, after the nodes agree, to show the same as a query.
 const LAST_WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(200);
+/// It hangs up after one change in this many.
+const RESUME_EVERY: u64 = 500;
+const PATH: &str = "/v1/subscriptions?boundaries=true";
 
 struct Subscriber {
     recorder: Arc<Recorder>,
@@ -37,11 +42,11 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
 impl Subscriber {
     /// Fails when the stream ends before the run does.
     async fn follow(&mut self) -> Result<(), Failure> {
-        let (recorder, url) = (self.recorder.clone(), &self.node.target.url);
+        let (recorder, url) = (self.recorder.clone(), &self.node.target.url.clone());
         let subscribed = recorder.log.now();
         let sql = json!(recorder.workload.live_query());
-        let mut lines = recorder.http.lines(url, "/v1/subscriptions?boundaries=true", &sql).await?;
-        let mut rows = HashMap::new();
+        let mut lines = recorder.http.lines(url, PATH, &sql).await?;
+        let (mut rows, mut resumed) = (HashMap::new(), false);
         loop {
             let Ok(event) = timeout(POLL, lines.next()).await else {
                 if self.is_done().await {
@@ -56,18 +61,27 @@ impl Subscriber {
                 "row" => _ = rows.insert(body[0].as_u64(), cells(&body[1])),
                 "change" if body[0] == "delete" => _ = rows.remove(&body[1].as_u64()),
                 "change" => _ = rows.insert(body[1].as_u64(), cells(&body[2])),
-                "eoq" | "boundary" => self.boundary(subscribed, rows.values().copied().collect()),
+                "eoq" | "boundary" => {
+                    let resumed = std::mem::take(&mut resumed);
+                    self.boundary(subscribed, resumed, rows.values().copied().collect())
+                }
                 "error" => return Err(Failure::NoReply(body.to_string())),
                 _ => {}
+            }
+            if let Some(id) = event["change"][3].as_u64().filter(|id| id % RESUME_EVERY == 0) {
+                drop(lines);
+                lines = recorder.http.lines(url, &format!("{PATH}&from={id}"), &sql).await?;
+                resumed = true;
             }
         }
     }
 
-    fn boundary(&mut self, subscribed: u64, rows: BTreeMap<Id, bool>) {
+    fn boundary(&mut self, subscribed: u64, resumed: bool, rows: BTreeMap<Id, bool>) {
         let added = rows.iter().filter(|&(id, whole)| self.shown.get(id) != Some(whole));
         let boundary = Boundary {
             node: self.node.id,
             subscribed,
+            resumed,
             at: self.recorder.log.now(),
             added: added.map(|(&id, &whole)| (id, whole)).collect(),
             removed: self.shown.keys().filter(|id| !rows.contains_key(id)).copied().collect(),

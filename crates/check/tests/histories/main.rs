@@ -134,6 +134,18 @@ fn a_large_transactions_rows_may_wait_for_a_third_origins_delete() {
 }
 
 #[test]
+fn only_a_transaction_on_another_node_may_miss_an_earlier_edit() {
+    for (node, broken) in [(0, &[SameWinner][..]), (1, &NONE)] {
+        let mut script = Script::new();
+        let first = script.edit(0, Edit::InsertIfAbsent, None);
+        let [second, third] = [0, node].map(|at| script.edit(at, Edit::SetA, Some((first, first))));
+        let report =
+            script.report(&[first, second, third], |it| it.contest = vec![(0, third, first)]);
+        assert_eq!(report.violated(), broken);
+    }
+}
+
+#[test]
 fn any_part_of_a_transaction_without_the_rest_is_caught() {
     type Part = fn(&mut Seen);
     let parts: [(&[Id], Part); 4] = [

@@ -148,6 +148,7 @@ impl Script {
         self.add(Event::Boundary(Boundary {
             node,
             subscribed,
+            resumed: false,
             at,
             added: added.into(),
             removed: removed.into(),

@@ -32,9 +32,25 @@ What we gave up: QUIC connects in one round trip and we need two; one socket wou
 - **A stalled connection is dropped after 4 s** (`TCP_USER_TIMEOUT`) and a connect after 2 s. Left alone, TCP doubles its waits, and after a long partition it would take as long again to notice the end.
 - **Handshakes past the limit evict the oldest.** If new ones waited instead, 1,024 silent sockets would lock every peer out.
 
+## Reading together
+
+A profile of 72 processes in 36 regions, at 1,200 rows a second, put the engine threads at 43 to 47 s of CPU in a run and the writers at 23 to 26. The engines woke 500,000 times, at about 90 µs each. No function stood out: system calls were half, and the rest was spread over the runtime, the allocator and the protocol, as it is when every wake-up starts with cold caches. So the thing to cut was wake-ups.
+
+A relay has no use for a frame from abroad until its region's next batch is due. Those sockets now sit in a poll set of their own, which the runtime sees only while the engine wants it to. The engine names the time until which it rests, and the host reads everything just before that batch, so it adds no wait of its own.
+
+| One run each, on six shared cores | Engine threads' CPU, s | Their wake-ups | Busiest node, cores |
+|---|---|---|---|
+| A wake-up for each frame, at both ends | 42.6 | 507,000 | 0.140 |
+| Read together, and shaped at the receiver | 31.1 | 289,000 | 0.086 |
+
+- **Not naps.** Letting the whole thread sleep (`experiments/broadcast/relay-naps.patch`) also delays the region's own writes and its batches.
+- **Half the wake-ups were the model's.** Shaping in the sender woke a relay once for each of a batch's 59 copies, where a real network takes them in one burst. The receiver now adds a crossing's delay, from the kernel's stamp of arrival, so reading late costs nothing twice. Two records that are read together share the later stamp, which errs on the slow side.
+- **Tokio's timer was a source too.** `strace` showed empty wake-ups after every batch: a timer that is put off still fires at its old time. The host uses a timerfd, and receipts go with the next wake-up that happens anyway. We did not measure these two apart.
+- **We expected work that grows with the fleet to matter.** With almost no writes, all that a simulated engine does among 900 members takes 0.2% of a core. Only a voter's review of the members stood out, and it now runs every 2 s during a lull.
+
 ## Shaping
 
-Delay is added inside the sender, not by a proxy or by `tc netem`. A proxy doubles the system calls of a 300-node run; netem needs root and a kernel module, which the machine we develop on lacks.
+Delay is added inside the nodes, not by a proxy or by `tc netem`. A proxy doubles the system calls of a 300-node run; netem needs root and a kernel module, which the machine we develop on lacks.
 
 - **Peers are known by name, from the handshake.** A first design listed every node's address in the links file. Names make one file fit any fleet on any machines, and adding a node needs no edit. The price: the first dial to a peer across a cut makes a real connection, though no frame passes.
 - **The file is read when needed, not watched.** Polling costs an idle node wake-ups, and inotify allows a user 128 instances by default. Reading it again when the copy is 50 ms old also gives an exact rule for when a cut is in force.

@@ -60,6 +60,28 @@ fn a_node_gets_little_more_than_one_copy() {
 }
 
 #[test]
+fn busy_relays_gather_batches_for_near_regions_and_their_spares_stay_spare() {
+    let mut fleet = Fleet::new(100, 20);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut second = |fleet: &mut Fleet| {
+        for node in &mut fleet.nodes {
+            (node.frames_in, node.copies) = (0, 0);
+        }
+        for _ in 0..1000 {
+            fleet.write(rng.usize(..100));
+            fleet.run(MILLI);
+        }
+    };
+    (0..4).for_each(|_| second(&mut fleet));
+    // Each region makes 50 writes a second, so a frame for each would be 950.
+    let most = fleet.nodes.iter().map(|node| node.frames_in).max().unwrap();
+    assert!(most < 475, "{most} frames");
+    let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
+    assert!(copies < 1000 * (100 + 20 + 10), "{copies} copies");
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= 180 * MILLI);
+}
+
+#[test]
 fn the_spare_plane_hides_any_one_frozen_relay() {
     for rank in 0..8 {
         let mut fleet = Fleet::new(20, 4);

@@ -23,7 +23,7 @@ use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
 use super::moment::{self, Moment};
 use super::receive::Received;
-use super::{Context, ScratchFile, shelf};
+use super::{Context, ScratchFile, memory, shelf};
 use crate::identity::Identity;
 use crate::writer::Writer;
 use crate::{Error, random_id, replies, stranded};
@@ -144,6 +144,11 @@ fn merge_into_local(
     let (scratch, began) = (context.dir.scratch(), Instant::now());
     // The pages that change, all of them again in the WAL, and the growth of the live file.
     shelf::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
+    context.run.on_writer(|writer| {
+        writer.replica.db.make_room_to_merge()?;
+        memory::give_back();
+        Ok(())
+    })?;
     let Moment { pages, ledger, position } = Moment::take(context)?;
     merged_ledger(&ledger, image, context.run.member)?;
     let original = moment::read(pages.clone(), context.dir)?;

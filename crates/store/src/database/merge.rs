@@ -107,6 +107,14 @@ impl Database {
         Ok(db)
     }
 
+    /// Moves the recent versions out of memory, between batches. A merge would otherwise hold them
+    /// three times: here, in the fork and in the judge.
+    pub fn make_room_to_merge(&mut self) -> Result<()> {
+        self.begin()?;
+        self.replica.versions.spill_all().map_err(Error::blame_storage)?;
+        self.commit()
+    }
+
     fn edit_schema(
         &mut self,
         edit: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,

@@ -86,11 +86,18 @@ impl Versions {
     /// `put` between them, and `get` sees them only after the next flush.
     pub fn append(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
         if !self.spilled.has_open_run() {
-            self.flush()?;
-            self.flushed = true;
-            self.spill_to(0)?;
+            self.spill_all()?;
         }
         self.spilled.add(key, versions)
+    }
+
+    /// Makes one run of the whole queue, and frees its memory.
+    pub fn spill_all(&mut self) -> Result<()> {
+        self.flush()?;
+        self.flushed = true;
+        self.spill_to(0)?;
+        self.recent.clear();
+        Ok(())
     }
 
     /// Writes the open batch's entries into the file. Call it before each commit.

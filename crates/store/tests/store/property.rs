@@ -293,6 +293,9 @@ impl World {
         let wanted = |stamp| spare || lacks(stamp);
         meshrow_store::write_changes(theirs.db.connection(), wanted, &mut stream).unwrap();
 
+        if apart {
+            ours.db.make_room_to_merge().unwrap();
+        }
         let schema = rows(ours.db.connection(), "sqlite_schema");
         let original = Connection::open(ours.path()).unwrap();
         let (mut merge, mut stream) = (Merge::begin(&mut ours.db).unwrap(), &stream[..]);

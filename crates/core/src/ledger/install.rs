@@ -63,9 +63,9 @@ impl Ledger {
             let merged = if missed_a_seal { donor.merged(self) } else { self.merged(donor) };
             return Install::Merge(Box::new(merged));
         }
-        // Any other decree that only this node holds is still with the voters that accepted it.
-        let cast_out_by_decree = self.is_retired(me) || self.closed_out;
-        if cast_out_by_decree && donor.decree_number() < self.decree_number() {
+        // A decree that only this node holds is still with the other voters, if there were any.
+        let was_sole_voter = donor.voters() == [me] && self.is_retired(me);
+        if was_sole_voter && donor.decree_number() < self.decree_number() {
             return Install::Refuse("the donor lacks decrees that this node knows");
         }
         Install::Replace

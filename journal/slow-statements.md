@@ -56,7 +56,11 @@ is the longest that such a write took to become readable on the first, in each o
 The columns are different builds, so the last row shows only that bulk work still pauses its node. Its client waited 460 to
 710 ms, since SQLite gathers those rows before it changes one, and so the statement ran twice.
 
-## Wrong guess
+## Wrong guesses
+We took bulk work to change rows as it goes. `UPDATE … WHERE id IN (…)` finds all 5,000 of its rows first, so the workload's
+bulk edits lost their turn and ran again, and on one-core machines they made the worst lag of the run. A long statement now
+gets time for the rows that it lists.
+
 The turn was first plain wall time. A busy machine, or a paused process, would then send ordinary writes aside and so add
 work when there was least time. CPU time would miss a scan that waits for the disk. Now no one gap between looks at the clock
 counts for more than a quarter of the turn.

@@ -58,6 +58,10 @@ impl Error {
         }
         let root = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
         let cause = root.last().map(ToString::to_string).unwrap_or_default();
+        // hyper takes a TLS alert for the first line of a reply.
+        if url.scheme() == "http" && cause.contains("invalid HTTP version") {
+            return Self::reply(url, "if the node has TLS, start its URL with https://");
+        }
         match error.is_connect() || error.is_builder() {
             true => Self::Unreachable { url: origin(url), cause },
             false => Self::Interrupted { url: origin(url), cause },

@@ -45,7 +45,8 @@ fn each_role_does_its_own_work_over_tls_and_no_more() {
 
     let untrusted = run_at(&node.http.url, &file("none.pem", ""), "read", &select);
     assert!(untrusted.unwrap_err().contains("certificate"));
-    assert!(run_at(&node.http.url.replace("https", "http"), &chain, "read", &select).is_err());
+    let plain = run_at(&node.http.url.replace("https", "http"), &chain, "read", &select);
+    assert!(plain.unwrap_err().contains("https://"));
 }
 
 #[test]

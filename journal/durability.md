@@ -41,10 +41,38 @@ an old state. A snapshot has the same cost.
 
 ## The floor that remains
 
-The file's own pages still have to be written. These figures count each once for each journal, which is what happens when the
-kernel leaves dirty pages alone for four minutes (`vm.dirty_expire_centisecs` was 60000). Linux's default is 30 s, and 30 s of
-traffic from a clean file wrote 2,017, 2,094 and 2,070 bytes a row. So the target needs that setting. No design that keeps the
-live file on disk avoids this, since Zipf traffic still touches a new block for every two or three changes.
+The file's own pages still have to be written. The figures above count each once for each journal, which is what happens when the
+kernel leaves dirty pages alone for four minutes (`vm.dirty_expire_centisecs` was 60000). Linux's default is 30 s. Over ten minutes,
+a whole node whose file was written back every 30 s wrote 1,950 bytes a row, and the node beside it 840.
+
+To see what could go, we compared a node's file before and after 30 s of traffic:
+
+| Changed in 30 s | Pages of 2 KiB |
+|---|---|
+| `health`, of 62,300 | 38,200 |
+| `services` and its index | 19,000 |
+| `routes` and its index | 21,600 |
+| Versions | 1,200 |
+| All | 81,600, in 65,400 blocks of 4 KiB |
+
+That is 1,490 bytes a row, nearly all in the users' own tables, before the log and the journal. Whatever other programs can read from
+a disk's file is dirty in that file, so the kernel writes it. We found no design that meets 1,500 by default. None of these was built:
+
+| Option | Bytes a row, computed | Why not |
+|---|---|---|
+| No journal | 1,650 | It still misses, and a power cut ruins the file. |
+| Keep each changed page once in a long WAL, and checkpoint every ten minutes | 940, 230 for the file, and the log | SQLite only appends. A WAL of 400,000 frames also makes every lookup search 100 tables, in other programs too. |
+| Write single sectors with `O_DIRECT` | Under 1,000 as counted | Each write drops its page from the cache, and the SSD rewrites 4 KiB anyway. |
+| The live file on tmpfs, with a copy on disk | About 850 | The whole file becomes memory that cannot be reclaimed. Containers get 64 MB of it, and do not share it. |
+| Hold pages back until another program opens the file, which a lease reports | About 850 | Nothing is gained while one has it open, and after a crash the file is malformed until the node starts. |
+
+So the target is missed by default, and [the setting](../docs/operating.md#starting-a-fleet) is the remedy.
+
+## What a checkpoint costs
+
+About 3 µs a row, on its own thread. Fetching the next page while comparing this one, and comparing without branches, took it from
+3.0 to 2.7 (one run each, side by side). Most of the rest is the kernel's: one `pwrite` for each page. Writing through a map would
+trade that for a fault in each block after each writeback, and dirty whole folios.
 
 ## What failed
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{Code, Value};
-use meshrow_store::{Collected, Database, Readers};
+use meshrow_store::{Collected, Database, Error, Readers};
 use rusqlite::Connection;
 
 use crate::node::{Node, fleet};
@@ -27,6 +27,19 @@ fn a_cached_query_follows_a_schema_change() {
     let found = query(&readers, "SELECT * FROM t").unwrap();
     assert_eq!(found.columns, ["k", "b", "c"]);
     assert_eq!(found.rows, [[1.into(), 5.into(), Value::Null]]);
+}
+
+#[test]
+fn a_read_that_is_under_way_when_its_readers_are_withdrawn_gives_no_answer() {
+    let [a] = fleet(T);
+    let first = Readers::open(&a.path());
+    let readers = first.renewed();
+    let overtaken = readers.with(|_| {
+        first.withdraw();
+        Ok(())
+    });
+    assert!(matches!(overtaken, Err(Error::Client(error)) if error.code == Code::NotReady));
+    assert_eq!(query(&readers, "SELECT * FROM t").unwrap_err().code, Code::NotReady);
 }
 
 #[test]

@@ -21,6 +21,16 @@ enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+    /// Draws a real run on separate machines
+    PlotRun {
+        /// The directory to write to
+        #[arg(long)]
+        out: PathBuf,
+        /// The driver's report
+        run: PathBuf,
+        /// The proxies' reports
+        proxies: Vec<PathBuf>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -30,8 +40,17 @@ fn main() -> Result<()> {
             let designs: Vec<_> = files.iter().map(read).collect::<Result<_>>()?;
             plot::draw(&designs, &out)?;
         }
+        Command::PlotRun { out, run, proxies } => {
+            let proxies: Vec<_> = proxies.iter().map(read_json).collect::<Result<_>>()?;
+            plot::draw_run(&read_json(&run)?, &proxies, &out)?;
+        }
     }
     Ok(())
+}
+
+fn read_json(path: &PathBuf) -> Result<serde_json::Value> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn read(path: &PathBuf) -> Result<(String, Vec<Report>)> {

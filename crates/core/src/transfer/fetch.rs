@@ -113,7 +113,9 @@ impl Fetch {
         out: &mut Outputs,
     ) -> Self {
         let has_near_donor = donors.iter().any(|donor| site.neighbours.contains(donor));
-        let asked = if has_near_donor { 0 } else { site.neighbours.len().min(CANVASSED) };
+        // An empty node can take any neighbour's image, so it looks for the least busy.
+        let is_settled = has_near_donor && (outcast || !takes_any);
+        let asked = if is_settled { 0 } else { site.neighbours.len().min(CANVASSED) };
         out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, Message::Who)));
         Self {
             outcast,
@@ -163,7 +165,7 @@ impl Fetch {
         let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
         near.retain(|(presence, peer)| match presence {
             Presence::Fetching | Presence::Asking => true,
-            Presence::Ready => self.takes_any,
+            Presence::Ready(_) => self.takes_any,
             Presence::Looking => *peer < self.site.address,
             Presence::Nothing => false,
         });
@@ -171,7 +173,7 @@ impl Fetch {
         let near = near.into_iter().map(|(presence, address)| Candidate {
             address,
             far: false,
-            relay: presence != Presence::Ready,
+            relay: !matches!(presence, Presence::Ready(_)),
             insist: false,
         });
         let donors = self.donors.iter().map(|&address| Candidate {

@@ -55,8 +55,9 @@ impl Manifest {
 pub enum Presence {
     /// It has another node's image, or the start of one.
     Fetching,
-    /// It answers clients, and could make an image of itself.
-    Ready,
+    /// It answers clients, and could make an image of itself. It uses this many twentieths of its
+    /// machine's processors.
+    Ready(u8),
     /// It has turned to a donor, and will soon have an image.
     Asking,
     /// It needs an image too, and has not decided where to get it.

@@ -82,6 +82,7 @@ type Outputs = VecDeque<Output>;
 pub struct Transfer {
     me: MemberId,
     state: State,
+    load: u8,
     /// This node's image of itself.
     own: Option<Source>,
     /// Another node's image.
@@ -103,6 +104,7 @@ impl Transfer {
         Self {
             me,
             state: State::Waiting,
+            load: 0,
             own: None,
             fetched: None,
             fetch: None,
@@ -117,6 +119,12 @@ impl Transfer {
 
     pub fn set_state(&mut self, state: State) {
         self.state = state;
+    }
+
+    /// The share of its machine that this node uses. It is rounded so that nodes which ask at about
+    /// the same time choose the same donor.
+    pub fn set_load(&mut self, share: f64) {
+        self.load = (share * 20.0) as u8;
     }
 
     /// The next search tries to finish this image. If it does, the host stores the chunks that it
@@ -179,7 +187,7 @@ impl Transfer {
         match (&self.fetch, &self.fetched) {
             (Some(fetch), _) => fetch.presence(),
             (None, Some(_)) => Presence::Fetching,
-            (None, None) if self.state == State::Ready => Presence::Ready,
+            (None, None) if self.state == State::Ready => Presence::Ready(self.load),
             (None, None) => Presence::Nothing,
         }
     }

@@ -275,6 +275,18 @@ fn a_region_takes_one_wan_copy_when_its_nodes_start_during_each_others_search() 
 }
 
 #[test]
+fn empty_nodes_take_one_image_from_their_least_busy_neighbour() {
+    for seed in 0..4 {
+        let mut net = Net::new(&[0; 6], 3, seed * 100 * MILLI, seed);
+        for (donor, share) in [0.6, 0.3, 0.17].into_iter().enumerate() {
+            net.nodes[donor].transfer.set_load(share);
+        }
+        net.finish();
+        assert!(net.made == 1 && net.copies(|from, _| from < 2) == 0.0, "seed {seed}");
+    }
+}
+
+#[test]
 fn no_node_sends_faster_than_its_budget() {
     let mut net = Net::new(&[0, 0, 0, 1, 2], 1, 0, 1);
     net.finish();

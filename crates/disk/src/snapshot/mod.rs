@@ -6,6 +6,7 @@ mod difference;
 mod inbound;
 mod install;
 mod leftover;
+mod load;
 mod make;
 mod memory;
 mod moment;
@@ -32,6 +33,7 @@ use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
 use self::changes::Incoming;
 use self::leftover::Leftover;
+use self::load::{Load, SAMPLE_EVERY};
 pub use self::progress::CatchUp;
 use self::progress::Phases;
 use self::receive::{Received, Receiving};
@@ -126,6 +128,7 @@ struct Snapshots<'scope, 'env> {
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
     offered: Ledger,
+    load: Load,
     epoch: Instant,
     phases: Phases,
     reported_at: Instant,
@@ -149,6 +152,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             awaits_outcast: None,
             installing: None,
             offered: Ledger::default(),
+            load: Load::new(),
             epoch,
             phases: Phases::new(),
             reported_at: epoch,
@@ -168,7 +172,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     /// Returns false once the run is over.
     fn step(&mut self, inputs: &Receiver<Input>) -> bool {
         let wait = self.transfer.deadline().map(|due| due.saturating_sub(self.now()));
-        match inputs.recv_timeout(wait.map_or(Duration::MAX, Duration::from_micros)) {
+        self.load.sample().into_iter().for_each(|share| self.transfer.set_load(share));
+        match inputs.recv_timeout(wait.map_or(SAMPLE_EVERY, Duration::from_micros)) {
             Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => return false,
             Ok(input) => self.on_input(input),
             Err(RecvTimeoutError::Timeout) => self.transfer.tick(self.now()),

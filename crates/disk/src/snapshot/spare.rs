@@ -5,13 +5,15 @@
 //! again. So the caller waits for it only while it keeps a least pace, and otherwise does the job.
 //!
 //! Nor is all idle time free. A virtual machine that never idles runs into its host's quota, and is
-//! stopped for tens of milliseconds. So a job that had to share its core is followed by a rest.
+//! stopped for tens of milliseconds. So a job that had to share the only core is followed by a rest.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
+
+use super::load::{cores, cpu_time};
 
 /// The least pace. A job takes about a millisecond, so this is an eighth of a core.
 const EACH_JOB: Duration = Duration::from_millis(8);
@@ -32,7 +34,8 @@ pub struct Spare<T> {
     jobs: mpsc::Sender<Job<T>>,
     slack: Duration,
     alone_until: Instant,
-    rest: Rest,
+    /// With more cores, one busy thread leaves the machine idle enough.
+    rest: Option<Rest>,
 }
 
 #[derive(Default)]
@@ -56,7 +59,7 @@ impl Rest {
 }
 
 fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    cpu_time(ClockId::ThreadCPUTime)
 }
 
 impl<T: Send + 'static> Spare<T> {
@@ -78,7 +81,8 @@ impl<T: Send + 'static> Spare<T> {
             }
         })?;
         let here = Box::new(move |job| work(&mut ours, job));
-        Ok(Self { here, jobs, slack: SLACK, alone_until: Instant::now(), rest: Rest::default() })
+        let rest = (cores() == 1).then(Rest::default);
+        Ok(Self { here, jobs, slack: SLACK, alone_until: Instant::now(), rest })
     }
 
     pub fn run(&mut self, job: u64) -> T {
@@ -89,7 +93,8 @@ impl<T: Send + 'static> Spare<T> {
             let _ = self.jobs.send((job, reply));
             if let Ok((outcome, lost)) = done.recv_timeout(allowed) {
                 self.slack = SLACK.min(allowed.saturating_sub(began.elapsed()));
-                thread::sleep(self.rest.after(began.elapsed(), lost));
+                let rest = self.rest.as_mut().map(|rest| rest.after(began.elapsed(), lost));
+                thread::sleep(rest.unwrap_or_default());
                 return outcome;
             }
             (self.slack, self.alone_until) = (SLACK, Instant::now() + ALONE);

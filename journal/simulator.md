@@ -61,7 +61,7 @@ After the [promises](sealing.md#late-writes) went in, 8,000 ordinary seeds passe
 
 | Bug | Effect | Fix |
 |---|---|---|
-| The seal's proposer was itself the rolled-back disk, and the members had reported on the other copy's origin | A healthy member cast out | A proposer that has restarted passes one other decree first, so the reports that count know of its start |
+| The seal's proposer was itself the rolled-back disk, and the members had reported on the other copy's origin | A healthy member cast out | A proposer that has restarted passes one other decree first, and waits for reports written after it |
 | Two starts of one member in the same microsecond looked as if each came after the other | No seal ever again | Starts are compared by stamp |
 | A rolled-back disk waited at its gate for what its peers withheld | It never started | A starting member also vouches or steps down |
 | Newcomers took the refused write from each other, were turned away, and took it again | They never joined | A newcomer keeps the promises too, ignores other newcomers while a sponsor may answer, and copies the peer that turned it away |

@@ -52,7 +52,7 @@ pub enum Control {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The number of the latest decree that the author knew. `heard` counts until the next
-    /// retirement or reopening, and `settled` until the next decree.
+    /// retirement or reopening, and `settled` until the next of those or a seal.
     pub decree: u64,
     /// The author holds a transaction this late from every member.
     pub heard: Micros,
@@ -79,7 +79,7 @@ pub enum Decree {
     },
     Seal(Seal),
     /// Voids all reports, so that members may take transactions that they had promised not to.
-    /// It is wanted only straight after decree number `after`.
+    /// It ends the term that decree number `after` began.
     Reopen {
         after: u64,
     },

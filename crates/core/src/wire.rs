@@ -60,9 +60,9 @@ pub enum Message {
     },
     Withheld(Withheld),
     /// Answers `Withheld`: the sender holds this much of those origins, and has kept its promises.
-    /// So the decree after number `decree` cannot leave that out.
+    /// So no seal of that term can leave that out.
     Vouch {
-        decree: u64,
+        term: u64,
         held: Vec<(OriginId, u64)>,
     },
 }
@@ -71,8 +71,7 @@ pub enum Message {
 /// come to release it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Withheld {
-    /// The sender's latest decree.
-    pub decree: u64,
+    pub term: u64,
     pub promise: Micros,
     pub origins: Vec<OriginId>,
     /// The peer, as the sender took it to be.

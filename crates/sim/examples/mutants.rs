@@ -7,6 +7,8 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
+use meshrow_sim::scenario::LATE_WRITES_FROM;
+
 /// A name, a file under `crates/core/src`, text in it, and what to put there instead.
 #[rustfmt::skip]
 const MUTANTS: &[(&str, &str, &str, &str)] = &[
@@ -23,6 +25,8 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("count-old-reports", "ledger/horizon.rs", "r.decree >= self.decreed.epoch", "true"),
     ("break-promises", "engine/restraint.rs", "let late = could_be_late", "let late = false && could_be_late"),
     ("merge-against-a-promise", "ledger/install.rs", "self.is_late_in(donor, me)", "false && self.is_late_in(donor, me)"),
+    ("anyone-vouches", "engine/restraint.rs", "late.is_empty()", "true || late.is_empty()"),
+    ("seal-unannounced", "engine/upkeep.rs", "seal.ends.iter().any(is_own)", "false && seal.ends.iter().any(is_own)"),
     ("never-reopen", "engine/upkeep.rs", "now >= since + REOPEN_AFTER + turn", "now < since + turn && false"),
     ("take-ended-origins", "engine/inbox.rs", "is_ended(txn, &self.admitted) && !needed()", "false && needed()"),
     ("leave-short-origins-open", "ledger/horizon.rs", "held.time < point && self.is_ended(origin)", "false"),
@@ -73,14 +77,17 @@ fn catch(copy: &Path, seeds: &str) -> Result<String, Box<dyn Error>> {
         let output = Command::new("cargo").current_dir(copy).args(args.split(' ')).output()?;
         Ok::<_, Box<dyn Error>>(String::from_utf8(output.stdout)?)
     };
-    let report = cargo(&format!("run --release -p meshrow-sim -- --seeds {seeds}"))?;
-    if report.is_empty() {
-        return Ok("did not build".to_owned());
-    }
-    let checks: Vec<_> =
-        report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
-    if !checks.is_empty() {
-        return Ok(checks.join(", "));
+    for (from, kind) in [(0, ""), (LATE_WRITES_FROM, " with late writes")] {
+        let report =
+            cargo(&format!("run --release -p meshrow-sim -- --from {from} --seeds {seeds}"))?;
+        if report.is_empty() {
+            return Ok("did not build".to_owned());
+        }
+        let checks: Vec<_> =
+            report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
+        if !checks.is_empty() {
+            return Ok(checks.join(", ") + kind);
+        }
     }
     let tests = cargo(
         "test --no-fail-fast -p meshrow-core -p meshrow-sim --lib --test sim -- --skip seeds::",

@@ -62,7 +62,7 @@ impl Engine {
             }
             Message::Withheld(_) | Message::Vouch { .. } if self.durable.is_retired(member) => {}
             Message::Withheld(withheld) => self.on_withheld(steady, from, &withheld),
-            Message::Vouch { decree, held } => self.inbox.on_vouch(decree, &held),
+            Message::Vouch { term, held } => self.inbox.on_vouch(term, &held),
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled { request, pieces, rest } => {
                 let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();

@@ -176,7 +176,7 @@ impl Gate {
     /// Whether a newcomer holds what the running peers have long since promised not to take.
     fn is_turned_away(&mut self, now: Micros, held: &Ledger) -> bool {
         // A peer with a later seal leaves what that closed out of its summary.
-        let in_step = |(_, target): (_, &Target)| target.latest.decree <= held.decree_number();
+        let in_step = |(_, target): (_, &Target)| target.latest.prune_point <= held.prune_point();
         let lacked =
             |(origin, version)| self.running().all(|it| it.1.latest.version(origin) < version);
         let refused = held.member(self.me).is_none()

@@ -99,8 +99,8 @@ impl Inbox {
         (&mut self.restraint, &self.admitted)
     }
 
-    pub fn on_vouch(&mut self, decree: u64, held: &[(OriginId, u64)]) {
-        self.restraint.on_vouch(decree, held, &self.admitted);
+    pub fn on_vouch(&mut self, term: u64, held: &[(OriginId, u64)]) {
+        self.restraint.on_vouch(term, held, &self.admitted);
         self.stirred = true;
     }
 

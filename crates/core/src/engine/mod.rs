@@ -305,6 +305,9 @@ impl Engine {
         for txn in txns {
             let own = txn.id().origin == self.origin;
             let decree = self.durable.apply(txn);
+            if own && decree.is_some() {
+                self.upkeep.first_published.get_or_insert(self.durable.decree_number());
+            }
             members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)));
             match txn.control() {
                 Some(Control::Join { card, .. }) if own => sponsored.push(card.address),

@@ -46,14 +46,14 @@ impl Engine {
     }
 
     pub(super) fn on_withheld(&mut self, now: Micros, from: SocketAddr, withheld: &Withheld) {
-        let decree = self.durable.decree_number();
+        let term = self.durable.term();
         let is_member = self.state != State::Outcast && self.durable.member(self.member).is_some();
-        if !is_member || withheld.member != self.member || withheld.decree != decree {
+        if !is_member || withheld.member != self.member || withheld.term != term {
             return;
         }
         if self.inbox.restraint().0.can_vouch(withheld, &self.durable) {
             let held = withheld.origins.iter().map(|id| (*id, self.durable.version(*id))).collect();
-            self.out.send(from, Message::Vouch { decree, held });
+            self.out.send(from, Message::Vouch { term, held });
         } else if withheld.is_final {
             self.repair.demand_snapshot(now, from);
             self.turned_away_by = Some(from);

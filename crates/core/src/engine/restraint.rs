@@ -1,4 +1,4 @@
-//! Keeps a member's word: what a seal may be about to leave out waits for the next decree.
+//! Keeps a member's word: what a seal may be about to leave out waits until the term ends.
 //!
 //! Nodes must converge without a majority too. So when no decree comes, either a sound member
 //! turns out to hold what is withheld, and then no seal can leave it out, or its holders step down.
@@ -12,7 +12,7 @@ use crate::txn::Txn;
 use crate::wire::{Standing, Summary, Withheld};
 
 /// How long a decree that a peer has shown may take to arrive by itself.
-const DECREE_GRACE: Micros = 3 * SECOND;
+const DECREE_GRACE: Micros = 5 * SECOND;
 /// After this many snapshots have failed, the promise may be what refuses them.
 const FAILED_SNAPSHOTS: u32 = 2;
 /// How long the voters have to free what is withheld, before its holders are asked to vouch.
@@ -40,17 +40,18 @@ pub struct Restraint {
     term: Term,
 }
 
-/// What holds from one decree to the next.
+/// What holds for one term.
 #[derive(Debug, Default)]
 struct Term {
-    decree: u64,
+    number: u64,
     /// The promise of a report that the writer may not have committed yet.
     drafted: Micros,
     withheld_at: Option<Micros>,
     stopped: BTreeMap<OriginId, Stop>,
     /// How much of each origin may be taken all the same.
     vouched: BTreeMap<OriginId, u64>,
-    overtaken_at: Option<Micros>,
+    /// The first decree that a peer has shown and this node lacks, and since when.
+    overtaken: Option<(u64, Micros)>,
     failed_snapshots: u32,
 }
 
@@ -70,8 +71,8 @@ impl Restraint {
     }
 
     fn term(&mut self, ledger: &Ledger) -> &mut Term {
-        if self.term.decree < ledger.decree_number() {
-            self.term = Term { decree: ledger.decree_number(), ..Term::default() };
+        if self.term.number < ledger.term() {
+            self.term = Term { number: ledger.term(), ..Term::default() };
         }
         &mut self.term
     }
@@ -117,9 +118,9 @@ impl Restraint {
         }
     }
 
-    /// When something was first withheld since the latest decree.
+    /// When something was first withheld in this term.
     pub fn withheld_at(&self, ledger: &Ledger) -> Option<Micros> {
-        self.term.withheld_at.filter(|_| self.term.decree == ledger.decree_number())
+        self.term.withheld_at.filter(|_| self.term.number == ledger.term())
     }
 
     pub fn on_summary(
@@ -130,9 +131,8 @@ impl Restraint {
         ledger: &Ledger,
     ) -> Option<Remedy> {
         let since = self.withheld_at(ledger).filter(|_| summary.standing != Standing::Outsider)?;
-        if summary.decree > ledger.decree_number() {
-            let since = *self.term.overtaken_at.get_or_insert(now);
-            return (now >= since + DECREE_GRACE).then_some(Remedy::Snapshot);
+        if self.term.is_overtaken(now, summary.decree, ledger) {
+            return Some(Remedy::Snapshot);
         }
         let promise = Some(self.promise(ledger)).filter(|at| *at > ledger.prune_point())?;
         if self.term.needs_snapshot() {
@@ -152,7 +152,7 @@ impl Restraint {
         }
         (now >= since + ASK_AFTER).then(|| {
             Remedy::Tell(Withheld {
-                decree: ledger.decree_number(),
+                term: ledger.term(),
                 promise,
                 is_final: stopped.iter().any(|(_, since)| now >= since + FINAL_AFTER),
                 origins: stopped.into_iter().map(|(origin, _)| origin).collect(),
@@ -175,9 +175,9 @@ impl Restraint {
                 && !ledger.descends_from(self.me, &late, withheld.known.is_none())
     }
 
-    pub fn on_vouch(&mut self, decree: u64, held: &[(OriginId, u64)], ledger: &Ledger) {
+    pub fn on_vouch(&mut self, number: u64, held: &[(OriginId, u64)], ledger: &Ledger) {
         let term = self.term(ledger);
-        for (origin, version) in held.iter().filter(|_| decree == ledger.decree_number()) {
+        for (origin, version) in held.iter().filter(|_| number == ledger.term()) {
             if term.stopped.get(origin).is_some_and(|stopped| stopped.limit < *version) {
                 term.stopped.remove(origin);
                 term.vouched.insert(*origin, *version);
@@ -187,6 +187,17 @@ impl Restraint {
 }
 
 impl Term {
+    /// Whether a decree that a peer holds has failed to arrive. It says so once for each wait.
+    fn is_overtaken(&mut self, now: Micros, decree: u64, ledger: &Ledger) -> bool {
+        let next = ledger.decree_number() + 1;
+        self.overtaken.take_if(|(awaited, _)| *awaited < next);
+        if decree < next {
+            return false;
+        }
+        self.overtaken.get_or_insert((next, now));
+        self.overtaken.take_if(|(_, since)| now >= *since + DECREE_GRACE).is_some()
+    }
+
     fn needs_snapshot(&self) -> bool {
         self.failed_snapshots >= FAILED_SNAPSHOTS
     }

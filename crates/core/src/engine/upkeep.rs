@@ -31,7 +31,8 @@ pub struct Upkeep {
     report_at: Micros,
     claim_at: Option<Micros>,
     seal_at: Micros,
-    has_published: bool,
+    /// The number of the first decree that this run published.
+    pub first_published: Option<u64>,
     /// While this member has another to retire: the latest decree, and since when.
     replacing: Option<(u64, Micros)>,
     down_since: BTreeMap<MemberId, Micros>,
@@ -46,7 +47,7 @@ impl Upkeep {
             report_at: Micros::MAX,
             claim_at: None,
             seal_at: 0,
-            has_published: false,
+            first_published: None,
             replacing: None,
             down_since: BTreeMap::new(),
             rng,
@@ -89,7 +90,7 @@ impl Upkeep {
             Some(seat) => seat as Micros * REOPEN_AFTER / 2,
             None => REOPEN_AFTER + self.me.0 % (report_period(ledger) / 3),
         };
-        let after = ledger.decree_number();
+        let after = ledger.term();
         (now >= since + REOPEN_AFTER + turn).then_some(Decree::Reopen { after })
     }
 
@@ -180,15 +181,17 @@ impl Upkeep {
         if now < self.seal_at || !ledger.awaits_seal() {
             return None;
         }
-        let origin = ledger.member(self.me)?.started?.origin;
-        self.has_published |= ledger.decree_stamp().origin == origin;
         let seal = ledger.next_seal()?;
         // If this disk was rolled back, the members may have reported on another copy's origin
         // without knowing of this one. They know of it once they have applied a decree from it.
         let is_own = |end: &Stamp| ledger.origins()[&end.origin].member == self.me;
-        if !self.has_published && ledger.members().nth(1).is_some() && seal.ends.iter().any(is_own)
-        {
-            return Some(Decree::Voters(ledger.voters().to_vec()));
+        if seal.ends.iter().any(is_own) && ledger.members().nth(1).is_some() {
+            let Some(first) = self.first_published else {
+                return Some(Decree::Voters(ledger.voters().to_vec()));
+            };
+            if ledger.members().any(|(_, member)| member.report().decree < first) {
+                return None;
+            }
         }
         self.seal_at = now + report_period(ledger);
         Some(Decree::Seal(seal))

@@ -393,7 +393,7 @@ impl Ledger {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
-            Decree::Reopen { after } => *after == self.decree_number(),
+            Decree::Reopen { after } => *after == self.term(),
         }
     }
 

@@ -1,10 +1,9 @@
 //! What a report promises, so that no seal can leave out anything that its author holds.
 //!
 //! A report depends on all that a seal could leave out, so the seal's proposer holds it too. And
-//! until the next decree, its author takes no more of that. Only a disk that was rolled back, or
+//! until the term ends, its author takes no more of that. Only a disk that was rolled back, or
 //! whose sponsor was lost, offers more. The fleet takes it after a `Reopen` decree.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::iter::successors;
 
@@ -14,6 +13,11 @@ use crate::ids::{MemberId, Micros, OriginId, Stamp};
 use crate::txn::Txn;
 
 impl Ledger {
+    /// The number of the latest seal, retirement or reopening. Promises last until the next.
+    pub fn term(&self) -> u64 {
+        self.decreed.epoch.max(self.decreed.seal_number)
+    }
+
     /// What a report of having heard this far must depend on: where each origin that a seal could
     /// close has ended, and the start that ended it.
     pub fn vouched(&self, heard: Micros) -> Vec<Stamp> {
@@ -28,15 +32,17 @@ impl Ledger {
         deps
     }
 
-    /// How far `member` has reported history as settled since the latest decree.
+    /// How far `member` has reported history as settled in this term.
     pub fn settled_by(&self, member: MemberId) -> Micros {
         let report = self.members.get(&member).map(|member| member.report.1);
-        report.filter(|report| report.decree == self.decree_number()).map_or(0, |r| r.settled)
+        report.filter(|report| report.decree >= self.term()).map_or(0, |r| r.settled)
     }
 
-    /// Whether `member` has taken back its reports since the latest decree.
+    /// Whether `member` has taken back its reports of this term.
     pub fn has_withdrawn(&self, member: MemberId) -> bool {
-        let withdraws = |(at, report): (Stamp, Report)| at.time > 0 && report == self.withdrawal();
+        let withdraws = |(at, report): (Stamp, Report)| {
+            at.time > 0 && report.heard == 0 && report.decree >= self.term()
+        };
         self.members.get(&member).is_some_and(|member| withdraws(member.report))
     }
 
@@ -45,7 +51,7 @@ impl Ledger {
         Report { decree: self.decree_number(), ..Report::default() }
     }
 
-    /// The latest point at which the next decree may seal history without hearing more from `me`.
+    /// The latest point up to which history may be sealed without hearing more from `me`.
     pub fn promise(&self, me: MemberId) -> Micros {
         match self.member(me) {
             Some(member) if member.joined.time <= self.prune_point() => self.settled_by(me),
@@ -58,10 +64,11 @@ impl Ledger {
     fn promise_of_any(&self) -> Micros {
         let promised = self.members().map(|(_, member)| {
             let report = member.report.1;
-            match report.decree.cmp(&self.decree_number()) {
-                Ordering::Less => 0,
-                Ordering::Equal => report.settled,
-                Ordering::Greater => Micros::MAX,
+            match report.decree {
+                earlier if earlier < self.term() => 0,
+                // It may belong to a later term, and hide a promise of this one.
+                later if later > self.decree_number() => Micros::MAX,
+                _ => report.settled,
             }
         });
         promised.max().unwrap_or(0).min(self.heard())
@@ -105,12 +112,12 @@ impl Ledger {
         }
     }
 
-    /// Whether the donor holds what `me` has promised not to take. One that has applied the next
-    /// decree holds nothing that it leaves out. A newcomer takes any, and its sponsor judges it.
+    /// Whether the donor holds what `me` has promised not to take. One in a later term holds
+    /// nothing that this term's seal left out. A newcomer takes any, and its sponsor judges it.
     pub(super) fn is_late_in(&self, donor: &Self, me: MemberId) -> bool {
         let promise = self.promise(me);
         self.member(me).is_some()
-            && donor.decree_number() <= self.decree_number()
+            && donor.term() <= self.term()
             && donor.origins.iter().any(|(&origin, held)| {
                 held.version > self.version(origin)
                     && self.is_more_late(origin, held.member, held.started, promise)

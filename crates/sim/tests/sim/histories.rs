@@ -198,6 +198,20 @@ fn a_rolled_back_disk_that_started_alone_fetches_its_lost_writes_before_it_appli
 }
 
 #[test]
+fn markers_go_while_schema_changes_come_faster_than_reports() {
+    play(4, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        let delete = world.commit(0, Delete(1, 7))?;
+        for turn in 0..60 {
+            world.change_schema(turn % 4);
+            world.run(400 * MILLI)?;
+        }
+        assert!(world.disk(0).ledger.prune_point() >= delete.time);
+        Ok(())
+    });
+}
+
+#[test]
 fn four_members_retire_a_dead_one_without_force_though_another_has_restarted() {
     play(4, |world| {
         let dead = world.destroy(0).unwrap().member;

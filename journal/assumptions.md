@@ -115,7 +115,7 @@ every 20 ms, for one transaction after another on one fleet.
 | Insert 2M small rows | 23 s | 46 s | 176 MB | 160 MB |
 | Insert 4 values of 60 MB | 7 s | 25 s | **519 MB** | **351 MB** |
 
-Memory is bounded by the largest row, of which an origin holds about six copies and a receiver three. It was back to 180 MB
+Memory is bounded by the largest row, of which an origin held about six copies and a receiver three ([fewer now](write-path.md#large-values)). It was back to 180 MB
 after 15 s. On an earlier build the first transaction took 27 s, close to the limit of 30.
 
 ## A runaway writer

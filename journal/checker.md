@@ -36,7 +36,7 @@ No run lost an acknowledged write that the manual protects, or gave a wrong row.
 | A retired node was `ready` with `stranded: 0` while it held 900 stranded transactions | Fixed: it counts before it answers |
 | A connected node whose clock jumped a year stamped a write with it 240 ms later, and every node's stamps stayed a year ahead | Fixed for a connected node. A cut-off one can still do it, and the manual now says what follows |
 | With three voters, losing one while another restarts needs `--force`. In a run from four nodes that took 4 of 9 lost members | Open, and in the manual. Some of the refusals said `overloaded` where `no_majority` is right |
-| A local write waits while its node applies a peer's large transaction: once for 5.14 s behind 20,000 rows, on 32 cores at a load average near 160 | Open. It failed the 5 s limit of `local`, which we left as it is |
+| A local write waits while its node applies a peer's large transaction: once for 5.14 s behind 20,000 rows, on 32 cores at a load average near 160 | It failed the 5 s limit of `local`, which we left as it is. A write could wait for two such transactions, and now for [one](write-path.md#what-a-local-write-waits-for) |
 | A retired node with 1M stranded row changes took 65 s to return at a load average near 110, and 8 s at one near 40 | Open. The first is past the 30 s of `converges` |
 
 ## Results

@@ -31,13 +31,33 @@ A queue, because versions are short-lived: pruning drops a live row's as well as
 
 - Each commit appends one blob of its versions to a table, and a hash index in memory points into the blobs. The file stays
   complete at every commit, so recovery and snapshots needed no change. Pruning pops blobs.
-- Past 48 MiB, the oldest blobs spill into a side table. Hot keys have been written again by then, so they never spill.
-- A change that is newer than all that has spilled wins over it anyway, so it skips reading that table.
+- Past 48 MiB, the oldest blobs spill into sorted runs. Hot keys have been written again by then, so they never spill.
+- A change that is newer than all that has spilled wins over it anyway, so it skips reading them.
 
-With 10M markers held back the side table is back in use, and the cost misses its target. One run added 4.7 µs a row change (12.9 to
-17.6). Three with a shorter warm-up, which may still have been spilling the test's own markers, added 8.5 to 11.8. That is the
-page that each spilled entry dirties. Sorted runs would write them in sequence, but need compaction, and a local update would
-search every run for its row's insert. We reasoned that through and did not build it.
+## When pruning is held back
+
+The queue first spilled into a side table, so with 10M markers held back that table's cost was back: a dirty page for each entry.
+
+| Spilled versions kept in | CPU a row with 10M markers, µs | Without |
+|---|---|---|
+| One B-tree (commit `fdb5d44`) | 21.4, 17.8, 19.7 | 9.6, 9.3, 8.7 |
+| **Sorted runs** | MARKERS_WITH | MARKERS_WITHOUT |
+| The same B-tree, filled 24 MiB at a time in key order | Not built: 400,000 entries among 300,000 pages still dirty one each | |
+| The queue itself, indexed only when an old change comes | Not built: 3 GB for three hours, and the indexing would fall just when a member returns | |
+
+Each pair ran at the same time, in memory. The two rows are from different machines, so compare along them.
+
+- A sixteenth of the queue is sorted into a run, in about 10 ms. A run is blocks of 4 KB whose keys share their prefixes.
+- Four or more runs of about one size are joined, a step in each commit, so an entry is rewritten each time that the runs treble.
+  The new run lies over its sources while it grows. Joining versions twice changes nothing, so lookups need not know how far it has come.
+- We had rejected runs because a local update searches each for its row's insert. Each run now has a Bloom filter, which is kept only
+  in memory and is built by the lookups themselves, a block at a time. A node that looks nothing up pays nothing.
+- Pruning marks a time in each run, and deletes a run whole once all of it has expired. The price is that the count of markers
+  is high by those that lie in two runs, or in one that has partly expired.
+- 10.2M markers take 425 MB. Stamps are 16 of each entry's 40 bytes, and we did not shorten them, so that a join copies entries without decoding them.
+
+Writing this found a bug. The table had one time of expiry, which founding a fleet from existing tables set to the end of time.
+If anything had spilled by then, every entry that spilled afterwards was dropped, markers included.
 
 ## The rest of the profile
 
@@ -80,5 +100,5 @@ Reads go on. Building in steps needs a shadow table and double writes, which we 
 - **That comparing two integers is free.** Values were compared as (type, bits, bytes), and `memcmp` on an empty slice's made-up
   address was the top entry in the profile of wide rows. Inserting 200 columns went from 52 to 9–13 µs a row.
 
-Not tried: sorting or coalescing a batch by key. At 120 random rows among 400,000 pages, few share one. Decoding stayed on the
+[The write path](write-path.md) has the later work on a whole node, sorted batches among it. Decoding stayed on the
 writer's thread, where it is about 2% of the profile.

@@ -7,6 +7,7 @@ mod pace;
 mod read;
 mod status;
 mod stranded;
+mod valve;
 mod verify;
 mod write;
 
@@ -149,7 +150,7 @@ impl Node {
 
     /// Takes the engine's word on whether it has heard no peer, and whether it is falling behind.
     pub(crate) fn set_conditions(&self, alone: bool, overloaded: bool) {
-        self.0.writes.set_overloaded(overloaded);
+        self.0.writes.valve.set_behind(overloaded);
         if self.0.gate.borrow().is_alone() != alone {
             self.change_gate(|gate| gate.set_alone(alone));
         }

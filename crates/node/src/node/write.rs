@@ -1,6 +1,5 @@
 //! Writes, and waiting for peers to confirm the strict ones.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
@@ -10,6 +9,7 @@ use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::valve::Valve;
 use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
 
@@ -34,19 +34,12 @@ pub struct WriteOptions {
 
 pub(super) struct Writes {
     unconfirmed: Semaphore,
-    /// Peers' transactions arrive faster than the writer takes them.
-    overloaded: AtomicBool,
+    pub valve: Valve,
 }
 
 impl Default for Writes {
     fn default() -> Self {
-        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED), overloaded: AtomicBool::new(false) }
-    }
-}
-
-impl Writes {
-    pub fn set_overloaded(&self, overloaded: bool) {
-        self.overloaded.store(overloaded, Relaxed);
+        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED), valve: Valve::default() }
     }
 }
 
@@ -59,11 +52,12 @@ impl Node {
     ) -> Result<WriteReply, ApiError> {
         check(&statements, &options)?;
         let key = options.idempotency_key.clone();
+        let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
-        let slow = key.is_some() && is_large(statements.iter().map(Statement::size));
+        let slow = key.is_some() && is_large([bytes].into_iter());
         let submit =
             |run_time| aside_if(slow, || self.0.disk.write_within(statements, key, run_time));
-        self.save(&options, submit).await
+        self.save(&options, bytes, submit).await
     }
 
     /// Like [`write`](Self::write), for a script. It takes no idempotency key.
@@ -72,7 +66,8 @@ impl Node {
         script: Script,
         options: &WriteOptions,
     ) -> Result<WriteReply, ApiError> {
-        self.save(options, |run_time| self.0.disk.run_script(script, run_time)).await
+        let bytes = script.new.iter().map(|line| line.statement.size()).sum();
+        self.save(options, bytes, |run_time| self.0.disk.run_script(script, run_time)).await
     }
 
     /// Where an open transaction's statements run before its commit. They write nothing there.
@@ -81,27 +76,22 @@ impl Node {
         Ok(self.0.rehearsals.read().clone())
     }
 
-    fn admit_writer(&self) -> Result<(), ApiError> {
-        self.admit(Gate::admits_writes)?;
-        if self.0.writes.overloaded.load(Relaxed) {
-            let message = "this node is falling behind its peers' writes";
-            return Err(ApiError::new(Code::Overloaded, message));
-        }
-        Ok(())
-    }
-
     async fn save<F: Future<Output = Result<Written, ApiError>>>(
         &self,
         options: &WriteOptions,
+        bytes: usize,
         submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         self.wait_for(&options.after, options.timeout).await?;
-        self.admit_writer()?;
+        self.admit(Gate::admits_writes)?;
+        self.0.writes.valve.admit(Instant::now(), bytes)?;
         let strict = options.other_region || options.strict.unwrap_or(self.0.config.strict);
         let _slot = strict.then(|| self.strict_slot(options.other_region)).transpose()?;
 
         let written = submit(options.timeout.unwrap_or(Duration::MAX)).await?;
+        let rows = written.results.iter().map(|result| result.rows_affected).sum();
+        self.0.writes.valve.count(Instant::now(), rows);
         if strict {
             // A write that changed nothing may be the retry of one that is still unconfirmed.
             let txn = written.txn.unwrap_or_else(|| self.latest_of(written.token));

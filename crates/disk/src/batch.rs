@@ -11,7 +11,7 @@ use meshrow_core::txn::Txn;
 use meshrow_store::{Limits, Local};
 
 use crate::aside::{self, Aside};
-use crate::queue::{Job, Reply, Work, Write};
+use crate::queue::{BRIEF_ROWS, Job, Reply, Work, Write};
 use crate::replica::Replica;
 use crate::replies::{self, Key};
 use crate::shared::Shared;
@@ -26,6 +26,8 @@ const LONGEST: (Duration, Duration) = (Duration::from_millis(25), Duration::from
 enum Done {
     Replied(Result<Written, ApiError>),
     Aside(Aside),
+    /// It was tried out of turn, and has to wait for its turn.
+    Heavy(Work),
 }
 
 pub struct Batch<'a> {
@@ -77,20 +79,24 @@ impl<'a> Batch<'a> {
         self.replica.begin()?;
         let (mut since, mut queue) = (Instant::now(), self.shared.queue.lock());
         let mut deadline = since + (queue.behind_for(since) / 4).clamp(LONGEST.0, LONGEST.1);
-        let mut next = queue.pop().map(|job| queue.widen(job, since, deadline));
+        let mut next = queue.next(true).map(|job| queue.widen(job, since, deadline));
         drop(queue);
         while let Some(job) = next {
-            let is_client = matches!(job, Job::Write(_));
-            if let Job::Write(write) = &job {
+            let (is_client, is_brief) =
+                (matches!(job, Job::Write(_)), matches!(job, Job::Brief(_)));
+            if let Job::Write(write) | Job::Brief(write) = &job {
                 deadline = deadline.min(since + write.patience(since));
             }
             self.work(job)?;
             let (now, mut queue) = (Instant::now(), self.shared.queue.lock());
-            queue.charge(is_client, now - since);
+            match is_brief {
+                true => queue.charge_brief(now - since),
+                false => queue.charge(is_client, now - since),
+            }
             since = now;
             // Clients whose writes have run do not wait for a long job as well.
             let long_too = self.replies.is_empty();
-            let job = if now < deadline { queue.pop_if(long_too) } else { None };
+            let job = if now < deadline { queue.next(long_too) } else { None };
             next = job.map(|job| queue.widen(job, now, deadline));
         }
         Ok(())
@@ -104,21 +110,29 @@ impl<'a> Batch<'a> {
                 let txn = self.author.control(&self.replica.ledger, self.shared.wall(), draft);
                 txn.map_or(Ok(()), |txn| self.apply(txn))
             }
-            Job::Write(write) if write.reply.is_closed() => Ok(()),
-            Job::Write(Write { work, key, reply, since }) => {
-                let (outcome, result) = match self.write(work, key.as_ref()) {
-                    Ok(Done::Replied(outcome)) => (outcome, Ok(())),
-                    Ok(Done::Aside(aside)) => {
-                        let write = Write { work: Work::Aside(aside), key, reply, since };
-                        self.shared.queue.lock().put_back(write);
-                        return Ok(());
-                    }
-                    Err(error) => (Err(ApiError::new(Code::Internal, &error)), Err(error)),
-                };
-                self.replies.push((reply, outcome));
-                result
+            Job::Write(write) | Job::Brief(write) if write.reply.is_closed() => Ok(()),
+            Job::Write(write) => self.answer(write, false),
+            Job::Brief(write) => self.answer(write, true),
+        }
+    }
+
+    fn answer(&mut self, write: Write, is_trial: bool) -> Result<(), Error> {
+        let Write { work, key, reply, since } = write;
+        match self.write(work, key.as_ref(), is_trial) {
+            Ok(Done::Replied(outcome)) => self.replies.push((reply, outcome)),
+            Ok(Done::Aside(aside)) => {
+                let work = Work::Aside(aside);
+                self.shared.queue.lock().put_back(Write { work, key, reply, since });
+            }
+            Ok(Done::Heavy(work)) => {
+                self.shared.queue.lock().put_back_heavy(Write { work, key, reply, since });
+            }
+            Err(error) => {
+                self.replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
+                return Err(error);
             }
         }
+        Ok(())
     }
 
     fn apply(&mut self, txn: Txn) -> Result<(), Error> {
@@ -161,7 +175,7 @@ impl<'a> Batch<'a> {
         txns.try_for_each(|txn| self.apply(txn))
     }
 
-    fn write(&mut self, work: Work, key: Option<&Key>) -> Result<Done, Error> {
+    fn write(&mut self, work: Work, key: Option<&Key>, is_trial: bool) -> Result<Done, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
         if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
             return Ok(Done::Replied(earlier));
@@ -172,10 +186,14 @@ impl<'a> Batch<'a> {
         };
         let limits = self.shared.options.limits;
         let local = match work {
-            Work::Client(request, run_time) => {
+            Work::Client(request, run_time) | Work::Heavy(request, run_time) => {
                 let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
                 let deadline = Instant::now() + run_time;
-                match db.run_request(&request, stamp, &Limits { run_time, turn, ..limits }) {
+                let rows = if is_trial { limits.rows.min(BRIEF_ROWS) } else { limits.rows };
+                match db.run_request(&request, stamp, &Limits { run_time, turn, rows, ..limits }) {
+                    Err(error) if is_trial && is_over_limit(&error) => {
+                        return Ok(Done::Heavy(Work::Heavy(request, run_time)));
+                    }
                     Err(meshrow_store::Error::Slow) => {
                         return Ok(Done::Aside(Aside::new(request, deadline)));
                     }
@@ -249,4 +267,9 @@ impl<'a> Batch<'a> {
         }
         error
     }
+}
+
+fn is_over_limit(error: &meshrow_store::Error) -> bool {
+    use meshrow_store::Error::{Client, Slow};
+    matches!(error, Slow | Client(ApiError { code: Code::TooLarge, .. }))
 }

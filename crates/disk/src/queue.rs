@@ -1,5 +1,7 @@
 //! Work that waits for the writer, and whose turn it is.
 
+mod brief;
+
 use std::collections::VecDeque;
 use std::iter::once;
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use meshrow_core::txn::Txn;
 use meshrow_store::Request;
 use tokio::sync::oneshot;
 
+pub use self::brief::BRIEF_ROWS;
 use crate::aside::Aside;
 use crate::replies::Key;
 use crate::writer::Writer;
@@ -43,6 +46,8 @@ pub enum Work {
     /// With the longest that it may run. Its client keeps a clone, so that the thread that
     /// allocated it frees it.
     Client(Arc<Request>, Duration),
+    /// The same, once it has been tried and was not brief.
+    Heavy(Arc<Request>, Duration),
     Aside(Aside),
     /// Encoded effects, to be written again under a new stamp.
     Rows(Bytes),
@@ -67,6 +72,8 @@ impl Write {
 
 pub enum Job {
     Write(Write),
+    /// A write to try out of its turn.
+    Brief(Write),
     Apply(Txn),
     /// Peers' row changes that [`Queue::widen`] has gathered.
     Together(Vec<Txn>),
@@ -82,7 +89,7 @@ impl Job {
         match self {
             Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
             Self::Author(control) => is_schema(Some(control)),
-            Self::Write(_) | Self::Together(_) => false,
+            Self::Write(_) | Self::Brief(_) | Self::Together(_) => false,
         }
     }
 }
@@ -111,6 +118,8 @@ pub struct Queue {
     /// How much more of the writer's time, in seconds, clients have had than replication while
     /// both had work.
     client_lead: f64,
+    /// The same, for writes that were tried out of turn against all other jobs.
+    brief_lead: f64,
     /// How much longer the writer may idle before replication counts as having caught up.
     grace: Duration,
     /// When the writer began its first batch since it last idled.
@@ -122,8 +131,8 @@ impl Queue {
         self.writes.len() + self.replication.len()
     }
 
-    /// Whether [`pop`](Self::pop) has a job to give.
-    pub fn has_job(&self) -> bool {
+    /// Whether [`pop_if`](Self::pop_if) has a job to give.
+    fn has_job(&self) -> bool {
         !self.replication.is_empty() || self.has_write() && self.grace().is_none()
     }
 
@@ -175,7 +184,7 @@ impl Queue {
             return Err(self.refusal());
         }
         let bytes = match &write.work {
-            Work::Client(request, _) => request.size(),
+            Work::Client(request, _) | Work::Heavy(request, _) => request.size(),
             Work::Aside(_) | Work::Rows(_) => 0,
         };
         let full = self.writes.front().is_some_and(|(oldest, _)| {
@@ -197,13 +206,14 @@ impl Queue {
         now - *self.behind_since.get_or_insert(now)
     }
 
-    /// The next job of the side that has had less time.
-    pub fn pop(&mut self) -> Option<Job> {
+    #[cfg(test)]
+    fn pop(&mut self) -> Option<Job> {
         self.pop_if(true)
     }
 
-    /// Like [`pop`](Self::pop), but gives a long job of replication's only if `long_too`.
-    pub fn pop_if(&mut self, long_too: bool) -> Option<Job> {
+    /// The next job of the side that has had less time, but a long one of replication's only if
+    /// `long_too`.
+    fn pop_if(&mut self, long_too: bool) -> Option<Job> {
         let is_wanted = |job: &mut Job| long_too || !job.is_long();
         if self.grace().is_some() {
             return self.replication.pop_front_if(is_wanted);
@@ -249,6 +259,7 @@ impl Queue {
 
     /// Counts the time that the last job took.
     pub fn charge(&mut self, was_client: bool, spent: Duration) {
+        self.credit_brief(spent);
         self.client_lead += if was_client { 1.0 } else { -1.0 } * spent.as_secs_f64();
         if was_client && spent >= LONG_WRITE && !self.replication.is_empty() {
             self.grace = spent / GRACE_DIVISOR;
@@ -285,11 +296,11 @@ mod tests {
 
     use super::*;
 
-    fn running() -> Queue {
+    pub fn running() -> Queue {
         Queue { status: Status::Running(OriginId(1)), ..Queue::default() }
     }
 
-    fn write(sql: &str) -> Write {
+    pub fn write(sql: &str) -> Write {
         Write {
             work: Work::Client(Request::Statements(vec![sql.into()]).into(), Duration::MAX),
             key: None,

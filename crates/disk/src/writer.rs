@@ -82,7 +82,7 @@ impl<'a> Writer<'a> {
             running.start(self.shared);
             Instant::now() + aside::LOOK_EVERY
         });
-        let is_idle = !queue.has_job() && queue.tasks.is_empty() && queue.failure.is_none();
+        let is_idle = !queue.has_next() && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
             let since = Instant::now();
             match chore
@@ -96,7 +96,7 @@ impl<'a> Writer<'a> {
             }
             queue.idled(since.elapsed());
         }
-        queue.failure.take().map_or(Ok(queue.has_job()), Err)
+        queue.failure.take().map_or(Ok(queue.has_next()), Err)
     }
 
     fn next_pruning(&self) -> Option<Instant> {

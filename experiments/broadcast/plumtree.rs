@@ -75,6 +75,8 @@ impl Push {
         None
     }
 
+    pub fn set_health(&mut self, _: Micros, _: super::Health, _: &Members) {}
+
     pub fn on_roster(&mut self, members: &Members) {
         let (me, mut old) = (members.directory.me(), std::mem::take(&mut self.links));
         let peers: Vec<_> = members.directory.peers().map(|(addr, _)| addr).collect();

@@ -52,6 +52,8 @@ impl Push {
         None
     }
 
+    pub fn set_health(&mut self, _: Micros, _: super::Health, _: &Members) {}
+
     pub fn on_roster(&mut self, _: &Members) {}
 
     pub fn on_unreachable(&mut self, _: Micros, _: SocketAddr, _: &Members) {}

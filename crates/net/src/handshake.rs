@@ -12,7 +12,7 @@ use tokio::{
 use crate::{Lane, Secret, Shared, counters::Tally, record};
 
 /// The version of everything that peers send each other, the frames' contents included.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 const PREAMBLE: [u8; 5] = [b'M', b'R', b'O', b'W', WIRE_VERSION];
 const NOISE: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// The largest message of the handshake.

@@ -15,6 +15,7 @@ mod reopen;
 mod repair;
 mod restraint;
 mod serve;
+mod strain;
 mod strict;
 mod upkeep;
 
@@ -29,6 +30,7 @@ use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
 use self::restraint::Restraint;
 use self::serve::Server;
+use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
 use self::upkeep::Upkeep;
@@ -37,7 +39,7 @@ use crate::control::{Card, Control, Decree};
 use crate::council::{self, Council, Refusal};
 use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
-use crate::overlay::Overlay;
+use crate::overlay::{Health, Overlay};
 use crate::txn::Txn;
 use crate::wire::Message;
 
@@ -67,6 +69,7 @@ pub struct Engine {
     inbox: Inbox,
     repair: Repair,
     server: Server,
+    strain: Strain,
     strict: Strict,
     council: Council,
     /// Council messages that overtook the news of their sender's joining, newest first.
@@ -101,6 +104,7 @@ impl Engine {
             inbox: Inbox::new(ledger.clone(), Restraint::new(member, origin, &ledger)),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
+            strain: Strain::default(),
             strict: Strict::default(),
             council: Council::new(member, vote, rng.u64(..), &ledger),
             early: VecDeque::new(),
@@ -361,6 +365,8 @@ impl Engine {
 
     /// Collects what the parts want done after any event.
     fn settle(&mut self, now: Micros) {
+        let health = self.strain.review(now, &self.durable);
+        self.overlay.set_health(now, if self.is_ready() { health } else { Health::Starting });
         for (to, message) in self.overlay.take_outgoing() {
             let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Live };
             self.out.send_on(lane, to, Message::Overlay(message));
@@ -368,6 +374,9 @@ impl Engine {
         for (from, piece) in self.overlay.take_arrivals() {
             let wanted = piece.id.origin != self.origin && self.state != State::Outcast;
             let kept = wanted && self.inbox.offer(now, from, &piece, true, &mut self.out);
+            if kept {
+                self.strain.watch(now, piece.id);
+            }
             self.pushes += 1;
             self.duplicate_pushes += u64::from(!kept);
         }

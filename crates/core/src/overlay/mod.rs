@@ -91,6 +91,17 @@ pub enum Relay {
     Spare,
 }
 
+/// How much room a node has for a relay's work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Well,
+    /// Its writer has lately been late.
+    Behind,
+    /// Its writer has been late for a while.
+    Worn,
+    Starting,
+}
+
 pub struct Overlay {
     members: Members,
     push: Push,
@@ -116,6 +127,11 @@ impl Overlay {
     pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
         self.members.set_roster(roster);
         self.push.on_roster(&self.members);
+    }
+
+    /// Lets a node that is short of time leave a relay's work to others. It starts as `Well`.
+    pub fn set_health(&mut self, now: Micros, health: Health) {
+        self.push.set_health(now, health, &self.members);
     }
 
     /// A frame of any kind arrived.

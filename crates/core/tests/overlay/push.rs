@@ -1,5 +1,5 @@
 use meshrow_core::ids::{MILLI, Micros, SECOND};
-use meshrow_core::overlay::Relay;
+use meshrow_core::overlay::{Health, Relay};
 
 use crate::fleet::{Fleet, WAN_DELAY};
 
@@ -111,6 +111,45 @@ fn after_an_idle_spell_a_relay_is_replaced_over_links_that_were_kept_in_use() {
     for link in &fleet.carried {
         assert!(warm.get(link).is_some_and(|used| used + 30 * SECOND > idle), "{link:?} was cold");
     }
+}
+
+/// Drives traffic for two seconds with each node's health as given, and returns the main relays.
+fn relays_with(fleet: &mut Fleet, health: impl Fn(usize) -> Health) -> Vec<usize> {
+    for _ in 0..20 {
+        for (index, node) in fleet.nodes.iter_mut().enumerate() {
+            node.overlay.set_health(fleet.now, health(index));
+        }
+        drive(fleet, 100 * MILLI, |_| true);
+    }
+    let is_main = |node: &usize| fleet.nodes[*node].overlay.relay() == Some(Relay::Main);
+    (0..fleet.nodes.len()).filter(is_main).collect()
+}
+
+#[test]
+fn a_worn_relay_steps_down_without_a_pause_but_only_for_a_node_that_is_well() {
+    let mut fleet = Fleet::new(45, 3);
+    let before = relays_with(&mut fleet, |_| Health::Behind);
+    assert_eq!(relays_with(&mut fleet, |_| Health::Worn), before);
+
+    let worn = before[0];
+    relays_with(&mut fleet, |node| if node == worn { Health::Worn } else { Health::Well });
+    fleet.nodes.iter_mut().for_each(|node| node.frames_in = 0);
+    let after = relays_with(&mut fleet, |_| Health::Well);
+    assert!(after.len() == 3 && !after.contains(&worn), "{after:?}");
+    assert!(busiest(&fleet, 3).iter().all(|node| after.contains(node)));
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT);
+}
+
+#[test]
+fn a_starting_node_is_passed_over_unless_all_are_starting() {
+    let mut fleet = Fleet::new(12, 3);
+    let usual = relays_with(&mut fleet, |_| Health::Well);
+    let health = |node| if node == usual[0] { Health::Starting } else { Health::Well };
+    let others = relays_with(&mut fleet, health);
+    assert!(others.len() == 3 && !others.contains(&usual[0]), "{others:?}");
+    assert_eq!(relays_with(&mut fleet, |_| Health::Starting), usual);
+    assert_eq!(relays_with(&mut fleet, |_| Health::Well), usual);
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use super::message::{Batch, Duty, Message, Receipt, is_bulk, size};
+use super::message::{Batch, Duty, Message, Offer, Receipt, is_bulk, size};
 use super::timing::WARM_GAP;
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::smooth;
@@ -50,6 +50,9 @@ struct Link<T> {
     /// When the peer last asked for a receipt at once.
     probed: Option<Micros>,
     doubted: bool,
+    offer: Offer,
+    /// Whether the peer was last told that this node declines.
+    told_declining: bool,
     round_trip: Option<Micros>,
     /// The most that a receipt has lately taken beyond `round_trip`.
     jitter: Micros,
@@ -69,6 +72,8 @@ impl<T> Default for Link<T> {
             confirmed: None,
             probed: None,
             doubted: false,
+            offer: Offer::Willing,
+            told_declining: false,
             round_trip: None,
             jitter: 0,
             laden_until: 0,
@@ -82,6 +87,13 @@ impl<T> Link<T> {
     fn take_receipt(&mut self, now: Micros) -> Option<Receipt> {
         let (number, came, _) = self.owed.take()?;
         Some(Receipt { number, kept: ((now - came) / MILLI).try_into().unwrap_or(u16::MAX) })
+    }
+
+    /// The receipt that is owed, as a message of its own.
+    fn answer(&mut self, now: Micros, offer: Offer) -> Option<Message> {
+        let receipt = self.take_receipt(now)?;
+        self.told_declining = offer == Offer::Declining;
+        Some(Message::Receipt(receipt, offer))
     }
 
     fn confirmed_within(&self, span: Micros, now: Micros) -> bool {
@@ -114,12 +126,28 @@ impl<T> Link<T> {
 pub struct Links<T> {
     links: BTreeMap<SocketAddr, Link<T>>,
     timers: BinaryHeap<Reverse<(Micros, SocketAddr)>>,
+    me: SocketAddr,
+    /// This node's own.
+    pub offer: Offer,
     pub out: Vec<(SocketAddr, Message)>,
 }
 
 impl<T> Links<T> {
-    pub fn new() -> Self {
-        Self { links: BTreeMap::new(), timers: BinaryHeap::new(), out: Vec::new() }
+    pub fn new(me: SocketAddr) -> Self {
+        let (links, timers, offer, out) = Default::default();
+        Self { links, timers, me, offer, out }
+    }
+
+    /// The latest offer of a peer, or of this node.
+    pub fn offer_of(&self, addr: SocketAddr) -> Offer {
+        match self.links.get(&addr) {
+            _ if addr == self.me => self.offer,
+            link => link.map(|link| link.offer).unwrap_or_default(),
+        }
+    }
+
+    pub fn on_offer(&mut self, from: SocketAddr, offer: Offer) {
+        self.links.entry(from).or_default().offer = offer;
     }
 
     /// Whether the peer left something unconfirmed, and has confirmed nothing since.
@@ -143,7 +171,8 @@ impl<T> Links<T> {
         let number = link.numbered;
         let due = link.expect(now, to.near, size(&batch)) + duty.receipt_delay();
         let receipt = link.take_receipt(now);
-        self.out.push((to.addr, Message::Live { number, receipt, duty, batch }));
+        link.told_declining = self.offer == Offer::Declining;
+        self.out.push((to.addr, Message::Live { number, offer: self.offer, receipt, duty, batch }));
         link.unconfirmed.push_back(Sent { number, at: now, due, fallback });
         Self::wake_by(&mut self.timers, to.addr, link, due);
     }
@@ -158,6 +187,7 @@ impl<T> Links<T> {
             // A probe and its receipt use both directions, so two peers can take turns.
             let their_turn = link.probed.is_some_and(|probed| now < probed + WARM_GAP);
             link.confirmed_within(if their_turn { 3 * WARM_GAP } else { QUIET }, now)
+                && link.told_declining == (self.offer == Offer::Declining)
         };
         if !self.links.get(&to.addr).is_some_and(is_warm) {
             self.probe(now, to);
@@ -171,7 +201,7 @@ impl<T> Links<T> {
         link.owed = Some((number, now, due));
         if delay == 0 {
             link.probed = Some(now);
-            self.out.extend(link.take_receipt(now).map(|receipt| (to, Message::Receipt(receipt))));
+            self.out.extend(link.answer(now, self.offer).map(|answer| (to, answer)));
         } else {
             Self::wake_by(&mut self.timers, to, link, due);
         }
@@ -215,7 +245,7 @@ impl<T> Links<T> {
             };
             link.wake = Micros::MAX;
             if link.owed.is_some_and(|owed| owed.2 <= now) {
-                self.out.extend(link.take_receipt(now).map(|r| (addr, Message::Receipt(r))));
+                self.out.extend(link.answer(now, self.offer).map(|answer| (addr, answer)));
             }
             if now > wake + STALL {
                 link.unconfirmed.iter_mut().for_each(|sent| sent.due = sent.due.max(now + SLACK));

@@ -70,6 +70,17 @@ impl Duty {
     }
 }
 
+/// What a message's sender says of its own room for a relay's work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Offer {
+    #[default]
+    Willing,
+    /// It takes its turn, but no relay should step down in its favour.
+    Reluctant,
+    /// It is to be passed over while anyone else will do.
+    Declining,
+}
+
 /// Confirms a numbered message and, by implication, the earlier ones.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receipt {
@@ -82,6 +93,7 @@ pub struct Receipt {
 pub enum Message {
     Live {
         number: u32,
+        offer: Offer,
         receipt: Option<Receipt>,
         duty: Duty,
         batch: Batch,
@@ -91,7 +103,7 @@ pub enum Message {
         duty: Duty,
         batch: Batch,
     },
-    Receipt(Receipt),
+    Receipt(Receipt, Offer),
     /// Answers a detour: the sender cannot reach these regions either.
     NoWay(Vec<String>),
 }
@@ -100,7 +112,7 @@ impl Message {
     pub fn pieces(&self) -> &[Piece] {
         match self {
             Self::Live { batch, .. } | Self::Bulk { batch, .. } => batch,
-            Self::Receipt(_) | Self::NoWay(_) => &[],
+            Self::Receipt(..) | Self::NoWay(_) => &[],
         }
     }
 

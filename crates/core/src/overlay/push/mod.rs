@@ -21,16 +21,17 @@ use std::sync::Arc;
 use self::abroad::Abroad;
 use self::links::{Links, Target};
 pub use self::message::Message;
-use self::message::{Batch, Plane, is_large, size};
+use self::message::{Batch, Offer, Plane, is_large, size};
 use self::queues::{Arrival, Batcher, Pace, Served};
 use self::routes::{Retries, Route};
 use self::spacing::{Load, Spacing};
 use self::timing::{
-    ABROAD_PACE, BUSY, CLOSE_KNIT, HOME_PACE, MAX_SPACED_BYTES, WARM_GAP, WIDE, WIDE_HOME_PACE,
+    ABROAD_PACE, BUSY, CLOSE_KNIT, HOME_PACE, LEAVE, MAX_SPACED_BYTES, WARM_GAP, WIDE,
+    WIDE_HOME_PACE,
 };
-use super::Relay;
 use super::directory::Directory;
 use super::members::Members;
+use super::{Health, Relay};
 use crate::ids::Micros;
 use crate::txn::Piece;
 
@@ -83,6 +84,7 @@ pub struct Push {
     retries: Retries,
     wide: bool,
     warm_at: Micros,
+    on_leave_until: Micros,
     /// Until then this node counts as a main relay, having done one's work.
     main_until: Micros,
     /// The relay's next batch is expected by then.
@@ -93,7 +95,7 @@ pub struct Push {
 impl Push {
     pub fn new(members: &Members) -> Self {
         Self {
-            links: Links::new(),
+            links: Links::new(members.directory.me()),
             home: None,
             abroad: None,
             own: Batcher::new(Pace::even(0)),
@@ -107,6 +109,7 @@ impl Push {
             retries: Retries::default(),
             wide: false,
             warm_at: 0,
+            on_leave_until: 0,
             main_until: 0,
             served_until: 0,
             wall: members.clocks.wall(0),
@@ -118,6 +121,32 @@ impl Push {
         self.wide = members.directory.regions().len() >= WIDE;
         self.to_home.pace = if self.wide { WIDE_HOME_PACE } else { HOME_PACE };
         self.links.retain(|addr| members.directory.is_member(addr));
+    }
+
+    /// A worn relay steps down only for an understudy that is well, so a region always keeps one,
+    /// and a load that slows every node moves nothing.
+    pub fn set_health(&mut self, now: Micros, health: Health, members: &Members) {
+        if health == Health::Worn && now < self.main_until {
+            let (home, links) = self.home(&members.directory);
+            let is_well =
+                |addr| links.proven(addr).is_some() && links.offer_of(addr) == Offer::Willing;
+            if home.relay(Plane::Main, links).0 == Some(members.directory.me())
+                && home.understudy(links).is_some_and(is_well)
+            {
+                self.on_leave_until = now + LEAVE;
+            }
+        }
+        let offer = match health {
+            _ if now < self.on_leave_until => Offer::Declining,
+            Health::Starting => Offer::Declining,
+            Health::Behind | Health::Worn => Offer::Reluctant,
+            Health::Well => Offer::Willing,
+        };
+        if (offer == Offer::Declining) != (self.links.offer == Offer::Declining) {
+            // The probes bring the news to those who hear nothing else from this node.
+            self.warm_at = now;
+        }
+        self.links.offer = offer;
     }
 
     /// Queues a piece of this node's own until the next flush.
@@ -139,7 +168,8 @@ impl Push {
     ) {
         let directory = &members.directory;
         let (duty, batch) = match message {
-            Message::Live { number, receipt, duty, batch } => {
+            Message::Live { number, offer, receipt, duty, batch } => {
+                self.links.on_offer(from, offer);
                 receipt.into_iter().for_each(|receipt| self.links.on_receipt(now, from, receipt));
                 // A node without the roster cannot do a relay's work, so it lets itself be doubted.
                 if directory.is_listed() {
@@ -148,7 +178,10 @@ impl Push {
                 (duty, batch)
             }
             Message::Bulk { duty, batch } => (duty, batch),
-            Message::Receipt(receipt) => return self.links.on_receipt(now, from, receipt),
+            Message::Receipt(receipt, offer) => {
+                self.links.on_offer(from, offer);
+                return self.links.on_receipt(now, from, receipt);
+            }
             Message::NoWay(regions) => {
                 if let (Some(abroad), Some(helper)) = (&mut self.abroad, directory.region_of(from))
                 {
@@ -295,13 +328,19 @@ impl Push {
         self.arrivals.drain(..)
     }
 
-    /// The other members of this region, the relays first: those are nearest the root.
+    /// The other members of this region, first those that should have no work in its tree.
     fn locals(&mut self, directory: &Directory) -> Vec<SocketAddr> {
         let (home, links) = self.home(directory);
         let relays = [Plane::Main, Plane::Spare].map(|plane| home.relay(plane, links).0);
+        let understudy = home.understudy(links);
+        let spared = |addr: SocketAddr| {
+            relays.contains(&Some(addr))
+                || understudy == Some(addr)
+                || links.offer_of(addr) == Offer::Declining
+        };
         let mut nodes = directory.regions()[directory.region()].clone();
         nodes.retain(|addr| *addr != directory.me());
-        nodes.sort_by_key(|addr| !relays.contains(&Some(*addr)));
+        nodes.sort_by_cached_key(|addr| !spared(*addr));
         nodes
     }
 

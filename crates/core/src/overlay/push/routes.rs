@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::links::Links;
-use super::message::Plane;
+use super::message::{Offer, Plane};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::directory::{mix, scatter};
 
@@ -22,6 +22,8 @@ const HANDOVER: Micros = 3 * SECOND;
 const RETRY_GAP: Micros = 500 * MILLI;
 /// With this many relays failed, the fault is more likely in the path than in the nodes.
 const SUSPICIOUS: usize = 2;
+/// How many of the candidates that were passed over are watched for their return.
+const WATCHED: usize = 3;
 /// How long a region that had no way into another is not asked again.
 const REFUSAL_LIFE: Micros = 20 * SECOND;
 
@@ -127,20 +129,30 @@ impl Route {
         spare.sort_by_key(|addr| (*addr == main[0], Some(addr) == second));
     }
 
-    /// The first candidate that is not doubted, and those before it that are.
+    /// The first candidate that is not doubted and, if possible, does not decline. With it, the
+    /// doubted ones at the head of the ranking.
     pub fn relay<T>(&self, plane: Plane, links: &Links<T>) -> (Option<SocketAddr>, &[SocketAddr]) {
         let rank = &self.ranks[plane as usize];
         let passed = rank.iter().take_while(|addr| links.is_doubted(**addr)).count();
-        (rank.get(passed).copied(), &rank[..passed])
+        (self.available(plane, links).next().or(rank.get(passed).copied()), &rank[..passed])
     }
 
-    /// The relay, the first candidate even if it is doubted and, on the main plane, the understudy:
-    /// the one that would take over.
+    /// Who would take over from the main relay.
+    pub fn understudy<T>(&self, links: &Links<T>) -> Option<SocketAddr> {
+        self.available(Plane::Main, links).nth(1)
+    }
+
+    fn available<T>(&self, plane: Plane, links: &Links<T>) -> impl Iterator<Item = SocketAddr> {
+        let rank = self.ranks[plane as usize].iter().copied();
+        rank.filter(|addr| !links.is_doubted(*addr) && links.offer_of(*addr) != Offer::Declining)
+    }
+
+    /// The relay, the first few that were passed over for it and, on the main plane, the understudy.
     pub fn front<T>(&self, plane: Plane, links: &Links<T>) -> Vec<SocketAddr> {
-        let rank = &self.ranks[plane as usize];
-        let trusted = rank[1..].iter().filter(|addr| !links.is_doubted(**addr));
-        let more = usize::from(plane == Plane::Main) + usize::from(links.is_doubted(rank[0]));
-        rank[..1].iter().chain(trusted.take(more)).copied().collect()
+        let relay = self.relay(plane, links).0;
+        let passed = self.ranks[plane as usize].iter().take_while(|addr| Some(**addr) != relay);
+        let understudy = self.understudy(links).filter(|_| plane == Plane::Main);
+        passed.take(WATCHED).copied().chain(relay).chain(understudy).collect()
     }
 
     pub fn way<T>(&self, plane: Plane, links: &Links<T>) -> Way {

@@ -28,6 +28,8 @@ pub const MAX_SPACED_BYTES: usize = 4 << 10;
 pub const HOME_SILENCE: Micros = 36 * MILLI;
 /// With fewer regions, frames from abroad are too few to be worth reading together.
 pub const WIDE: usize = 16;
+/// How long a relay that has stepped down declines the work: what is left of any term.
+pub const LEAVE: Micros = 900 * SECOND;
 /// How often a node looks for links that it may need and is not using. Tunnels and firewalls
 /// forget a path after as little as half a minute.
 pub const WARM_GAP: Micros = 23 * SECOND;

@@ -1,0 +1,38 @@
+//! Whether the writer keeps up with what is pushed, judged by one transaction at a time.
+
+use crate::ids::{MILLI, Micros, SECOND, TxnId};
+use crate::ledger::Ledger;
+use crate::overlay::Health;
+
+/// A transaction that takes longer from arrival to commit is late.
+const LATE: Micros = 150 * MILLI;
+/// Each late one is remembered for this long after the one before it is forgotten. So memory
+/// builds up while the writer is late over a quarter of the time.
+const MEMORY: Micros = 4 * LATE;
+const BEHIND: Micros = SECOND;
+/// About a second and a half of unbroken lateness, which one bulk edit does not cause.
+const WORN: Micros = 4 * SECOND;
+
+#[derive(Debug, Default)]
+pub struct Strain {
+    watched: Option<(TxnId, Micros)>,
+    forgotten_at: Micros,
+}
+
+impl Strain {
+    pub fn watch(&mut self, now: Micros, id: TxnId) {
+        self.watched.get_or_insert((id, now));
+    }
+
+    pub fn review(&mut self, now: Micros, durable: &Ledger) -> Health {
+        if self.watched.take_if(|(_, came)| now > *came + LATE).is_some() {
+            self.forgotten_at = (self.forgotten_at.max(now) + MEMORY).min(now + 2 * WORN);
+        }
+        self.watched.take_if(|(id, _)| durable.contains(*id));
+        match self.forgotten_at.saturating_sub(now) {
+            WORN.. => Health::Worn,
+            BEHIND.. => Health::Behind,
+            _ => Health::Well,
+        }
+    }
+}

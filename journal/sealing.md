@@ -16,13 +16,52 @@ We chose 3. Convergence no longer depends on the reporting rules being airtight:
 
 ## Details that took a second try
 
-- **Claims are dependencies.** A first draft listed, in each report, how much the author held of each ended origin. With one member away for hours during a rolling restart of 900, that is 900 entries in each of 20 reports a second, about 250 KB/s to every node. Now a report *depends* on the ended origin's last transaction, and only if no applied start or report already does. A normal restart adds nothing, and the existing ordering code fetches what is claimed.
+- **Claims are dependencies.** A first draft listed, in each report, how much the author held of each ended origin. With one member away for hours during a rolling restart of 900, that is 900 entries in each of 20 reports a second, about 250 KB/s to every node. Now a report *depends* on the ended origin's last transaction, once for each author, and the existing ordering code fetches what is claimed. A restart costs 32 bytes in one report of each member.
 - **The seal does not carry the proposer's holdings.** If the proposer died holding the only copy of part of them, the decree would be decided and could never be published, which blocks the retirement that would mend it. It names only what every member has reported holding.
 - **Row transactions do not depend on seals.** They depend on the latest schema decree, and only the first one after it says so. Otherwise each seal would put a blip in the lag of every origin.
 - **A retirement applies even where the member is unknown.** Its record may be in the log of a sponsor that died.
 - **Ended origins are frozen.** Their transactions are admitted only when a running origin depends on them. This closes the history under option 1: Y holds the delayed transaction in its inbox until it expires.
 - **Closed origins are remembered, outside summaries.** A returning disk has to know which of its writes the fleet kept, to strand the others and only those.
 - **No reports while nothing awaits a seal**, so an idle fleet does not sync its disks.
+
+## Late writes
+
+"Rare" was not good enough. A disk that is rolled back unseen can return with an unsent write after its other copy has reported past it. A member that took the write while the seal was on its way was cast out, and its own acknowledged writes were stranded. The window is not small: a member that is cut off after its report never hears of the seal at all. A first fix held such a write back only if the node could itself see that a seal was possible.
+
+Now a settled report is a promise to take nothing that the next seal could leave out. The argument that no seal exceeds a member Y that keeps it:
+
+1. The proposer holds Y's settled report, written since the last seal, retirement or reopening. That depends on the tip of every ended origin that Y held and on the start that ended it, so the proposer holds as much.
+2. After that report Y takes no start at or before the point, and no more of an origin that is retired or stops short of it. A seal closes only those.
+3. Y cannot take an origin for running that the proposer closes. The proposer's *heard* report depends on the later start, and Y holds that report. Where lineages overlap in time the seal waits until its point is past the overlap.
+4. A member that the proposer does not know of holds its sponsor's settled report and keeps that promise. No sponsor takes a newcomer that holds what the sponsor would refuse.
+
+The hard part was letting go of a promise.
+
+| Design | Ordinary seeds | Why |
+|---|---|---|
+| Wait for a `Reopen` decree | 4 of 3,000 never converged | Most voters were destroyed, and promise 6 does not wait for an operator |
+| After 6 s without one, drop the whole promise if a known member holds the write; after 12 s tell unknown ones to step down | 3 of 8,000 cast out an intact member | The withholder cannot tell a sound peer from an unsound one |
+| The holder judges itself, and vouches for single origins (shipped) | 0 of 8,000 | It knows what its disk came with, and through whom it joined |
+
+At first every decree voided the settled reports, which made the argument shorter. The promise checker then ran two schema changes a second, and the fleet never pruned.
+
+We also considered refusing every start that does not follow from its member's last report. That is airtight and simple, but it strands all that a restored virtual machine writes while cut off, which today is kept.
+
+### What the argument does not cover
+
+No seed has reached these. Each needs an unseen rollback, a seal on its way, and more.
+
+- A backup made in the instant between a member's being recorded and its first start. Reports do not depend on first starts, since with 900 members that is 13 MB to each node. The two copies must also each reach a different part of the fleet, for two rounds of reports that both parts share.
+- With no majority in reach, a member that can get vouched-for writes only by a snapshot withdraws its promise for snapshots, and could then take one from the wrong donor.
+- With no majority in reach, a rolled-back disk that has fetched its lost writes and restarted again passes for sound, and may vouch for a third member's origin.
+
+## 900 members
+
+`--example large 900`, simulated. Joining and pruning needed nothing. Replacing 45 members did.
+
+- **Replacements outbid each other.** Each proposed its own retirement at once. With 300 members, 15 took 20 s and a schema change meanwhile took 1.7 s. They now take turns in the order of their starts: 45 take 30 s, and the schema change 0.4 s.
+- **Every retirement made all members report within 6 s**, because a member that had planned a claim made it even after another's had arrived.
+- **Checking a seal was quadratic** in the origins that it names, and the first one names them all. Choosing voters sorted the fleet seven times, twice a second.
 
 ## A side effect
 

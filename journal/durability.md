@@ -44,6 +44,7 @@ an old state. A snapshot has the same cost.
 The file's own pages still have to be written. The figures above count each once for each journal, which is what happens when the
 kernel leaves dirty pages alone for four minutes (`vm.dirty_expire_centisecs` was 60000). Linux's default is 30 s. Over ten minutes,
 a whole node whose file was written back every 30 s wrote 1,950 bytes a row, and the node beside it 840.
+A second run, on a busier machine, gave 1,800 and 710.
 
 To see what could go, we compared a node's file before and after 30 s of traffic:
 

@@ -41,11 +41,11 @@ The queue first spilled into a side table, so with 10M markers held back that ta
 | Spilled versions kept in | CPU a row with 10M markers, µs | Without |
 |---|---|---|
 | One B-tree (commit `fdb5d44`) | 21.4, 17.8, 19.7 | 9.6, 9.3, 8.7 |
-| **Sorted runs** | MARKERS_WITH | MARKERS_WITHOUT |
+| **Sorted runs** | 11.0, 9.5, 8.7 | 9.3, 11.8, 8.6 |
 | The same B-tree, filled 24 MiB at a time in key order | Not built: 400,000 entries among 300,000 pages still dirty one each | |
 | The queue itself, indexed only when an old change comes | Not built: 3 GB for three hours, and the indexing would fall just when a member returns | |
 
-Each pair ran at the same time, in memory. The two rows are from different machines, so compare along them.
+All in memory. The first row is from a quiet machine. The second is from a busy one, where each pair ran at the same time.
 
 - A sixteenth of the queue is sorted into a run, in about 10 ms. A run is blocks of 4 KB whose keys share their prefixes.
 - Four or more runs of about one size are joined, a step in each commit, so an entry is rewritten each time that the runs treble.
@@ -54,7 +54,7 @@ Each pair ran at the same time, in memory. The two rows are from different machi
   in memory and is built by the lookups themselves, a block at a time. A node that looks nothing up pays nothing.
 - Pruning marks a time in each run, and deletes a run whole once all of it has expired. The price is that the count of markers
   is high by those that lie in two runs, or in one that has partly expired.
-- 10.2M markers take 425 MB. Stamps are 16 of each entry's 40 bytes, and we did not shorten them, so that a join copies entries without decoding them.
+- 10.2M markers take 410 MB. Stamps are 16 of each entry's 40 bytes, and we did not shorten them, so that a join copies entries without decoding them.
 
 Writing this found a bug. The table had one time of expiry, which founding a fleet from existing tables set to the end of time.
 If anything had spilled by then, every entry that spilled afterwards was dropped, markers included.

@@ -18,10 +18,20 @@ two are relays. A node of a large fleet is almost never either. With the writes 
 | A peer's transaction that has begun, with its commit and checkpoint | All of it. This is the bound |
 | A second one, taken into the same batch after the write had run | No longer: a batch that owes a reply ends before a transaction over 16 KB or a schema change |
 | Peers' small transactions | 25 ms of them, or 2 ms if it came first |
-| Replication's share of the writer, after its own node's long write | As long as that write took, and only while there is a backlog |
+| Its own node's other long writes, and the time then owed to replication | No longer, if it is small: the checker saw 7 s. After a long job each waiting write is tried with a limit of 1,000 rows, on an account of its own. One that goes over keeps its place |
+| A refusal, for as long as the node is 4 MB behind its peers | No longer: it kept one starved machine's clients out for 43 s. The node now takes 2,000 rows/s, and refuses only more than that and requests over 64 KiB, so a fleet that loads in bulk is still held back |
+| Its own node's slow statement | All of it, to keep a node's writes in series |
 | The install of a snapshot | See [catch-up](catch-up.md) |
 
-BEHIND_LARGE
+`experiments/node-cost/behind-large` gives a node a fifth of a core and a backlog of sixteen transactions of 20,000 rows, and writes one row at a time to it.
+
+| | One-row writes taken | The longest, s | Mean time of a large transaction, s |
+|---|---|---|---|
+| `fdb5d44` | 3 of 322, 1 of 419, 3 of 361 | 2.3, 2.6, 2.3 | 1.2, 1.4, 1.3 |
+| Now | 21 of 21, three times | 2.3, 2.2, 2.4 | 1.3, 1.5, 1.5 |
+
+So the refusals were the larger fault, and our first run of this hid them by not counting them. The longest wait is still 1.4 to 1.7 times the mean
+transaction. We take the excess to be the writer's share of a checkpoint, and did not confirm it.
 
 The first line stays, so a transaction of 2M rows, or a starved machine, can still hold a write for seconds. The ways around it all fail:
 
@@ -48,6 +58,8 @@ No function but `memmove` (8 to 15%) has a tenth of the writer. It waits for mem
 | SQLite's build flags | `cargo install` loses them. We set the allocator and the statistics when the program starts, and measured no flag | Not tried |
 
 A node that only applies now takes 19 to 24 µs on the quiet machine: the writer 13 to 16, checkpoints 3 to 4, the engine and network 2 to 4.
+
+Against the `baseline` tag, in turns, with three nodes and 1M rows on a busy disk, the node that took no writes used 35, 26 and 25 µs against 95, 77 and 92.
 
 ## The origin
 

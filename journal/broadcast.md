@@ -94,6 +94,14 @@ The spare plane and the regions' trees are about 45,000 of each, so the main rel
 
 Not built, for lack of time: connections that carry both directions, so that acknowledgements ride on data; separate nodes for sending and receiving; and a spare plane that is one stream from the nearest region, in place of 59 from everywhere.
 
+## Stepping down
+
+Among 183 one-core machines, a main relay on a slow one had no CPU left for its writer. It fell 10 s behind for two minutes and kept the duty, because its receipts were on time and nobody doubted it. Only the node itself can see this.
+
+So every push message says whether its sender is willing, reluctant or declining, and senders pass over one that declines. A relay declines for 15 minutes once its writer has been over 150 ms late for about 1.5 s, and only if its understudy says that it is willing. Without that condition a burst, which slows every node, would send the duty round the region. It goes on doing whatever it is sent, so the change loses nothing. Withholding receipts would have needed no new field, but every sender would have waited out a timeout and sent again.
+
+The thresholds are reasoned, not tuned: one bulk edit holds a writer for up to 0.8 s on those machines, and must not count. A spare relay does not step down.
+
 ## What failed, and wrong guesses
 
 - **Relays committed once for each frame.** Handing a relay's engine each transaction as it came cost 144 µs a row, against 52 on other nodes. Now a relay serves itself together with its region.

@@ -48,7 +48,8 @@ A *fork* is the private view that slow statements use, laid over a still of the 
 loses that time again. We keep it because it holds no read open. The donor's and the judge's reads had made the WAL so long that searching it was a tenth of the node's CPU.
 
 Not built: tables in parallel. SQLite has one writer for a file, so each thread would need a file of its own, and their B-trees would have to be renumbered
-into one. Writing SQLite's pages ourselves would also mean computing index expressions and generated columns. Halves met the target without either.
+into one. Writing SQLite's pages ourselves would also mean computing index expressions and generated columns. Halves met the target without either: 19 s for four nodes on 12 cores,
+though about 40 s when cores were short.
 
 ## A region
 
@@ -75,7 +76,7 @@ With the region's 64M-change snapshot going out beside it, the healthy nodes' p9
 was 23, in another layout of regions, and the target is 1.5. We did not find what the rest comes from. A backlog transaction of 1,000 rows holds the writer for 10 ms, and it
 is busiest in the first five seconds, while it builds the filters of its runs.
 
-The pace is fixed, so a node that cannot keep it still falls behind the others, and sees their writes late. On cores that compilers shared, p99 was 3 to 7 s. A
+The pace is fixed, so a node that cannot keep it still falls behind the others, and sees their writes late. On cores that compilers shared, p99 was 3 to 7 s, and with six nodes on six cores 2.5 s. A
 slower pace would miss the 30 s. What is left to try is a pace that the slowest node sets, and pushing the backlog through the relays.
 
 ## Stranded changes
@@ -91,4 +92,6 @@ returned in 5.8 and 6.6 s, against 40 and 23 s before (side by side on shared co
   65 MB of log against a line of 58, so every healthy node would have taken a snapshot. A running node now pulls up to 85 MB. No run has a gap of such small transactions.
 - **That the fork would save time.** It saved CPU elsewhere and disk, and no time.
 - **That restarted copies of a fleet show its memory.** They peaked at 216 MB, and the run that had written its own gap at 285. The recent versions were indexed in the live file, the fork
-  and the judge, and are now spilled before a merge.
+  and the judge, and are now spilled before a merge. No run has written its own gap since.
+- **That nodes can be added to a saved gap.** The workload deals services out by the number of nodes, so both sides then replaced the same services, and a run ended with 1,452 too many. With no
+  traffic the same directories merged to exact counts.

@@ -86,8 +86,23 @@ chunk leaves after 0.03 to 0.2 s, where it took 2. Free pages go as zeros.
 again. So there are two threads, and the ordinary one does the work whenever the idle one falls under an eighth of a core. With a donor on one real core, reads' p99 did not move (3.1 ms before and during).
 
 We guessed that idle time is free. On one-core virtual machines the donors' reads went from 3 ms to between 8 and 35. Machines that never idled showed 27% steal,
-and those that idled 40% showed under 3%, so we take it that the host's quota stopped them. A job that had to share its core is now followed by a rest of 1.5 times what it lost, down to a
-pace of 20 s for 4M rows. A donor with a core to spare never rests. On one real core, which has no quota, this buys nothing, and a join takes 14 to 18 s where it took 9.
+and those that idled 40% showed under 3%, so we take it that the host's quota stopped them. A job that had to share the only core is now followed by a rest of 1.5 times what it lost, down to a
+pace of 20 s for 4M rows. On one real core, which has no quota, this buys nothing, and a join takes 13 to 18 s where it took 9. No pair of runs on virtual machines has shown
+what it buys there. We also guessed that a donor with cores to spare would never rest. But the kernel wakes other threads on a core that runs only
+idle work, and a node 65M changes behind took 15 to 17 s. With rests only on machines of one core it takes 12 to 14.
+
+**Which donor.** On one-core machines, in regions of three, 50 joiners took 31 s at the median and 86 s at worst: the two nodes left were both relays, with no
+idle time. An empty node now asks its neighbours how busy they are. In the next run, with larger regions too, it was 15 s and 33 s. A receiver does not leave a slow donor.
+
+**With the limits off.** 50 joiners and six healthy nodes of two cores each, on one 32-core machine with 4M rows in memory, three runs each way:
+
+| | Last joiner, s | Healthy lag p99, ms: usual → during | Healthy reads p99, ms (usually 1) |
+|---|---|---|---|
+| Default budgets | 21.1, 16.7, 18.4 | 168 → 203, 239 → 749, 142 → 240 | 6.4, 21, 3.6 |
+| No budgets | 14.6, 16.1, 15.9 | 143 → 261, 142 → 218, 142 → 196 | 7.7, 47, 8.2 |
+
+The byte budgets make no difference that these runs can show, since the stand-in's links already put live changes first. Lag stayed near 150 ms for the first nine seconds, and rose
+only as the joiners went live. We did not find why, nor why reads were slower. The joiners filled their 18 cores, and the machine's processors waited for its host's.
 
 **The window** was 600 ms of data, whatever the round trip. On a link slower than the byte budget, live changes would queue behind that. It is now three round trips' worth.
 

@@ -37,6 +37,8 @@ pub struct Postgres {
     pub reruns: u32,
     /// Whether a message that can commit is unanswered. Until then a broken connection writes nothing.
     committing: bool,
+    /// Whether the last run's own `DELETE` of the contested row found none.
+    deleted_nothing: bool,
     /// The results of the last run of the last write.
     messages: Vec<SimpleQueryMessage>,
 }
@@ -167,7 +169,7 @@ impl Postgres {
         let earlier = session.token();
         loop {
             match self.run(&session.client, workload, plan).await {
-                Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+                Err(error) if self.was_overtaken(&error, plan) => {
                     (self.reruns, self.committing) = (self.reruns + 1, false);
                     session.client.batch_execute("ROLLBACK").await?;
                 }
@@ -179,6 +181,18 @@ impl Postgres {
         Ok(token)
     }
 
+    /// At `READ COMMITTED`, as in PostgreSQL, another's row may come between a `DELETE` that found none
+    /// and the `INSERT` after it. No other collision is excused.
+    fn was_overtaken(&self, error: &Error, plan: &Plan) -> bool {
+        let Some(error) = error.as_db_error() else { return false };
+        let may_collide =
+            self.deleted_nothing && !self.committing && plan.route != Route::Serializable;
+        *error.code() == SqlState::T_R_SERIALIZATION_FAILURE
+            || may_collide
+                && *error.code() == SqlState::UNIQUE_VIOLATION
+                && error.message().ends_with("contest.k")
+    }
+
     async fn run(
         &mut self,
         client: &Client,
@@ -186,6 +200,7 @@ impl Postgres {
         plan: &Plan,
     ) -> Result<(), Error> {
         self.messages.clear();
+        self.deleted_nothing = false;
         if plan.route == Route::Statement {
             let (sql, values) = workload.lone_statement(plan);
             let statement = client.prepare(&sql).await?;
@@ -209,7 +224,16 @@ impl Postgres {
 
     async fn step(&mut self, client: &Client, step: Step) -> Result<(), Error> {
         match step {
-            Step::Sql(sql) => self.send(client, &sql).await,
+            Step::Sql(sql) => {
+                self.send(client, &sql).await?;
+                if sql.starts_with("DELETE") && sql.contains("contest") {
+                    self.deleted_nothing = matches!(
+                        self.messages.last(),
+                        Some(SimpleQueryMessage::CommandComplete(0))
+                    );
+                }
+                Ok(())
+            }
             Step::Collide(sql) => match client.batch_execute(&sql).await {
                 Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => Ok(()),
                 Err(error) => Err(error),

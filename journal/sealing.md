@@ -35,6 +35,8 @@ Now a settled report is a promise to take nothing that the next seal could leave
 3. Y cannot take an origin for running that the proposer closes. The proposer's *heard* report depends on the later start, and Y holds that report. Where lineages overlap in time the seal waits until its point is past the overlap.
 4. A member that the proposer does not know of holds its sponsor's settled report and keeps that promise. No sponsor takes a newcomer that holds what the sponsor would refuse.
 
+With the promise switched off (mutant `break-promises`), 19 of 500 seeds that stage late writes cast out a healthy member. With it, none of 4,000.
+
 The hard part was letting go of a promise.
 
 | Design | Ordinary seeds | Why |

@@ -65,5 +65,5 @@ After the [promises](sealing.md#late-writes) went in, 8,000 ordinary seeds passe
 | Two starts of one member in the same microsecond looked as if each came after the other | No seal ever again | Starts are compared by stamp |
 | A rolled-back disk waited at its gate for what its peers withheld | It never started | A starting member also vouches or steps down |
 | Newcomers took the refused write from each other, were turned away, and took it again | They never joined | A newcomer keeps the promises too, ignores other newcomers while a sponsor may answer, and copies the peer that turned it away |
-| An outcast alone held a decree, and refused every donor for lacking it | It never came back | Only a sole voter that retired itself waits for that |
+| An outcast alone held a decree, and refused every donor for lacking it | It never came back | A donor may lack one decree. Allowing any stale donor more than doubled the stranded writes |
 | A sole voter recovered its votes from the members that it knew at its start, all since replaced | Decrees stuck | It asks the current members |

@@ -64,8 +64,11 @@ impl Ledger {
             return Install::Merge(Box::new(merged));
         }
         // A decree that only this node holds is still with the other voters, if there were any.
+        // A donor that lacks several is stale, and writes that the fleet holds would be stranded.
         let was_sole_voter = donor.voters() == [me] && self.is_retired(me);
-        if was_sole_voter && donor.decree_number() < self.decree_number() {
+        let cast_out_by_decree = self.is_retired(me) || self.closed_out;
+        let lacked = self.decree_number().saturating_sub(donor.decree_number());
+        if cast_out_by_decree && lacked > u64::from(!was_sole_voter) {
             return Install::Refuse("the donor lacks decrees that this node knows");
         }
         Install::Replace

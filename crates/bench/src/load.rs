@@ -16,7 +16,7 @@ use crate::{Options, Scenario, progress};
 /// The driver's own tables: marks that ride in sampled writes, and a row for the load and each run.
 const DRIVER_TABLES: [&str; 2] = [
     "CREATE TABLE bench_marks (\n    id   INTEGER NOT NULL PRIMARY KEY,\n    node INTEGER\n)",
-    "CREATE TABLE bench_runs (\n    id        INTEGER NOT NULL PRIMARY KEY,\n    \
+    "CREATE TABLE bench_history (\n    id        INTEGER NOT NULL PRIMARY KEY,\n    \
      data_seed INTEGER,\n    data_rows INTEGER\n)",
 ];
 const LOADS_IN_FLIGHT: usize = 12;
@@ -54,7 +54,7 @@ fn all_statements() -> Vec<&'static str> {
 }
 
 pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) -> Result<Loaded> {
-    let sql = "SELECT data_seed, data_rows FROM bench_runs ORDER BY id";
+    let sql = "SELECT data_seed, data_rows FROM bench_history ORDER BY id";
     let runs = fleet.members[0].http.integers(&Statement::new(sql, [])).await;
     let only_reads = options.scenario == Scenario::Reads;
     if options.skip_load || only_reads {
@@ -109,7 +109,7 @@ async fn create_schema(fleet: &Fleet) -> Result<()> {
     );
     let reply = fleet.members[0].http.insist(Route::Migrate, json(&all_statements())).await?;
     reply.ok().context("the schema was refused")?;
-    let probe = Statement::new("SELECT count(*) FROM bench_runs", []);
+    let probe = Statement::new("SELECT count(*) FROM bench_history", []);
     let spread = fleet.until_all(&probe, &[0], Instant::now() + SCHEMA_TIMEOUT).await;
     spread.context("the schema did not reach every node")
 }
@@ -130,7 +130,7 @@ async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<Dataset>, batch_rows: u64) -
 }
 
 async fn record_run(fleet: &Fleet, data: &Dataset) -> Result<()> {
-    let sql = "INSERT INTO bench_runs (id, data_seed, data_rows) VALUES (?, ?, ?)";
+    let sql = "INSERT INTO bench_history (id, data_seed, data_rows) VALUES (?, ?, ?)";
     let params = [unix_micros(), data.seed() as i64, data.rows() as i64].map(Into::into);
     fleet.members[0].http.execute(&[Statement::new(sql, params)]).await
 }

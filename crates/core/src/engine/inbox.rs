@@ -28,8 +28,6 @@ const MAX_WRITER_BYTES: usize = 4 << 20;
 /// The part of that which may be arrears. Live transactions queue behind it, so it is about one
 /// batch of the writer's.
 pub const MAX_ARREARS_BYTES: usize = 96 << 10;
-/// The same for a backlog, which is in no hurry.
-const PACED_BYTES: usize = 24 << 10;
 /// An origin's queue is dropped after this long without progress.
 const STUCK: Micros = 30 * SECOND;
 
@@ -224,13 +222,13 @@ impl Inbox {
         while std::mem::take(&mut self.stirred) && !self.queues.is_empty() {
             let any_ended = self.queues.values().any(|queue| queue.is_ended(&self.admitted));
             let needs = if any_ended { self.needs() } else { Needs::new() };
-            let turn = self.backlog_turn(now);
             let mut queues = std::mem::take(&mut self.queues);
             queues.retain(|_, queue| {
-                self.release_from(now, queue, &needs, turn, out);
+                self.release_from(now, queue, &needs, None, out);
                 !queue.txns.is_empty()
             });
             self.queues = queues;
+            self.release_backlog(now, &needs, out);
         }
     }
 
@@ -254,7 +252,7 @@ impl Inbox {
                 Verdict::Ready => {
                     self.is_writer_busy()
                         || late && self.is_in_arrears()
-                        || paced && (turn != Some(txn.id()) || self.arrears_bytes >= PACED_BYTES)
+                        || paced && turn != Some(txn.id())
                         || is_ended(txn, &self.admitted) && !needed()
                         || self.restraint.withholds(now, txn, &self.admitted)
                 }

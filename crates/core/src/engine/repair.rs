@@ -309,15 +309,17 @@ impl Repair {
         let due = self.views.iter().filter(|(_, view)| view.pull_at.is_some_and(|at| at <= now));
         let mut due = by_distance(due.map(|(peer, _)| *peer).collect(), around.nearest);
         due.sort_by_key(|peer| !self.views[peer].feeding);
+        let stocked = !due.is_empty() && around.inbox.is_stocked();
         for peer in due {
             let Some(view) = self.views.get_mut(&peer) else { continue };
             // One pull for all of a backlog's origins brings them in step, in the log's order.
-            if view.feeding && around.inbox.is_stocked() {
+            if view.feeding && stocked {
                 continue;
             }
             view.pull_at = None;
-            let want =
-                |(origin, until): &(_, _)| around.inbox.want_ahead(now, *origin, *until, needs);
+            let want = |(origin, until): &(_, _)| {
+                around.inbox.want_ahead(now, *origin, *until, needs, stocked)
+            };
             let wants: Vec<_> = view.summary.held.iter().filter_map(want).collect();
             self.pull(now, peer, wants, around, out);
         }

@@ -6,9 +6,13 @@
 //! do. One that is behind all the same learns so from the first update that waits, runs until it
 //! has what that needs, and keeps the pace from there.
 
-use super::{Inbox, Needs, Queue, is_ended};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::{Inbox, MAX_ARREARS_BYTES, Needs, Queue, is_ended};
 use crate::engine::Want;
-use crate::ids::{Micros, OriginId, SECOND, TxnId};
+use crate::engine::outbox::Outbox;
+use crate::ids::{Micros, OriginId, SECOND, Stamp};
 use crate::ledger::{Ledger, Verdict};
 use crate::rows::EffectReader;
 use crate::txn::Txn;
@@ -24,6 +28,10 @@ const FIRST_ROWS_PER_SECOND: u64 = 2_000;
 const CREDIT: Micros = SECOND;
 /// After this long without backlog the pace starts afresh, and without live writes none is kept.
 const QUIET: Micros = 2 * SECOND;
+/// The writer is given this much of a backlog at a time, since it is in no hurry.
+const PACED_BYTES: usize = 24 << 10;
+/// A backlog of more origins than this is no region's. This node is the one behind, and hurries.
+const FEW_ORIGINS: usize = 64;
 /// More of a backlog is pulled while less than this waits.
 const AHEAD_BYTES: usize = 3 << 20;
 /// Counting stops here, so that it never takes long.
@@ -73,42 +81,66 @@ impl Inbox {
     }
 
     /// Like [`want`](Self::want), but past the backlog that waits, so that it flows while each pull
-    /// is on its way.
+    /// is on its way. `stocked` is [`is_stocked`](Self::is_stocked), which looks at every queue.
     pub fn want_ahead(
         &self,
         now: Micros,
         origin: OriginId,
         until: u64,
         needs: &Needs,
+        stocked: bool,
     ) -> Option<Want> {
         let held = self.admitted.version(origin);
         let flows =
             |queue: &&Queue| queue.backlog_bytes.is_some() && queue.txns.contains_key(&(held + 1));
-        let waits = self.queues.get(&origin).filter(flows).filter(|_| !self.is_stocked());
+        let waits = self.queues.get(&origin).filter(flows).filter(|_| !stocked);
         let after = waits.map_or(held, |queue| held.max(queue.arrears_to));
         self.want_after(now, Want { origin, after, until }, needs)
     }
 
-    /// The transaction of the backlog that may go now: the oldest, if it is due or a live one waits
-    /// for it.
-    pub(super) fn backlog_turn(&mut self, now: Micros) -> Option<TxnId> {
-        let heads = || self.queues.values().filter_map(|it| Some((it, it.txns.values().next()?)));
-        let ready = |(queue, head): &(&Queue, &Txn)| {
-            queue.backlog_bytes.is_some()
-                && is_paced(head, &self.admitted)
-                && self.admitted.check(head) == Verdict::Ready
-        };
-        let oldest = heads().filter(ready).map(|(_, head)| head).min_by_key(|head| head.stamp());
-        let turn = oldest.filter(|oldest| {
-            let live = heads().filter(|(queue, head)| {
-                queue.backlog_bytes.is_none() && !is_old(head, &self.admitted)
-            });
-            let mut needed = live.flat_map(|(_, head)| head.deps());
-            self.pace.is_due(now)
-                || needed.any(|dep| *dep >= oldest.stamp() && self.is_backlog(dep.origin))
-        });
-        self.awaits_pace = oldest.is_some() && turn.is_none();
-        turn.map(Txn::id)
+    /// Gives the writer the backlog's oldest transactions, while they are due or a live one waits
+    /// for them. A node that was cut off itself has a backlog of every origin, so this looks at all
+    /// the queues once, and not once for each transaction.
+    pub(super) fn release_backlog(&mut self, now: Micros, needs: &Needs, out: &mut Outbox) {
+        self.awaits_pace = false;
+        let heads = self.queues.values().filter_map(|queue| self.paced_head(queue));
+        let mut oldest: BinaryHeap<_> = heads.map(|head| Reverse(head.stamp())).collect();
+        if oldest.is_empty() {
+            return;
+        }
+        let room = if oldest.len() > FEW_ORIGINS { MAX_ARREARS_BYTES } else { PACED_BYTES };
+        let awaited = self.awaited_backlog();
+        while self.arrears_bytes < room
+            && let Some(Reverse(stamp)) = oldest.pop()
+        {
+            let head = self.queues.get(&stamp.origin).and_then(|queue| self.paced_head(queue));
+            let ready = head.filter(|head| self.admitted.check(head) == Verdict::Ready);
+            let Some(turn) = ready.map(Txn::id) else { continue };
+            if !self.pace.is_due(now) && awaited < Some(stamp) {
+                self.awaits_pace = true;
+                return;
+            }
+            let Some(mut queue) = self.queues.remove(&stamp.origin) else { continue };
+            self.release_from(now, &mut queue, needs, Some(turn), out);
+            let next = self.paced_head(&queue).filter(|next| next.id() != turn);
+            oldest.extend(next.map(|next| Reverse(next.stamp())));
+            if !queue.txns.is_empty() {
+                self.queues.insert(stamp.origin, queue);
+            }
+        }
+    }
+
+    fn paced_head<'a>(&self, queue: &'a Queue) -> Option<&'a Txn> {
+        let head = queue.backlog_bytes.and(queue.txns.values().next())?;
+        is_paced(head, &self.admitted).then_some(head)
+    }
+
+    /// The latest part of the backlog that a live transaction builds on.
+    fn awaited_backlog(&self) -> Option<Stamp> {
+        let live = self.queues.values().filter(|queue| queue.backlog_bytes.is_none());
+        let heads = live.filter_map(|queue| queue.txns.values().next());
+        let deps = heads.filter(|head| !is_old(head, &self.admitted)).flat_map(Txn::deps);
+        deps.filter(|dep| self.is_backlog(dep.origin)).max().copied()
     }
 }
 
@@ -127,9 +159,8 @@ mod tests {
     use crate::author::Author;
     use crate::control::{Card, Control};
     use crate::engine::Action;
-    use crate::engine::outbox::Outbox;
     use crate::engine::restraint::Restraint;
-    use crate::ids::{FleetId, MILLI, MemberId, Stamp};
+    use crate::ids::{FleetId, MILLI, MemberId, TxnId};
     use crate::rows::{self, Effect};
 
     const LIVE: OriginId = OriginId(1);
@@ -162,22 +193,27 @@ mod tests {
 
     impl Node {
         fn new() -> Self {
+            Self::with(&AWAY, (0..BACKLOG).map(backlog))
+        }
+
+        fn with(away: &[OriginId], backlog: impl Iterator<Item = Txn>) -> Self {
             let (mut ledger, mut founder) = (Ledger::default(), Author::new(LIVE));
             let address = ([127, 0, 0, 1], 1).into();
             let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
             ledger.apply(&founder.clone().found(1, FleetId(1), MemberId(1), card.clone()));
-            for origin in AWAY {
+            for &origin in away {
                 let (member, card) = (MemberId(origin.0), card.clone());
                 let join = Control::Join { member, card: card.clone() };
                 ledger.apply(&founder.control(&ledger, 0, join).unwrap());
                 let start = Control::Start { member, card };
                 ledger.apply(&Author::new(origin).control(&ledger, 0, start).unwrap());
             }
-            let (restraint, live_version) = (Restraint::new(MemberId(1), LIVE, &ledger), 3);
+            let (restraint, live_version) =
+                (Restraint::new(MemberId(1), LIVE, &ledger), ledger.version(LIVE));
             let inbox = Inbox::new(ledger, restraint);
             let mut node = Self { inbox, now: HEALED, live_version, applied: Vec::new() };
             node.write_live(Vec::new());
-            for txn in (0..BACKLOG).map(backlog) {
+            for txn in backlog {
                 node.inbox.enqueue(node.now, None, txn.clone());
                 node.inbox.count_as_arrears(txn.id());
             }
@@ -240,6 +276,24 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_is_behind_every_origin_fills_its_writer_in_stamp_order() {
+        let away: Vec<_> = (2..902).map(OriginId).collect();
+        // Stamps run against the order of the origins.
+        let txn = |index: u64| {
+            rows(OriginId(901 - index % 900), 2 + index / 900, SECOND + index, Vec::new())
+        };
+        let mut node = Node::with(&away, (0..BACKLOG).map(txn));
+        node.now += QUIET;
+        let mut out = Outbox::new(FleetId(1), MemberId(1));
+        node.inbox.release(node.now, &mut out);
+        assert!(node.inbox.is_in_arrears());
+        let given = std::iter::from_fn(|| out.poll());
+        for (index, action) in (0..).zip(given) {
+            assert!(matches!(action, Action::Apply(it) if it.id() == txn(index).id()), "{index}");
+        }
+    }
+
+    #[test]
     fn with_no_live_writes_to_spare_no_pace_is_kept() {
         let mut node = Node::new();
         node.now += QUIET;
@@ -250,7 +304,7 @@ mod tests {
     #[test]
     fn more_of_a_backlog_is_wanted_while_some_still_waits() {
         let node = Node::new();
-        let want = node.inbox.want_ahead(node.now, AWAY[0], u64::MAX, &node.inbox.needs());
+        let want = node.inbox.want_ahead(node.now, AWAY[0], u64::MAX, &node.inbox.needs(), false);
         assert_eq!(want.map(|want| want.after), Some(1 + BACKLOG / 2));
     }
 }

@@ -84,6 +84,25 @@ slower pace would miss the 30 s. What is left to try is a pace that the slowest 
 Keeping 1M stranded changes searched an index for each and then inserted into it. They are now appended, and the index is built at the end. With that and the other changes to snapshots and versions, a retired node
 returned in 5.8 and 6.6 s, against 40 and 23 s before (side by side on shared cores, at a load of 110).
 
+## The extra services
+
+One run of the halves ended with 1,452 rows too many in `services`, after two nodes had been added to a saved gap. Either the workload had made them, or the
+merge revives deleted rows. A deploy inserts a new id and deletes the one that its node sees, so the count holds only while each service has one owner.
+
+We repeated it with 200,000 rows, a gap of 2M and 2,000 row changes a second. We kept every node's whole log, and compared each node's `services` with
+the ids that some transaction inserted and none deleted. In each run all four nodes merged an image of changes under traffic.
+
+| Fleet | Extra rows | Ids deleted | Of those, in the table | Ids lost | Ids deleted by two nodes | `accounted` |
+|---|---|---|---|---|---|---|
+| 2 nodes wrote the gap, and 4 merged it | 227 | 58,311 | 0 | 0 | 227 | Fails |
+| 4 nodes throughout, three seeds | 0 | 55,755 to 56,593 | 0 | 0 | 0 | Passes |
+
+Each extra row was inserted by a deploy in the gap, 108 on one side and 119 on the other, and no transaction deleted it. Just as many ids were deleted once on each side:
+a service's new owner, still cut off, replaced the id that the old owner had already replaced. So the merge was right and the benchmark was misused. The first
+run's own logs were gone by then.
+
+The benchmark does not refuse this, since it does not record who wrote a gap. Its page says that the nodes must be the same, and such a run fails its checks.
+
 ## Wrong guesses
 
 - **That settling each key once would be the gain.** It was a fifth. The rest was the B-tree of versions and the indexes, and a second thread gained nothing until those had gone.
@@ -93,5 +112,5 @@ returned in 5.8 and 6.6 s, against 40 and 23 s before (side by side on shared co
 - **That the fork would save time.** It saved CPU elsewhere and disk, and no time.
 - **That restarted copies of a fleet show its memory.** They peaked at 216 MB, and the run that had written its own gap at 285. The recent versions were indexed in the live file, the fork
   and the judge, and are now spilled before a merge. No run has written its own gap since.
-- **That nodes can be added to a saved gap.** The workload deals services out by the number of nodes, so both sides then replaced the same services, and a run ended with 1,452 too many. With no
-  traffic the same directories merged to exact counts.
+- **That nodes can be added to a saved gap.** The workload deals services out by the number of nodes, so both sides then replaced the same services; see
+  [the extra services](#the-extra-services).

@@ -45,6 +45,21 @@ impl Drop for Shell {
     }
 }
 
+/// A node pulls a gap of up to 64 transactions while its snapshot travels, and the pulls may win.
+/// So this lengthens the gap, and empties the queues of the cut links, which would shorten it.
+fn leave_only_a_snapshot(fleet: &TestFleet) {
+    let write = |value| fleet.n(0).write(&format!("UPDATE items SET value = {value} WHERE id = 1"));
+    (0..100).for_each(|value| _ = write(value).ok());
+    eventually("n1 has the last", || {
+        fleet.n(1).rows("SELECT value = 99 FROM items WHERE id = 1")[0][0] == 1
+    });
+    for (index, name) in ["n0", "n1"].into_iter().enumerate() {
+        fleet.stop(name).unwrap();
+        fleet.start(name).unwrap();
+        fleet.n(index).await_health();
+    }
+}
+
 #[test]
 fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_snapshot() {
     let fleet = TestFleet::up(3, 1);
@@ -68,6 +83,7 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
 
     fleet.partition("n2").unwrap();
     write_much(&peer, 0, 75);
+    leave_only_a_snapshot(&fleet);
     fleet.heal().unwrap();
     let mut seen = 0;
     eventually("the file has every row", || {

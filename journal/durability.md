@@ -86,6 +86,11 @@ trade that for a fault in each block after each writeback, and dirty whole folio
 - **Asking SQLite for the WAL's length can fail** when it catches the writer halfway through its index. Only a benchmark was fast enough
   to hit that. It now asks again.
 - **A snapshot can shrink the file** under the patches; see [assumptions](assumptions.md).
+- **An empty node's first snapshot is in no journal,** since its pages go straight into the file. `power_install.rs`, whose disk follows the syncs
+  that are really made, failed on about one seed in twenty. The WAL's next pass was torn so that only the commits from before the snapshot were left. A program that
+  opened the file read-write checkpointed those, which cut the file to its empty length, and the node found it damaged. The WAL now starts over
+  with one synced frame right after the snapshot. If a reader or a crash prevents that, the risk stays until the next pass has reached the disk.
+  The node then sets its files aside and joins as a new member.
 
 ## A wrong guess about measuring
 

@@ -26,8 +26,8 @@ impl Hold {
         let number = |pragma| writer.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let read = file::connect_unsynced(path)?;
         pin(&read)?;
-        // A commit that changes nothing, so that the log ends after the read.
-        writer.pragma_update(None, "application_id", number("application_id")?)?;
+        // So that the log ends after the read.
+        commit_nothing(writer)?;
         Ok(Self {
             _read: read,
             file: Mapped::open(&beside(path, "-wal"))?,
@@ -51,6 +51,12 @@ impl Hold {
         let wal = self.wal()?;
         Ok((0..self.frames).rev().map(move |number| wal.frame(number)?.ok_or_else(wal_changed)))
     }
+}
+
+/// Adds one frame to the log: the first page, unchanged.
+pub(super) fn commit_nothing(writer: &Connection) -> Result<()> {
+    let id: u32 = writer.pragma_query_value(None, "application_id", |row| row.get(0))?;
+    Ok(writer.pragma_update(None, "application_id", id)?)
 }
 
 pub(super) fn wal_changed() -> Error {

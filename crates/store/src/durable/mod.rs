@@ -122,6 +122,20 @@ impl Checkpointer {
         self.frames.store(frames, Ordering::Relaxed);
     }
 
+    /// Takes the commits from before a graft off the disk, unless a reader is in the way.
+    ///
+    /// A later pass through the log might be torn so that only those are left. A program that
+    /// checkpointed them would cut off the grafted pages, which no journal has. A pass of one frame
+    /// leaves all of the old pass or none.
+    pub fn after_graft(&mut self, writer: &Connection) -> Result<()> {
+        if self.keeper.lock().finish()? {
+            self.started_over();
+            hold::commit_nothing(writer)?;
+            self.make_durable()?;
+        }
+        Ok(())
+    }
+
     /// Called by the writer between transactions.
     pub fn tend(&mut self) -> Result<()> {
         let frames = self.frames.load(Ordering::Relaxed);

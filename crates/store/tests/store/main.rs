@@ -6,6 +6,8 @@ mod merge;
 mod node;
 mod pages;
 mod power;
+#[cfg(target_os = "linux")]
+mod power_install;
 mod property;
 mod readers;
 mod sandbox;

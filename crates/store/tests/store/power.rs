@@ -10,18 +10,18 @@ use tempfile::TempDir;
 
 use crate::node::{Node, fleet, seeds};
 
-const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
-const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
+pub const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
+pub const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
 const PATCHES: &str = "data.db-patches";
 const SECTOR: usize = 512;
 
-type Image = [Vec<u8>; 2];
+pub type Image = [Vec<u8>; 2];
 
-fn image(dir: &Path) -> Image {
+pub fn image(dir: &Path) -> Image {
     UNSYNCED.map(|name| fs::read(dir.join(name)).unwrap())
 }
 
-fn journals(dir: &Path) -> Vec<u64> {
+pub fn journals(dir: &Path) -> Vec<u64> {
     let names = dir.join(PATCHES).read_dir().unwrap().map(|entry| entry.unwrap().file_name());
     let mut numbers: Vec<u64> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
     numbers.sort_unstable();
@@ -29,7 +29,7 @@ fn journals(dir: &Path) -> Vec<u64> {
 }
 
 /// The kernel writes back none, some or all of each file, in no order.
-fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
+pub fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
     for (disk, cache) in disk.iter_mut().zip(cache) {
         let share = [0.0, 0.01, 0.5, 0.9995, 1.0][rng.usize(..5)];
         if share > 0.0 {
@@ -44,7 +44,7 @@ fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
 }
 
 /// A directory with these files and `from`'s journals, unless one of those has just been removed.
-fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
+pub fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
     let dir = tempfile::tempdir().unwrap();
     let patches = dir.path().join(PATCHES);
     fs::create_dir(&patches).unwrap();
@@ -58,12 +58,12 @@ fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
     Some(dir)
 }
 
-fn contents(conn: &Connection) -> String {
+pub fn contents(conn: &Connection) -> String {
     digest(conn).unwrap().tables.remove("t").map(|table| table.hash).unwrap_or_default()
 }
 
 /// Changes about a hundred pages, some in a few bytes and some wholly.
-fn churn(node: &mut Node, rng: &mut Rng, time: u64) {
+pub fn churn(node: &mut Node, rng: &mut Rng, time: u64) {
     let [a, b, c] = [(); 3].map(|()| rng.u32(..3000));
     let keys: Vec<_> = (0..40).map(|_| format!("({})", rng.u32(..3000))).collect();
     let insert = format!(
@@ -79,7 +79,7 @@ fn churn(node: &mut Node, rng: &mut Rng, time: u64) {
 }
 
 /// Opens what a cut left, perhaps after another program, and gives the commit that it shows.
-fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
+pub fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
     let path = dir.join(UNSYNCED[0]);
     let peek = |flags| {
         let conn = Connection::open_with_flags(&path, flags).unwrap();

@@ -12,8 +12,10 @@ The relay designs in this section are as first built; later sections have what c
 |---|---|---|---|---|---|---|
 | Random fanout | 100 | 112 / 200 | 337 | 12 | 17 | 142,000 |
 | | 900 | 133 / 225 | 438 | 136 | 22 | 1,627,000 |
+| | 2,000 | 136 / 226 | 497 | 329 | 26 | 4,015,000 |
 | Plumtree | 100 | 295 / 701 | 127 | 4 | 8 | 91,000 |
 | | 900 | 358 / 773 | 135 | 38 | 9 | 830,000 |
+| | 2,000 | 387 / 831 | 140 | 83 | 10 | 1,814,000 |
 | Relays, one entry | 100 | 79 / 152 | 52 | 1.0 | 30 | 60,000 |
 | | 900 | 81 / 155 | 52 | 1.0 | 30 | 123,000 |
 | | 2,000 | 81 / 155 | 57 | 1.0 | 30 | 193,000 |
@@ -21,7 +23,7 @@ The relay designs in this section are as first built; later sections have what c
 | | 900 | 81 / 155 | 55 | 2.0 | 30 | 159,000 |
 | | 2,000 | 81 / 155 | 58 | 2.0 | 30 | 230,000 |
 
-The runs of random fanout and Plumtree at 2,000 nodes did not finish in the three minutes that we gave them.
+Random fanout and Plumtree at 2,000 nodes ran later, and were measured for 2 s.
 
 At 900 nodes, under faults:
 
@@ -41,7 +43,7 @@ On 300 real processes sharing 32 cores, one run each unless three are shown. The
 | Relays, one entry | 148 | 72 | 0.026 | 196 | 50 |
 | Relays, two entries | 165 | 90 | 0.048 | 504, 182, 193 | 73, 69, 67 |
 
-We ship two entries. One entry is cheaper and as fast while nothing fails, and its fleet-wide p99 survives frozen nodes too, which we had not expected. Packet loss decided it: 453 ms against 242. Random fanout has the best worst case under failure, at eight times the bytes. The second entry costs about 3 bytes a row at 900 nodes, because a spare copy stops at the node that receives it unless the main copy fails to come.
+We ship two entries. One entry is cheaper and as fast while nothing fails, and its fleet-wide p99 survives frozen nodes too, which we had not expected. Packet loss decided it: 453 ms against 242. Random fanout has the best worst case under failure, at eight times the bytes. With the later changes it is 433 against 265, and with 5% frozen the worst node's p99 is 418 against 277. The second entry costs about 3 bytes a row at 900 nodes, because a spare copy stops at the node that receives it unless the main copy fails to come.
 
 Plumtree never came to rest. With hundreds of origins, floods from different sources meet at different links, so they prune the tree in several places at once and grafts keep mending it: three copies a node, and 25,000 repair pulls a second. Ours is the paper's algorithm on a fixed random graph of degree six, without its optimisation of the tree, so a tuned one would do better on bytes. It could not on lag: a shared tree that is blind to regions crosses the world several times.
 
@@ -67,7 +69,9 @@ With 5% of 900 simulated nodes frozen, the fleet's p99 was fine, but the worst n
 
 Of three other seeds with frozen nodes, two had maxima of 605 and 712 ms and one 1,175. A receipt delay of 150 ms in place of 250 did not move that one, and nor did warming the links between understudies. We did not trace it; three faults in a row would add up to about that.
 
-The price shows under 1% loss, where stalls cause false doubts: at 300 nodes, 8% more frames and 14% more commits, with the same p99. The worst node's p99 there was 283 to 498 ms in three runs, against 293 and 355 before.
+Warm links cost an idle fleet of 300 processes about 0.05% of a core on the median node, and 0.1 to 0.3% on the busiest.
+
+Another price shows under 1% loss, where stalls cause false doubts: at 300 nodes, 8% more frames and 14% more commits, with the same p99. The worst node's p99 there was 283 to 498 ms in three runs, against 293 and 355 before.
 
 ## Spending the slack of near regions
 
@@ -108,7 +112,7 @@ The thresholds are reasoned, not tuned: one bulk edit holds a writer for up to 0
 - **One spare entry for a region** received 105 bytes a row. Spare copies need no batching, so each source region now picks its own entry, and the worst node at 900 is at 63.
 - **We expected the spare plane to hide a change of relay.** Both planes often changed together, and the region lagged 680 ms while connections were dialled. The next relays now dial 3 s ahead: 177 ms.
 - **The bulk lane made bulk edits slower**, 930 ms against 470. Its connections are nearly always closed, and dialling takes two round trips. Transactions up to 512 KiB now go in the live lane.
-- **Modelled loss flattered us.** With real packets dropped, the test machine's default of BBR hid a limit that most servers would meet. Under Reno, 600 rows a second from each region outran the congestion window and p99 was 1,605 ms; at 100 rows a second it was 253. Connections now ask for BBR, and six of seven runs at the high rate gave 279 to 361 ms. The seventh gave 1,453, and an earlier one under BBR 632, both with the machine at a load over 130; we did not prove that to be the cause. CUBIC, the usual default, could not be selected in the test namespaces.
+- **Modelled loss flattered us.** With real packets dropped, the test machine's default of BBR hid a limit that most servers would meet. Under Reno, 600 rows a second from each region outran the congestion window and p99 was 1,605 ms; at 100 rows a second it was 253. Connections now ask for BBR, and six of seven runs at the high rate gave 279 to 361 ms. The seventh gave 1,453, and an earlier one under BBR 632, both with the machine at a load over 130; load was very likely the cause. On a quiet machine six later runs gave 259 to 287 ms, with up to two bulk edits each. Ten runs on the busy machine, of old and new code, gave 419 to 6,550: in each of the five over 1,400 the driver itself had stalled for 2 to 5 s. CUBIC, the usual default, could not be selected in the test namespaces.
 - **Naps for relays.** A main relay spends most of its CPU on waking for small frames, so we let its thread sleep 2 ms between polls (`experiments/broadcast/relay-naps.patch`). The busiest node took 92 and 98 µs a row with naps, 91 and 110 without. That machine was saturated, which batches wake-ups by itself, so that proved nothing. [Reading together](transport.md#reading-together) took its place.
 - **We expected the network to limit 300 processes.** It is CPU. With the first store they saturated 32 cores at 2,000 rows a second and p99 was 418 to 452 ms; the faster store alone brought it to about 180. The engine threads then used 11 of the 32 cores, mostly on relays, and the writers 13. With fewer wake-ups, fewer frames and a faster writer, the fleet takes about 19 cores where it took 25, and p99 is 152 to 157 ms. At 6,000 rows a second a plain node alone needs 0.09 of a core, so 300 of them do not fit.
 - **Other timing exposed a race in joining.** A newcomer's first question to the voters could overtake the batch with its own joining. They had no address to answer, and it waited 500 ms. They now keep the question.

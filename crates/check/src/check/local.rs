@@ -95,11 +95,12 @@ fn judge<'a>(
     alone.len()
 }
 
-/// Whether the node had answered a read, and was then left alone until this request ended.
+/// Whether the node had answered a read, and was then left alone until this request ended. The file
+/// has no gate, so reading it shows nothing of that.
 fn was_serving(model: &Model, request: &Request) -> bool {
     let views = &model.views[request.node];
-    let earlier = views[..views.partition_point(|view| view.done < request.sent)].last();
-    earlier.is_some_and(|view| {
+    let earlier = &views[..views.partition_point(|view| view.done < request.sent)];
+    earlier.iter().rfind(|view| view.via != Via::File).is_some_and(|view| {
         model.timeline.undisturbed(request.node, view.sent, request.done)
             && model.timeline.life(request.node, view.sent, request.done).is_some()
     })

@@ -146,6 +146,22 @@ fn only_a_transaction_on_another_node_may_miss_an_earlier_edit() {
 }
 
 #[test]
+fn a_read_of_the_file_does_not_show_that_a_retired_node_serves_again() {
+    for (retired, broken) in [(true, &NONE[..]), (false, &[Local])] {
+        let mut script = Script::new();
+        script.read(0, &[]);
+        if retired {
+            script.fault(FaultKind::Retire, &[0]);
+            script.status(0, "second", 0);
+        }
+        script.read(0, &[]);
+        script.through_the_file();
+        script.write_with(0, |write| write.reply = Err(error("not_ready")));
+        assert_eq!(script.end(&[]), broken);
+    }
+}
+
+#[test]
 fn any_part_of_a_transaction_without_the_rest_is_caught() {
     type Part = fn(&mut Seen);
     let parts: [(&[Id], Part); 4] = [

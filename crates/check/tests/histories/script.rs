@@ -130,6 +130,13 @@ impl Script {
         }));
     }
 
+    /// Makes the last read one of the file.
+    pub fn through_the_file(&mut self) {
+        if let Some(Event::Read(read)) = self.events.last_mut() {
+            read.via = Via::File;
+        }
+    }
+
     pub fn migrate(&mut self, node: NodeId, id: Id, reply: Result<(), Failure>) {
         let (sent, done) = self.span();
         self.add(Event::Migration(Migration {

@@ -96,7 +96,53 @@ memory, so times are upper bounds and a kill is not a power cut.
 - **It sat on dead sockets after real power cuts**, which close nothing, and so reported live queries as stuck. TCP
   keepalive ends those. A node that is up answers the probes, so a stalled stream is still caught.
 
+## Reaching the rare paths
+
+Snapshots, the merging of two sides, spilled versions and slow writes were rewritten, and a passing run said almost nothing
+about them. Its cuts last seconds and its file is small: a three-minute run installed four snapshots, as many as it had new or retired disks.
+
+| Option | Verdict |
+|---|---|
+| A table of ballast | Its rows would be compared between nodes, and never with a right answer |
+| Smaller thresholds under test | That tests another program, and the checker could no longer run the shipped one |
+| **Many of the existing large transactions, on both sides of a cut** | Chosen, as `--gap`. Every check already knows them, and they push the contested rows' versions out of memory before the sides meet |
+
+It is off by default, so that an old seed deals the same faults. The nemesis narrows the links and polls each node's status, and
+kills a sender or a receiver only once it has seen the transfer. A four-minute run on nine nodes then installs 29 to 44
+snapshots, of both kinds, and breaks nine. Slow writes have no counter; sampling the nodes' thread names showed that they do leave the writer.
+
+The clients gained savepoints, `COPY`, DDL and repeated reads over the PostgreSQL wire, `other_region`, and resumed live
+queries. Two holes in the checks were closed. A node mends rows that differ from its peers', which would have hidden a fault
+of replication, so a mended row now fails the run. And nothing had checked that one node's transactions run in series, which
+matters now that slow ones run apart.
+
+No run lost a protected write or gave a wrong row. These failed:
+
+| Finding | Seed | Outcome |
+|---|---|---|
+| With two schema changes a second, a healed fleet never pruned: every decree voided the reports that a seal needs | 233650885 | A regression from the new rule for seals. Fixed, and the seed passes |
+| `COPY` with no column list failed with `42703` when another node renamed a column before the commit | 71037198 | Fixed |
+| One query string with a slow `SELECT … FOR UPDATE` in it got `40001` up to 219 times in a row | 538349195 | Fixed. A plain `SELECT` between writes can still do it, and the manual says so |
+| A small write waited 5 to 7 s behind its node's and its peers' large ones, at a load average near 70 | 264993109 | Small writes now pass large ones. None was slow in the rerun, but the machine was less busy |
+| Eight nodes fetched and merged a snapshot of pages, and only then refused it because its donor had missed a seal | 264993109 | Open. It costs time: they then took changes |
+
+The checker was wrong four times. No limit changed.
+
+- **Its slow statement was a read**, which let others overtake a query string, so the string never reached the slow path and
+  `local` summed 200 quick refusals as one wait. It is now a write of no rows.
+- **It expected a large transaction's rows to be gone wherever its origin's next was.** A third origin may have deleted them
+  first, and that delete may come later. The reader must now also hold those stamped between.
+- **`members` compared unlike windows**, and failed at 57 and 77 bytes a frame though the ledger held just five origins.
+  Summaries go out four times as often for 10 s after a commit. With both windows past that, it gave 58 and 69. We have not
+  traced those 11 bytes. Summaries weigh less in the quieter mix, so a leak must now be larger to show: about 20 origins, by estimate.
+- **It took every `23505` for a fault.** At `READ COMMITTED` a peer's row may come between a `DELETE` that found none and the
+  `INSERT` after it, as in PostgreSQL. The client now retries in just that case. The history did not hold the `DELETE`'s count, so
+  we inferred this from the times of the peers' inserts.
+
+The four variants of `deleted` passed at ee44dab. The retired node that had updated every row was back in 3.5 s.
+`churn` passed too, with a directory's peak at 353 to 363 MiB in every tenth after the first.
+
 ## What it does not see
 
-DDL and savepoints over the PostgreSQL wire, `other_region`, full or failing disks, and whether a peer had *synced* a strict write when
-it confirmed. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.
+Full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
+whole region after an `other_region` write. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.

@@ -164,6 +164,9 @@ fn two_regions_that_both_wrote_swap_their_changes_and_outlive_a_donor() {
         east.write(&format!("{insert} {first} + 10 + i, randomblob(30000) FROM n")).ok();
     }
     eventually("each side is whole", || fleet.all().iter().all(|node| node.count() == 1502));
+    // Pushes wait in their senders' queues until the connection times out, after 4 s, and a fast
+    // machine gets here sooner. Healed then, the links would deliver most of them.
+    std::thread::sleep(Duration::from_secs(10));
 
     fleet.heal().unwrap();
     let mut donor = None;

@@ -41,7 +41,7 @@ in ms, among the nodes that no fault touched, and each row is one run.
 | 183, 60 | 136 / 611 (142) | 445 | 13 s | 31, 86 s | A relay on a slow machine fell 10 s behind and kept the duty. It refused its own writes for 43 s. Joiners chose busy donors |
 | 452, 60 | 127 / 285 (135) | 218 | 47 s | 15, 33 s | The same faults, whose fixes had not landed |
 | 806, 60 | **Failed** | | Never, under load | | The region stayed 40 s or more behind until writes stopped, and the checker's nodes took 42 s to agree |
-ROW900
+| 900, 60 | 127 / 222 (132) | 289 | 14 s | 10, 21 s | Every check passed |
 
 - **Six regions said nothing about sixty.** A relay's packets grow with the regions, and the simulator gives engines and packets no cost. Spacing a busy relay's batches by [each region's slack](broadcast.md) halved them, and cost about 30 ms at the median.
 - **A fix for one case broke its mirror.** Taking a backlog in stamp order spares the healthy nodes when a region returns, and it was measured with two origins in the backlog. But the returning nodes have a backlog too, of every origin. The engine searched all 800 queues again for each transaction, which let it take 1,300 a second while 1,200 more arrived. It now keeps the heads in a heap, and gives the writer four times as much at once when over 64 origins are behind.

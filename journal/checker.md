@@ -126,7 +126,7 @@ No run lost a protected write or gave a wrong row. These failed:
 | A small write waited 5 to 7 s behind its node's and its peers' large ones, at a load average near 70 | 264993109 | Small writes now pass large ones. None was slow in the rerun, but the machine was less busy |
 | Eight nodes fetched and merged a snapshot of pages, and only then refused it because its donor had missed a seal | 264993109 | Open. It costs time: they then took changes |
 
-The checker was wrong four times. No limit changed.
+The checker was wrong five times. No limit changed.
 
 - **Its slow statement was a read**, which let others overtake a query string, so the string never reached the slow path and
   `local` summed 200 quick refusals as one wait. It is now a write of no rows.
@@ -138,9 +138,24 @@ The checker was wrong four times. No limit changed.
 - **It took every `23505` for a fault.** At `READ COMMITTED` a peer's row may come between a `DELETE` that found none and the
   `INSERT` after it, as in PostgreSQL. The client now retries in just that case. The history did not hold the `DELETE`'s count, so
   we inferred this from the times of the peers' inserts.
+- **It took a read of `data.db` as a sign that a node was serving.** The file has no gate, and a retired node was starting
+  again. Only an answer over HTTP or the PostgreSQL wire now counts.
 
 The four variants of `deleted` passed at ee44dab. The retired node that had updated every row was back in 3.5 s.
 `churn` passed too, with a directory's peak at 353 to 363 MiB in every tenth after the first.
+
+### Fifty nodes for ten minutes
+
+| Commit | Seed | Load average | Result |
+|---|---|---|---|
+| 75e2587 | 401460135 | Up to 256, beside the next run on 20 cores | Failed `local` once: a slow block's three runs took 5.002 s |
+| 75e2587 | 840845946 | The same | Failed `local` 16 times, at up to 6.8 s. Most were blocks that ran three or four times |
+| 75e2587 | 125595159 | 30 to 390, on 14 cores | One false alarm, from the file read above. The corrected check passes the same history |
+| 5b1edb4 | 401460135 | 6 to 22, on 20 cores | All kept. Identical within 2.4 s at each of 15 pauses |
+
+The first two kept the other ten promises, and their slowest write on a cut-off node took 2.1 s. So we put them down to a lack of CPU,
+and not to waiting on a peer. That is an inference: no change was aimed at them, and the quiet run does not clear them. For the same
+reason the small run in `promises.rs` can fail `local` on an overloaded machine. It did once, at a load average near 140, and its history was lost.
 
 ## What it does not see
 

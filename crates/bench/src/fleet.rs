@@ -197,6 +197,21 @@ impl Fleet {
         self.until_all(&marks.query, &[marks.count], deadline).await
     }
 
+    /// How long after `since` each of `nodes` first holds all of `marks`.
+    pub async fn time_until_held(
+        &self,
+        nodes: &[usize],
+        marks: &Marks,
+        since: Instant,
+        patience: Duration,
+    ) -> Result<Vec<Duration>> {
+        let time = async |&node: &usize| {
+            self.until_each(&[node], &marks.query, &[marks.count], since + patience).await?;
+            Ok(since.elapsed())
+        };
+        try_join_all(nodes.iter().map(time)).await
+    }
+
     /// Writes a mark on each of these nodes.
     pub async fn mark_all(&self, nodes: &[usize]) -> Result<Marks> {
         // Negative, to stay apart from the marks of sampled writes.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use meshrow_api::Counters;
 use meshrow_workload::Dataset;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -126,19 +126,15 @@ impl Sides {
     pub async fn reunite(&self, run: &Run, faults: &Injector) -> Result<Return> {
         let fleet = &run.fleet;
         sleep_until(run.start + run.options.offset(run.options.back_at)).await;
-        let running =
-            (0..fleet.members.len()).filter(|&node| fleet.members[node].uptime().is_some());
-        let marks = fleet.mark_all(&running.collect::<Vec<_>>()).await?;
+        let marks = fleet.mark_all(&fleet.running()).await?;
         let before = counters(fleet).await;
         let (at, back) = (run.now(), Instant::now());
         match self.cut_off {
             true => faults.act(Action::Heal, &[]).await?,
             false => faults.act(Action::Start, &self.away).await?,
         }
-        let caught_up = try_join_all((0..fleet.members.len()).map(async |node| {
-            fleet.until_each(&[node], &marks.query, &[marks.count], back + PATIENCE).await?;
-            anyhow::Ok(back.elapsed())
-        }));
+        let all = fleet.all();
+        let caught_up = fleet.time_until_held(&all, &marks, back, PATIENCE);
         let mut peak_bytes = vec![0; fleet.members.len()];
         let caught_up = tokio::select! {
             caught_up = caught_up => caught_up.context("the nodes did not catch up")?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use futures_util::future::{OptionFuture, join_all, try_join_all};
+use futures_util::future::{OptionFuture, join_all};
 use meshrow_api::Relay;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -191,11 +191,7 @@ async fn time_return(
 ) -> Result<Vec<Duration>> {
     let back = Instant::now();
     let marks = fleet.mark_all(&running).await?;
-    let time = async |&node: &usize| {
-        fleet.until_each(&[node], &marks.query, &[marks.count], back + RECOVERY_TIMEOUT).await?;
-        Ok(back.elapsed())
-    };
-    try_join_all(nodes.iter().map(time)).await
+    fleet.time_until_held(&nodes, &marks, back, RECOVERY_TIMEOUT).await
 }
 
 /// Those of `nodes` that say they are their region's main relay, in the same order.

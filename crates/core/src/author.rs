@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::control::{Card, Control, Decree};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
-use crate::ledger::{Ledger, Verdict};
+use crate::ledger::{FORMAT, Ledger, Verdict};
 use crate::txn::Txn;
 
 /// The origin has not started, or has been ended by a retirement or by another copy of its disk.
@@ -34,7 +34,8 @@ impl Author {
     /// The first transaction of a new fleet, for an empty ledger.
     pub fn found(self, wall: Micros, fleet: FleetId, member: MemberId, card: Card) -> Txn {
         let id = TxnId { origin: self.origin, version: 1 };
-        Txn::of_control(id, wall.max(1), Vec::new(), Control::Found { fleet, member, card })
+        let found = Control::Found { fleet, member, card, format: FORMAT };
+        Txn::of_control(id, wall.max(1), Vec::new(), found)
     }
 
     /// The stamp for the next transaction with rows. `wall` is the corrected wall clock.
@@ -67,6 +68,7 @@ impl Author {
             Control::Join { member, .. } if ledger.member(*member).is_some() => return None,
             // The newcomer then knows every decree that its sponsor's reports followed.
             Control::Join { .. } => deps.push(ledger.decree_stamp()),
+            Control::Understands(_) if !ledger.awaits_formats_of(self.origin) => return None,
             Control::Report(report) => deps.extend(ledger.vouched(report.heard)),
             Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
             Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {

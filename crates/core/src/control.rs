@@ -21,8 +21,8 @@ pub struct Card {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Control {
-    /// The first transaction of a fleet. Its author is the first member and the first voter.
-    Found {
+    /// How version 0.1.0 stored [`Control::Found`]. `Txn::decode` turns it into that.
+    FoundInFormat1 {
         fleet: FleetId,
         member: MemberId,
         card: Card,
@@ -43,6 +43,27 @@ pub enum Control {
         number: u64,
         decree: Decree,
     },
+    /// The first transaction of a fleet. Its author is the first member and the first voter.
+    Found {
+        fleet: FleetId,
+        member: MemberId,
+        card: Card,
+        format: u32,
+    },
+    /// The author's program understands every format up to this one.
+    Understands(u32),
+}
+
+impl Control {
+    /// The same, in the variant that this version writes.
+    pub(crate) fn upgraded(self) -> Self {
+        match self {
+            Self::FoundInFormat1 { fleet, member, card } => {
+                Self::Found { fleet, member, card, format: 1 }
+            }
+            current => current,
+        }
+    }
 }
 
 /// How far a member has got. Reports from all members allow a [`Seal`].
@@ -83,6 +104,8 @@ pub enum Decree {
     Reopen {
         after: u64,
     },
+    /// Lets members write this format, which all of them have said that they understand.
+    Format(u32),
 }
 
 impl Decree {

@@ -87,6 +87,7 @@ impl Txn {
         }
         let rows = bytes.split_off(bytes.len() - rest.len());
         let Head { id, time, deps, control } = head;
+        let control = control.map(|control| Box::new(control.upgraded()));
         Ok(Self { id, time, deps, control, head: bytes, rows })
     }
 

@@ -1,4 +1,5 @@
-//! What peers say to each other. The transport's handshake carries the version of this format.
+//! What peers say to each other. A later version may add messages, but sends them only once the
+//! fleet has decreed a [format](crate::ledger::FORMAT) that has them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,8 @@ pub enum Standing {
 /// All that a node has synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
+    /// The format that the sender's fleet writes.
+    pub format: u32,
     pub standing: Standing,
     pub decree: u64,
     #[serde(with = "postcard::fixint::le")]
@@ -109,6 +112,7 @@ impl Summary {
     pub fn of(ledger: &Ledger, standing: Standing) -> Self {
         let held = ledger.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
         Self {
+            format: ledger.format(),
             standing,
             decree: ledger.decree_number(),
             decree_digest: ledger.latest_digest(),

@@ -21,6 +21,7 @@ mod recovery;
 mod replica;
 mod replies;
 mod run;
+mod saved_ledger;
 mod server;
 mod shared;
 mod snapshot;

@@ -9,7 +9,8 @@ use meshrow_store::Database;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::identity::Identity;
-use crate::replica::{Bookmarks, Replica, SavedLedger};
+use crate::replica::{Bookmarks, Replica};
+use crate::saved_ledger::SavedLedger;
 use crate::{Directory, Error, random_id, replies};
 
 /// Replay commits after this much log, to bound the open transaction.

@@ -9,8 +9,8 @@ use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
 use meshrow_store::{Database, Graft};
 use rusqlite::{Connection, OpenFlags};
-use serde::{Deserialize, Serialize};
 
+use crate::saved_ledger::SavedLedger;
 use crate::{Error, replies};
 
 const APPLIED: &str = "applied";
@@ -21,13 +21,6 @@ const LEDGER: &str = "ledger";
 pub struct Bookmarks {
     pub applied: Position,
     pub saved: SavedLedger,
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct SavedLedger<L = Ledger> {
-    pub log_id: u64,
-    pub position: Position,
-    pub ledger: L,
 }
 
 impl Bookmarks {
@@ -42,14 +35,14 @@ impl Bookmarks {
         let (Some(applied), Some(saved)) = (meta(APPLIED)?, meta(LEDGER)?) else {
             return Ok(None);
         };
-        let (applied, saved) = (postcard::from_bytes(&applied)?, postcard::from_bytes(&saved)?);
+        let (applied, saved) = (postcard::from_bytes(&applied)?, SavedLedger::decode(&saved)?);
         Ok(Some(Self { applied, saved }))
     }
 
     /// Says in the open transaction that `db` holds exactly `ledger`, and all of `log`.
     pub fn write(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
         let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
-        db.put_meta(LEDGER, &postcard::to_stdvec(&saved)?)?;
+        db.put_meta(LEDGER, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&log.end())?)?)
     }
 

@@ -11,8 +11,9 @@ use tokio::{
 
 use crate::{Lane, Secret, Shared, counters::Tally, record};
 
-/// The version of everything that peers send each other, the frames' contents included.
-pub const WIRE_VERSION: u8 = 5;
+/// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
+/// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
+pub const WIRE_VERSION: u8 = 6;
 const PREAMBLE: [u8; 5] = [b'M', b'R', b'O', b'W', WIRE_VERSION];
 const NOISE: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// The largest message of the handshake.

@@ -65,7 +65,12 @@ impl Fleet {
         };
         let (name, region, http) = Default::default();
         let card = Card { name, region, http, address: ([127, 0, 0, 1], 1).into() };
-        fleet.record(Control::Found { fleet: FleetId(1), member: id(0), card: card.clone() });
+        fleet.record(Control::Found {
+            fleet: FleetId(1),
+            member: id(0),
+            card: card.clone(),
+            format: 1,
+        });
         for node in 1..members {
             fleet.record(Control::Join { member: id(node), card: card.clone() });
         }

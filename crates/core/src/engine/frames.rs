@@ -6,7 +6,7 @@ use super::inbox::MAX_ARREARS_BYTES;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
 use crate::ids::{FleetId, MemberId, Micros, TxnId};
-use crate::ledger::Ledger;
+use crate::ledger::{FORMAT, Ledger};
 use crate::wire::{Envelope, Message, Standing, Summary};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -19,6 +19,10 @@ pub const FORKED: &str = "it has passed other decrees than this node, because fo
 
 /// Why a peer of another fleet is ignored.
 pub const FOREIGN: &str = "it belongs to another fleet; if `meshrow init` ran on both, start one again with an empty directory";
+
+/// Why a fleet that this version cannot follow is ignored.
+const TOO_NEW: &str =
+    "its fleet writes a format that this version of Meshrow does not understand; upgrade this node";
 
 impl Engine {
     pub(super) fn on_frame(&mut self, now: Now, from: SocketAddr, frame: &[u8]) {
@@ -41,6 +45,9 @@ impl Engine {
         self.overlay.heard(steady, from);
         match message {
             Message::Overlay(message) => self.overlay.on_message(steady, now.wall, from, message),
+            Message::Summary { summary, .. } if summary.format > FORMAT => {
+                self.out.act(Action::Rejected { from, reason: TOO_NEW });
+            }
             Message::Summary { summary, ask, echo } => {
                 if !self.may_exchange(now, from, member, &summary) {
                     return;

@@ -7,6 +7,7 @@ use super::gate::{Gate, Passage};
 use super::{Action, CHORE, Engine, Now, State};
 use crate::control::{Control, Decree};
 use crate::ids::{MILLI, Micros, SECOND};
+use crate::ledger::FORMAT;
 use crate::wire::Message;
 
 /// How often a running node swaps summaries with one neighbour.
@@ -92,6 +93,9 @@ impl Engine {
 
     fn do_chores(&mut self, now: Micros) {
         self.correct_clock();
+        if self.durable.awaits_formats_of(self.origin) {
+            self.out.act(Action::Author(Control::Understands(FORMAT)));
+        }
         let behind = || self.repair.behind(&self.inbox);
         if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
             let (restraint, ledger) = self.inbox.restraint();

@@ -135,6 +135,7 @@ impl Upkeep {
         }
         self.overdue_retirement(now, ledger)
             .or_else(|| self.better_voters(now, ledger))
+            .or_else(|| ledger.next_format().map(Decree::Format))
             .or_else(|| self.seal(now, ledger))
     }
 

@@ -111,6 +111,7 @@ impl Ledger {
             let both = merged.origins.entry(origin).or_insert(*held);
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
             both.claimed = both.claimed.max(held.claimed);
+            both.understands = both.understands.max(held.understands);
         }
         for (&id, member) in self.members.iter().filter(|(id, _)| !donor.is_sealed_away(**id)) {
             let both = merged.members.entry(id).or_insert_with(|| member.clone());

@@ -4,9 +4,11 @@
 //! Give it each transaction through [`Ledger::check`] and then [`Ledger::apply`].
 
 mod base;
+mod format;
 mod horizon;
 mod install;
 mod promise;
+mod released;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +17,9 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 pub use self::base::Base;
+pub use self::format::FORMAT;
 pub use self::install::Install;
+pub use self::released::ReleasedLedger;
 use crate::control::{Card, Control, Decree, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
@@ -34,6 +38,8 @@ pub struct Origin {
     pub time: Micros,
     /// The latest time of this origin that a start or a report depends on.
     claimed: Micros,
+    /// The newest format that its program has said that it understands; zero until it has.
+    understands: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +88,7 @@ struct Decreed {
     closed: BTreeMap<OriginId, End>,
     /// No origin that has left `closed` wrote later than this.
     forgotten: Micros,
+    format: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,8 +303,9 @@ impl Ledger {
         let stamp = txn.stamp();
         self.clock = self.clock.max(stamp.time);
         match txn.control() {
-            Some(Control::Found { fleet, member, card }) => {
+            Some(Control::Found { fleet, member, card, format }) => {
                 self.fleet = *fleet;
+                self.decreed.format = *format;
                 self.decreed.voters = vec![*member];
                 self.join(*member, card, stamp);
                 self.start(*member, card, stamp);
@@ -310,7 +318,8 @@ impl Ledger {
         let author = origin.member;
         match txn.control() {
             None => self.last_rows = self.last_rows.max(stamp.time),
-            Some(Control::Found { .. }) => {}
+            Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
+            Some(Control::Understands(format)) => origin.understands = *format,
             Some(Control::Start { .. }) => self.claim(txn.deps()),
             Some(Control::Join { member, card }) => self.join(*member, card, stamp),
             Some(Control::Report(report)) => {
@@ -339,7 +348,14 @@ impl Ledger {
     }
 
     fn start(&mut self, id: MemberId, card: &Card, stamp: Stamp) {
-        let origin = Origin { member: id, started: stamp.time, version: 0, time: 0, claimed: 0 };
+        let origin = Origin {
+            member: id,
+            started: stamp.time,
+            version: 0,
+            time: 0,
+            claimed: 0,
+            understands: 0,
+        };
         self.origins.insert(stamp.origin, origin);
         if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {
             member.started = Some(stamp);
@@ -379,6 +395,7 @@ impl Ledger {
             }
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
+            Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
     }
 
@@ -394,6 +411,7 @@ impl Ledger {
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
             Decree::Reopen { after } => *after == self.term(),
+            Decree::Format(format) => self.next_format() == Some(*format),
         }
     }
 

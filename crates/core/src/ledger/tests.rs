@@ -81,6 +81,32 @@ fn fleet<const N: usize>() -> [Node; N] {
     nodes
 }
 
+#[test]
+fn a_format_is_decreed_only_once_the_latest_run_of_every_member_understands_it() {
+    let mut nodes = fleet::<3>();
+    assert_eq!(nodes[2].ledger.format(), FORMAT);
+    assert!(!nodes[2].ledger.awaits_formats_of(OriginId(300)));
+    nodes.iter_mut().for_each(|node| node.ledger.decreed.format = 1);
+
+    for index in 0..3 {
+        assert!(!nodes[0].ledger.allows(&Decree::Format(FORMAT)));
+        nodes[index].control(Control::Understands(FORMAT));
+        share(&mut nodes);
+    }
+    assert_eq!(nodes[0].ledger.next_format(), Some(FORMAT));
+    // It may have gone back to the older program.
+    nodes[2].restart(301);
+    share(&mut nodes);
+    assert_eq!(nodes[0].ledger.next_format(), None);
+
+    nodes[2].control(Control::Understands(FORMAT + 1));
+    share(&mut nodes);
+    nodes[0].decree(Decree::Format(FORMAT));
+    share(&mut nodes);
+    assert!(nodes.iter().all(|node| node.ledger.format() == FORMAT));
+    assert_eq!(nodes[0].ledger.next_format(), None);
+}
+
 fn share(nodes: &mut [Node]) {
     let all: Vec<_> = nodes.iter().flat_map(|node| node.log.clone()).collect();
     nodes.iter_mut().for_each(|node| node.learn(&all));

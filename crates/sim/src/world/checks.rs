@@ -252,6 +252,7 @@ impl World {
             Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",
             Decree::Seal(_) => "decree: seal that closes origins",
             Decree::Reopen { .. } => "decree: reopening",
+            Decree::Format(_) => "decree: format",
         });
     }
 

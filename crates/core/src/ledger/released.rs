@@ -1,0 +1,105 @@
+//! The ledger as version 0.1.0 stored it. The layout of these types must never change.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::Deserialize;
+
+use super::{Decreed, End, Ledger, Member, Origin};
+use crate::control::{Card, Report};
+use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp};
+
+/// Decode it with postcard, and convert it into a [`Ledger`].
+#[derive(Debug, Deserialize)]
+pub struct ReleasedLedger {
+    fleet: FleetId,
+    origins: BTreeMap<OriginId, ReleasedOrigin>,
+    members: BTreeMap<MemberId, ReleasedMember>,
+    decreed: ReleasedDecreed,
+    clock: Micros,
+    last_rows: Micros,
+    closed_out: bool,
+}
+
+#[derive(Debug, Deserialize)]
+struct ReleasedOrigin {
+    member: MemberId,
+    started: Micros,
+    version: u64,
+    time: Micros,
+    claimed: Micros,
+}
+
+#[derive(Debug, Deserialize)]
+struct ReleasedMember {
+    card: Card,
+    joined: Stamp,
+    started: Option<Stamp>,
+    report: (Stamp, Report),
+}
+
+#[derive(Debug, Deserialize)]
+struct ReleasedDecreed {
+    number: u64,
+    stamp: Stamp,
+    digests: VecDeque<u64>,
+    schema_number: u64,
+    schema_stamp: Stamp,
+    epoch: u64,
+    voters: Vec<MemberId>,
+    retired: BTreeMap<MemberId, u64>,
+    prune_point: Micros,
+    seal_number: u64,
+    /// The last version and its time.
+    closed: BTreeMap<OriginId, (u64, Micros)>,
+    forgotten: Micros,
+}
+
+impl From<ReleasedLedger> for Ledger {
+    fn from(old: ReleasedLedger) -> Self {
+        let format = u32::from(old.fleet != FleetId::default());
+        Self {
+            fleet: old.fleet,
+            origins: old.origins.into_iter().map(|(id, origin)| (id, origin.into())).collect(),
+            members: old.members.into_iter().map(|(id, member)| (id, member.into())).collect(),
+            decreed: Decreed { format, ..old.decreed.into() },
+            clock: old.clock,
+            last_rows: old.last_rows,
+            closed_out: old.closed_out,
+        }
+    }
+}
+
+impl From<ReleasedOrigin> for Origin {
+    fn from(old: ReleasedOrigin) -> Self {
+        let ReleasedOrigin { member, started, version, time, claimed } = old;
+        Self { member, started, version, time, claimed, understands: 0 }
+    }
+}
+
+impl From<ReleasedMember> for Member {
+    fn from(old: ReleasedMember) -> Self {
+        let ReleasedMember { card, joined, started, report } = old;
+        Self { card, joined, started, report }
+    }
+}
+
+impl From<ReleasedDecreed> for Decreed {
+    fn from(old: ReleasedDecreed) -> Self {
+        let end = |(origin, (version, time))| (origin, End { version, time });
+        Self {
+            number: old.number,
+            stamp: old.stamp,
+            digests: old.digests,
+            schema_number: old.schema_number,
+            schema_stamp: old.schema_stamp,
+            epoch: old.epoch,
+            voters: old.voters,
+            retired: old.retired,
+            prune_point: old.prune_point,
+            seal_number: old.seal_number,
+            closed: old.closed.into_iter().map(end).collect(),
+            forgotten: old.forgotten,
+            ..Self::default()
+        }
+    }
+}

@@ -49,7 +49,10 @@ impl Error {
                 Code::TooLarge,
                 format!("a value or row is over the limit of {} MiB", MAX_ROW_BYTES >> 20),
             ),
-            ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB => Self::Damaged(message),
+            ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB => {
+                crate::alarm::raise();
+                Self::Damaged(message)
+            }
             _ => Self::Storage(message),
         }
     }

@@ -7,6 +7,7 @@
 //! Never open and close the file with `std::fs` in the same process: closing any descriptor drops
 //! all of SQLite's locks on it.
 
+mod alarm;
 mod capture;
 mod cells;
 mod changes;
@@ -41,6 +42,7 @@ mod versions;
 mod vfs;
 mod workspace;
 
+pub use alarm::Alarm;
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_remembered, write_changes};
 pub use copy::{WriteBehind, copy_to_file};

@@ -1,0 +1,35 @@
+//! Tells the scrub that some read in this process has met damage.
+//!
+//! A read cannot say whether the damage is in the live file, or whether it lasts. So it only raises
+//! the alarm, and the scrub looks.
+
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+static COUNT: Mutex<u64> = Mutex::new(0);
+static RAISED: Condvar = Condvar::new();
+
+pub(crate) fn raise() {
+    *COUNT.lock() += 1;
+    RAISED.notify_all();
+}
+
+/// One listener's place in the run of alarms.
+pub struct Alarm {
+    heard: u64,
+}
+
+impl Alarm {
+    /// Hears only those that are raised from now on.
+    pub fn listen() -> Self {
+        Self { heard: *COUNT.lock() }
+    }
+
+    /// Waits for up to `time`, and says whether an alarm was raised since the last call.
+    pub fn wait(&mut self, time: Duration) -> bool {
+        let mut count = COUNT.lock();
+        RAISED.wait_while_for(&mut count, |count| *count == self.heard, time);
+        std::mem::replace(&mut self.heard, *count) != *count
+    }
+}

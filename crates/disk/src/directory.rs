@@ -18,11 +18,14 @@ const STATE: [&str; 5] = [LOG, "data.db-patches", "data.db-shm", "data.db-wal", 
 pub struct Directory {
     path: PathBuf,
     lock: File,
+    /// The thread that last began to write the identity file anew.
+    pub(crate) identity_refresh: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>>,
 }
 
 impl Drop for Directory {
     /// Closing the file is not enough while a child process that was just forked shares it.
     fn drop(&mut self) {
+        self.identity_refresh.get_mut().take().map(std::thread::JoinHandle::join);
         let _ = self.lock.unlock();
     }
 }
@@ -39,7 +42,7 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
-        let dir = Self { path, lock };
+        let dir = Self { path, lock, identity_refresh: Default::default() };
         Identity::load(&dir)?;
         make_empty(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);

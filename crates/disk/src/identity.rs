@@ -2,16 +2,19 @@
 //!
 //! A copy or a restored backup may lack what the member has shown to readers, written, or voted,
 //! so it must not take the member's place. No tool can copy a file's inode number and birth time,
-//! so the file records those of itself and of the others. It is written anew from time to time,
-//! which also exposes a backup that was poured into the existing files.
+//! so the file records its own. It is written anew every few seconds under writes, which exposes a
+//! backup that was poured into the existing files. It also records how much the member held, which
+//! exposes older tables and an older log beside it.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::thread;
 use std::time::UNIX_EPOCH;
 
 use meshrow_core::ids::{FleetId, MemberId};
-use meshrow_log::Position;
+use meshrow_core::ledger::Ledger;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::if_there;
@@ -19,8 +22,11 @@ use crate::replica::Replica;
 use crate::{Directory, Error};
 
 const FILE: &str = "identity";
+const DRAFT: &str = "identity.new";
 /// The format of the directory as a whole.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Comes between the fields and their checksum.
+const CRC_FIELD: &str = r#","crc":"#;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Identity {
@@ -29,20 +35,19 @@ pub struct Identity {
     /// Zero until the member has learned it.
     fleet: FleetId,
     log: u64,
-    /// The SQLite file had durably applied the log this far.
-    durable: Position,
+    /// See [`holdings`]. Format 1 does not have it.
+    #[serde(default)]
+    held: (u64, u64),
     files: Files,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Files {
     identity: FileId,
-    db: FileId,
-    log: FileId,
 }
 
 /// Device numbers are left out, because they change between boots.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct FileId {
     inode: u64,
     /// In nanoseconds, where the file system records it.
@@ -56,45 +61,73 @@ impl From<Metadata> for FileId {
     }
 }
 
-impl Files {
-    /// Only looks at the SQLite file: opening and closing it would drop SQLite's locks.
-    fn of(dir: &Directory, identity: Metadata) -> io::Result<Self> {
-        let (db, log) = (fs::metadata(dir.db_path())?, fs::metadata(dir.log_path())?);
-        Ok(Self { identity: identity.into(), db: db.into(), log: log.into() })
-    }
+/// The number of decrees, and of the open origins' transactions. Only a decree closes origins, so
+/// the pair rises with every transaction.
+fn holdings(ledger: &Ledger) -> (u64, u64) {
+    (ledger.decree_number(), ledger.origins().values().map(|origin| origin.version).sum())
 }
 
 impl Identity {
-    /// Gives `None` if the file is missing or unreadable as an identity.
+    /// Gives `None` if the file is missing or damaged.
     pub fn load(dir: &Directory) -> Result<Option<Self>, Error> {
         #[derive(Deserialize)]
-        struct Versioned {
+        struct Head {
             format: u32,
+            crc: Option<u32>,
         }
-        let Some(text) = if_there(fs::read(dir.path().join(FILE)))? else { return Ok(None) };
-        match serde_json::from_slice(&text) {
-            Ok(Versioned { format }) if format > FORMAT => Err(Error::NewerFormat(format)),
-            _ => Ok(serde_json::from_slice(&text).ok()),
+        let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let Ok(Head { format, crc }) = serde_json::from_str(&text) else { return Ok(None) };
+        let computed =
+            text.rsplit_once(CRC_FIELD).map(|(head, _)| crc32fast::hash(head.as_bytes()));
+        if crc != computed || crc.is_none() && format == FORMAT {
+            return Ok(None);
         }
+        if format > FORMAT {
+            return Err(Error::NewerFormat(format));
+        }
+        Ok(serde_json::from_str(&text).ok())
     }
 
     /// Records that the directory, as it is now, is `member`. Makes the replica durable first.
     pub fn save(dir: &Directory, member: MemberId, replica: &mut Replica) -> Result<(), Error> {
         replica.settle()?;
-        let draft = dir.scratch().join(FILE);
+        let mut refresh = dir.identity_refresh.lock();
+        refresh.take().map(thread::JoinHandle::join);
+        Ok(Self::of(member, replica).write(dir.path())?)
+    }
+
+    /// Writes the file anew on another thread, so that no write waits for its syncs. The log must
+    /// be synced. If this fails, the file that is there stays valid.
+    pub fn refresh(dir: &Directory, member: MemberId, replica: &Replica) -> Result<(), Error> {
+        let mut refresh = dir.identity_refresh.lock();
+        if refresh.as_ref().is_none_or(thread::JoinHandle::is_finished) {
+            let (identity, path) = (Self::of(member, replica), dir.path().to_owned());
+            *refresh = Some(thread::Builder::new().name(FILE.into()).spawn(move || {
+                if let Err(error) = identity.write(&path) {
+                    tracing::warn!(%error, "cannot rewrite the identity file");
+                }
+            })?);
+        }
+        Ok(())
+    }
+
+    fn of(member: MemberId, replica: &Replica) -> Self {
+        let (fleet, held) = (replica.ledger.fleet(), holdings(&replica.ledger));
+        Self { format: FORMAT, member, fleet, log: replica.log.id(), held, files: Files::default() }
+    }
+
+    fn write(mut self, dir: &Path) -> io::Result<()> {
+        let draft = dir.join(DRAFT);
         let mut file = File::create(&draft)?;
-        let identity = Self {
-            format: FORMAT,
-            member,
-            fleet: replica.ledger.fleet(),
-            log: replica.log.id(),
-            durable: replica.applied(),
-            files: Files::of(dir, file.metadata()?)?,
-        };
-        file.write_all(&serde_json::to_vec_pretty(&identity).map_err(io::Error::from)?)?;
+        self.files.identity = file.metadata()?.into();
+        let mut head = serde_json::to_string(&self)?;
+        head.pop();
+        let crc = crc32fast::hash(head.as_bytes());
+        file.write_all(format!("{head}{CRC_FIELD}{crc}}}\n").as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, dir.path().join(FILE))?;
-        Ok(meshrow_log::sync_dir(dir.path())?)
+        fs::rename(draft, dir.join(FILE))?;
+        meshrow_log::sync_dir(dir)
     }
 
     /// Whether the directory has held a fleet's data.
@@ -102,19 +135,19 @@ impl Identity {
         self.fleet != FleetId::default()
     }
 
-    /// Why the files are not those that this identity was written for, if they are not. `applied`
-    /// is how far the SQLite file had applied the log before recovery.
+    /// Why the directory is not the one that this identity was written for, if it is not. `ledger`
+    /// is what it holds once the log has been replayed.
     pub fn mismatch(
         &self,
         dir: &Directory,
         log_id: u64,
-        applied: Position,
+        ledger: &Ledger,
     ) -> io::Result<Option<&'static str>> {
-        let files = Files::of(dir, fs::metadata(dir.path().join(FILE))?)?;
-        Ok(if files != self.files || log_id != self.log {
+        let file = FileId::from(fs::metadata(dir.path().join(FILE))?);
+        Ok(if file != self.files.identity || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
-        } else if applied < self.durable {
-            Some("data.db is older than it was")
+        } else if holdings(ledger) < self.held {
+            Some("data.db and the log hold less than they did")
         } else {
             None
         })

@@ -66,11 +66,10 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
 pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
     let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options)?;
-    let applied = replica.applied();
     replay(&mut replica)?;
 
     let doubt = match &identity {
-        Some(identity) => identity.mismatch(dir, replica.log.id(), applied)?,
+        Some(identity) => identity.mismatch(dir, replica.log.id(), &replica.ledger)?,
         None => (!replica.ledger.is_empty()).then_some("the identity file is missing or damaged"),
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);

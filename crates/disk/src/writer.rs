@@ -13,7 +13,7 @@ use crate::replica::Replica;
 use crate::shared::Shared;
 use crate::{Directory, Error, aside};
 
-/// The ledger is saved, and the log trimmed, this long after a change.
+/// The ledger and the identity are saved, and the log is trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
 /// A snapshot or a digest holds a read open for a few seconds, which is no news.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
@@ -114,6 +114,7 @@ impl<'a> Writer<'a> {
         }
         if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_ledger()?;
+            Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim()?;
             self.measure();
         }

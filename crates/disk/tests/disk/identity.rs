@@ -56,10 +56,67 @@ fn a_backup_poured_into_the_same_files_is_a_new_member() {
 }
 
 #[test]
-fn any_one_piece_that_is_old_or_missing_is_caught() {
+fn a_backup_of_a_running_node_is_told_from_it_a_few_seconds_later() {
+    let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    let host = Host::found(dir.path(), Options::default());
+    let (identity, member) = (dir.path().join("identity"), host.opened.member);
+    let written = fs::read(&identity).unwrap();
+    host.write("INSERT INTO t VALUES (1, 1)").unwrap();
+    wait_until("the file is written anew", || fs::read(&identity).unwrap() != written);
+    // The link keeps the file as the running node had it, through the stop.
+    let kept = backup.path().join("identity");
+    fs::hard_link(&identity, &kept).unwrap();
+    drop(host);
+    fs::rename(&kept, &identity).unwrap();
+    fs::write(&identity, written).unwrap();
+    assert_eq!(rows_as_new_member(dir.path(), member), Some(1));
+}
+
+#[test]
+fn a_sqlite_file_that_the_log_rebuilds_leaves_the_member_as_it_is() {
+    for old in [true, false] {
+        let (dir, backup, member) = directory_and_backup();
+        let db = dir.path().join("data.db");
+        fs::remove_file(&db).unwrap();
+        if old {
+            copy(&backup.path().join("data.db"), &db);
+        }
+        let host = Host::open(dir.path(), Options::default());
+        assert_eq!((host.opened.member, host.opened.new_member, host.rows()), (member, false, 2));
+    }
+}
+
+#[test]
+fn older_tables_with_their_older_log_are_caught() {
+    let (dir, backup, member) = directory_and_backup();
+    fs::remove_dir_all(dir.path().join("log")).unwrap();
+    for piece in ["data.db", "log"] {
+        copy(&backup.path().join(piece), &dir.path().join(piece));
+    }
+    assert_eq!(rows_as_new_member(dir.path(), member), Some(1));
+}
+
+#[test]
+fn no_flipped_bit_in_the_identity_file_gives_another_members_id_or_stops_the_node() {
+    let (dir, _, member) = directory_and_backup();
+    let path = dir.path().join("identity");
+    let sound = fs::read(&path).unwrap();
+    let flip = |at: usize| {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        fs::write(&path, bytes).unwrap();
+    };
+    for at in 0..sound.len() {
+        flip(at);
+        Directory::lock(dir.path()).unwrap();
+    }
+    flip(String::from_utf8_lossy(&sound).find("member").unwrap() + 9);
+    assert_eq!(rows_as_new_member(dir.path(), member), Some(2));
+}
+
+#[test]
+fn a_log_or_identity_that_is_old_or_missing_is_caught() {
     for (piece, old, rows) in [
-        ("data.db", true, Some(2)),
-        ("data.db", false, Some(2)),
         ("log", true, None),
         ("log", false, Some(2)),
         ("identity", true, Some(2)),
@@ -119,8 +176,8 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
     assert!(matches!(started, Err(Error::Foreign(_))));
     assert!(fs::read(&db).unwrap() == before);
 
-    fs::write(dir.path().join("identity"), r#"{"format": 2}"#).unwrap();
-    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(2))));
+    fs::write(dir.path().join("identity"), r#"{"format": 3}"#).unwrap();
+    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(3))));
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn a_node_that_starts_on_a_full_disk_answers_reads_and_takes_writes_once_there_i
 fn a_copied_directory_on_a_full_disk_answers_nothing() {
     let dir = tempfile::tempdir().unwrap();
     run_until(dir.path(), Signal::TERM);
-    let (file, copy) = (dir.path().join("data.db"), dir.path().join("copy"));
+    let (file, copy) = (dir.path().join("identity"), dir.path().join("copy"));
     fs::copy(&file, &copy).and_then(|_| fs::rename(&copy, &file)).unwrap();
     let node = start_on_a_full_disk(dir.path());
     eventually("it says why", || node.http.get("/v1/health").body.contains("copied"));

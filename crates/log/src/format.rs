@@ -96,6 +96,16 @@ fn header_crc(fields: &[u8], log_id: u64, at: Position) -> u32 {
     crc_of([&log_id.to_le_bytes(), &at.to_le_bytes(), fields])
 }
 
+/// How far from the end of `bytes`, in bits, a single flipped bit would explain why their checksum
+/// is not `crc`.
+pub fn flipped_bit(bytes: &[u8], crc: u32) -> Option<usize> {
+    const POLYNOMIAL: u32 = 0xedb8_8320;
+    let difference = crc32fast::hash(bytes) ^ crc;
+    let shift = |effect: &u32| Some((effect >> 1) ^ (POLYNOMIAL * (effect & 1)));
+    let effects = std::iter::successors(Some(POLYNOMIAL), shift);
+    effects.take(8 * bytes.len()).position(|effect| effect == difference)
+}
+
 pub fn crc_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     parts.into_iter().for_each(|part| hasher.update(part));

@@ -8,6 +8,7 @@ mod faults;
 mod files;
 mod format;
 mod index;
+mod mark;
 mod reader;
 mod scan;
 mod segment;

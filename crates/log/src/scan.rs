@@ -4,8 +4,9 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::format::{RECORD_HEADER, RecordHeader, SEGMENT_HEADER};
+use crate::format::{self, RECORD_HEADER, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
+use crate::mark::Mark;
 use crate::segment::{self, Segment};
 use crate::{Error, Position};
 
@@ -34,22 +35,33 @@ pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
         other => other?,
     };
     let Some(&newest) = starts.last() else { return Ok(None) };
-    let newest = Segment::open(dir, newest)?;
+    let mark = Mark::read(dir);
+    let mut headers = starts.iter().rev().map(|&start| Segment::open(dir, start));
+    let log_id = match headers.find(|header| !matches!(header, Err(Error::Damaged(_)))) {
+        Some(segment) => segment?.log_id,
+        None => mark.ok_or(Error::Damaged(newest))?.log_id,
+    };
+    let open = |start| match Segment::open(dir, start) {
+        Err(Error::Damaged(_)) => Ok(Segment::open_as(dir, start, log_id)?),
+        other => other,
+    };
     let (mut parts, mut findings) = (Vec::new(), Findings::default());
     for pair in starts.windows(2) {
-        match Segment::open(dir, pair[0]) {
-            Ok(segment) if segment.log_id == newest.log_id => {
-                parts.push(scan_sealed(segment, pair[1] - pair[0], &mut findings)?);
-            }
+        let segment = open(pair[0])?;
+        if segment.log_id == log_id {
+            parts.push(scan_sealed(segment, pair[1] - pair[0], &mut findings)?);
+        } else {
             // Replay must not step over the hole, so what came before it is let go as well.
-            Ok(_) | Err(Error::Damaged(_)) => {
-                findings.damage.push(pair[0]);
-                parts.clear();
-            }
-            Err(error) => return Err(error),
+            findings.damage.push(pair[0]);
+            parts.clear();
         }
     }
-    let (part, last_batch) = scan_newest(newest, &mut findings)?;
+    let mark = mark.filter(|mark| mark.log_id == log_id);
+    let marked = mark.map_or(0, |mark| mark.synced.saturating_sub(newest));
+    if marked > u32::MAX.into() {
+        return Err(Error::Damaged(newest));
+    }
+    let (part, last_batch) = scan_newest(open(newest)?, marked, &mut findings)?;
     parts.push(part);
     Ok(Some(Scanned { parts, findings, last_batch }))
 }
@@ -72,28 +84,32 @@ fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Resul
 }
 
 /// The disk may have saved any subset of the last batch's blocks. So a gap is a torn write unless
-/// a later record says that the file had been synced past it.
-fn scan_newest(segment: Segment, findings: &mut Findings) -> io::Result<(Part, u64)> {
+/// a later record or the mark says that the file had been synced past it, or one bit explains it.
+fn scan_newest(segment: Segment, marked: u64, findings: &mut Findings) -> io::Result<(Part, u64)> {
     let segment = Arc::new(segment);
     let mut walk = Walk::new(&segment, true)?;
     let mut records = Vec::new();
     while let Some(record) = walk.next()? {
         records.push(record);
     }
-    let synced = records.last().map_or(SEGMENT_HEADER, |(_, header)| header.synced.into());
-    let mut part = Part::new(segment.clone());
-    for (offset, header) in records {
-        if offset > part.len.max(synced) {
-            break;
+    let last_batch = records.last().map_or(SEGMENT_HEADER, |(_, header)| header.synced.into());
+    let (mut part, mut records) = (Part::new(segment.clone()), records.into_iter().peekable());
+    let mut synced = last_batch.max(marked);
+    loop {
+        while let Some((offset, header)) = records.next_if(|(at, _)| *at <= part.len.max(synced)) {
+            admit(&mut part, offset, &header, findings);
         }
-        admit(&mut part, offset, &header, findings);
+        match walk.end_of_flipped(part.len.max(synced))? {
+            Some(end) => synced = end,
+            None => break,
+        }
     }
     if part.len < synced {
         findings.damage.push(part.end());
         part.len = synced;
     }
     findings.torn = walk.written_to > part.len;
-    Ok((part, synced))
+    Ok((part, last_batch))
 }
 
 fn admit(part: &mut Part, offset: u64, header: &RecordHeader, findings: &mut Findings) {
@@ -142,6 +158,37 @@ impl<'a> Walk<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Where the record at `offset` ends, if it is whole but for one bit. A torn write lacks more.
+    fn end_of_flipped(&mut self, offset: u64) -> io::Result<Option<u64>> {
+        if offset + RECORD_HEADER as u64 > self.file_len {
+            return Ok(None);
+        }
+        let (log_id, at) = (self.segment.log_id, self.segment.start + offset);
+        let front = self.bytes(offset, RECORD_HEADER)?.to_vec();
+        let with_flip = |bit: usize| {
+            let mut front = front.clone();
+            front[bit / 8] ^= 1 << (bit % 8);
+            RecordHeader::decode(&front, log_id, at)
+        };
+        let intact = RecordHeader::decode(&front, log_id, at);
+        let header = intact.or_else(|| (0..8 * front.len()).find_map(with_flip));
+        let Some(header) = header.filter(|it| offset + it.record_len() <= self.file_len) else {
+            return Ok(None);
+        };
+        let is_flipped = if intact.is_none() {
+            self.body_is_intact(offset, &header)?
+        } else if header.body_len() <= WINDOW {
+            // In a longer body some bit would too often fit by chance. A last byte that reads as
+            // zero may be one that was never written.
+            let body = self.bytes(offset + RECORD_HEADER as u64, header.body_len())?;
+            format::flipped_bit(body, header.body_crc)
+                .is_some_and(|bit| bit >= 8 || !body.ends_with(&[0]))
+        } else {
+            false
+        };
+        Ok(is_flipped.then_some(offset + header.record_len()))
     }
 
     fn body_is_intact(&mut self, offset: u64, header: &RecordHeader) -> io::Result<bool> {

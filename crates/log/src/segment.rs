@@ -52,6 +52,12 @@ impl Segment {
         Ok(Self { file, log_id, start })
     }
 
+    /// For a segment whose header is damaged. Each record's checksum shows whether it is this log's.
+    pub fn open_as(dir: &Path, start: Position, log_id: u64) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).open(path(dir, start))?;
+        Ok(Self { file, log_id, start })
+    }
+
     /// Reads and checks the record at `offset`, and returns it with its length on disk.
     pub fn read(&self, offset: u64) -> Result<(Record, u64), Error> {
         let at = self.start + offset;

@@ -10,6 +10,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::format::{self, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
+use crate::mark::Mark;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
 use crate::{Error, Faults, Position, Reader, files};
@@ -40,6 +41,7 @@ pub struct Log {
     options: Options,
     reader: Reader,
     active: Arc<Segment>,
+    mark: fs::File,
     /// Offsets in the active segment: the ends of what is synced, written and allocated.
     synced: u64,
     written: u64,
@@ -57,20 +59,22 @@ impl Log {
         for start in segment::list(dir)? {
             fs::remove_file(segment::path(dir, start))?;
         }
+        Mark::open_file(dir)?.set_len(0)?;
         files::sync_dir(dir)?;
         let segment = Segment::create(dir, log_id, 0)?;
         files::sync_dir(dir.parent().unwrap_or(dir))?;
-        Ok(Self::resume(dir, options, vec![Part::new(Arc::new(segment))]))
+        Ok(Self::resume(dir, options, vec![Part::new(Arc::new(segment))])?)
     }
 
     /// Opens the log in `dir`, if there is one, and cuts a torn tail. All that it then shows is
     /// durable.
     pub fn open(dir: &Path, options: Options) -> Result<Option<(Self, Findings)>, Error> {
         let Some(scanned) = scan::scan(dir)? else { return Ok(None) };
-        let log = Self::resume(dir, options, scanned.parts);
+        let log = Self::resume(dir, options, scanned.parts)?;
         log.active.file.set_len(log.synced)?;
         log.write_again(scanned.last_batch)?;
         log.sync_file()?;
+        log.write_mark();
         Ok(Some((log, scanned.findings)))
     }
 
@@ -80,10 +84,11 @@ impl Log {
         Ok(newest.map(|part| (part.segment.log_id, part.end())))
     }
 
-    fn resume(dir: &Path, options: Options, parts: Vec<Part>) -> Self {
+    fn resume(dir: &Path, options: Options, parts: Vec<Part>) -> io::Result<Self> {
         let newest = &parts[parts.len() - 1];
         let (active, len) = (newest.segment.clone(), newest.len);
-        Self {
+        Ok(Self {
+            mark: Mark::open_file(dir)?,
             dir: dir.to_owned(),
             options,
             reader: Reader::new(parts),
@@ -94,7 +99,7 @@ impl Log {
             buffer: Vec::new(),
             batch: Vec::new(),
             abandoned: false,
-        }
+        })
     }
 
     /// After a failed sync Linux keeps the pages but marks them clean, so they read back well and
@@ -193,11 +198,18 @@ impl Log {
         self.pad();
         self.sync_file()?;
         self.synced = self.written;
+        self.write_mark();
         if let Some(part) = self.reader.parts_mut().last_mut() {
             self.batch.drain(..).for_each(|(id, offset, len)| part.add(id, offset, len));
             part.len = self.synced;
         }
         Ok(())
+    }
+
+    fn write_mark(&self) {
+        // The batch is saved by now, and must not be reported as failed.
+        let _ =
+            Mark { log_id: self.id(), synced: self.active.start + self.synced }.write(&self.mark);
     }
 
     /// Writing zeros instead would fill the page cache with large folios, each of which the kernel

@@ -41,6 +41,7 @@ fn contents(log: &Log) -> Vec<TxnId> {
 
 fn segments(dir: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| !path.ends_with("synced"));
     paths.sort();
     paths
 }
@@ -160,7 +161,10 @@ fn a_last_batch_torn_anywhere_is_cut_back_to_whole_records() {
         let options = Options { segment_bytes: 16 << 10, ..Options::default() };
         let mut log = Log::create(dir.path(), seed, options).unwrap();
         write_batch(&mut log, (1..=5).map(|version| id(1, version)));
+        // A batch that is torn was never synced, so the mark does not reach it.
+        let mark = fs::read(dir.path().join("synced")).unwrap();
         let last = write_batch(&mut log, (6..=15).map(|version| id(1, version)));
+        fs::write(dir.path().join("synced"), mark).unwrap();
         let (path, mut rng) = (&segments(dir.path())[0], fastrand::Rng::with_seed(seed));
         let tear = rng.u64(last[0]..log.end() - 40);
         match seed % 2 {
@@ -197,6 +201,61 @@ fn damage_in_the_middle_is_reported_and_never_served() {
         let last = log.reader().replay(0).unwrap().last().unwrap();
         assert!(matches!(last, Err(Error::Damaged(position)) if position == at[2]));
     }
+}
+
+/// A log of two batches, where the last batch begins, and where it ends.
+fn two_batches(dir: &Path) -> (u64, u64) {
+    let mut log = Log::create(dir, 7, Options::default()).unwrap();
+    write_batch(&mut log, [id(1, 1)]);
+    (write_batch(&mut log, [id(1, 2), id(1, 3)])[0], log.end())
+}
+
+#[test]
+fn a_last_batch_that_was_synced_and_then_zeroed_or_cut_off_is_damage() {
+    for seed in 0..60 {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let (last, end) = two_batches(dir.path());
+        let path = &segments(dir.path())[0];
+        match seed % 2 {
+            0 => {
+                OpenOptions::new().write(true).open(path).unwrap().set_len(rng.u64(..end)).unwrap()
+            }
+            _ => overwrite(path, rng.u64(last..end), &[0; 512]),
+        }
+        for _ in 0..2 {
+            let (log, findings) = reopen(dir.path());
+            assert!(!findings.torn && !findings.damage.is_empty(), "seed {seed}: {findings:?}");
+            assert_eq!(log.end(), end);
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_batch_is_damage_even_if_a_power_cut_lost_the_mark() {
+    let dir = tempfile::tempdir().unwrap();
+    let (last, end) = two_batches(dir.path());
+    let path = &segments(dir.path())[0];
+    let sound = fs::read(path).unwrap()[..end as usize].to_vec();
+    for at in last as usize..end as usize {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(path, bytes).and_then(|()| fs::write(dir.path().join("synced"), "")).unwrap();
+        let (log, findings) = reopen(dir.path());
+        assert_eq!((findings.torn, findings.damage.len(), log.end()), (false, 1, end), "at {at}");
+    }
+}
+
+#[test]
+fn a_damaged_segment_header_costs_no_record_and_a_lost_last_segment_is_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::create(dir.path(), 7, small()).unwrap();
+    (1..=60).for_each(|version| drop(write_batch(&mut log, [id(1, version)])));
+    segments(dir.path()).iter().for_each(|path| overwrite(path, 12, &[0; 8]));
+    assert_eq!(contents(&reopen(dir.path()).0).len(), 60);
+
+    fs::remove_file(segments(dir.path()).pop().unwrap()).unwrap();
+    let (reopened, findings) = reopen(dir.path());
+    assert_eq!((findings.damage.len(), reopened.end()), (1, log.end()));
 }
 
 #[test]

@@ -115,7 +115,7 @@ pub fn key_condition(table: &Table, alias: &str, skipped: usize) -> String {
     let parts = parts.map(|((column, part), number)| {
         format!("{alias}.{} = ?{number} COLLATE {}", quote(&column.name), part.collation)
     });
-    parts.collect::<Vec<_>>().join(" AND ")
+    meshrow_schema::all_of(&parts.collect::<Vec<_>>())
 }
 
 pub fn values(row: &Row<'_>, columns: std::ops::Range<usize>) -> Vec<Value> {

@@ -6,8 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use meshrow_client::Client;
 use meshrow_client::api::words::count;
-use meshrow_schema::lexer::tokenize;
-use meshrow_schema::{Catalog, diff};
+use meshrow_schema::{Catalog, diff, is_blank};
 
 use crate::target::{Target, read_text};
 
@@ -47,13 +46,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 pub async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
-    Catalog::from_ddl(&client.schema().await?.statements).context("cannot read the live schema")
+    Catalog::from_stored(&client.schema().await?.statements).context("cannot read the live schema")
 }
 
 async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
     let file = read_text(&flags.file)?;
     // A failed export leaves such a file, and its plan would be to drop everything.
-    ensure!(!tokenize(&file).is_empty(), "{} has no statements", flags.file.display());
+    ensure!(!is_blank(&file), "{} has no statements", flags.file.display());
     let plan = diff(&live_schema(client).await?, &file);
     let plan = plan.with_context(|| flags.file.display().to_string())?;
     if plan.steps.is_empty() {

@@ -124,7 +124,20 @@ impl Catalog {
 
     /// The schema that `ddl` builds from nothing. Its ids and version are not a live fleet's.
     pub fn from_ddl<S: AsRef<str>>(ddl: &[S]) -> Result<Self, Error> {
-        plan::rehearse(&Self::default(), ddl).map(|(_, catalog)| catalog)
+        plan::rehearse(&Self::default(), ddl, &|_| false).map(|(_, catalog)| catalog)
+    }
+
+    /// The same, from the [`statements`](Self::statements) of a fleet's schema. It may be older than
+    /// the rules, so they do not apply.
+    pub fn from_stored<S: AsRef<str>>(statements: &[S]) -> Result<Self, Error> {
+        plan::rehearse(&Self::default(), statements, &|_| true).map(|(_, catalog)| catalog)
+    }
+
+    /// Whether a table, an index or a view has this name.
+    pub fn has_name(&self, name: &str) -> bool {
+        let others = self.indexes.iter().map(|it| &it.name);
+        let mut others = others.chain(self.views.iter().map(|it| &it.name));
+        self.table(name).is_some() || others.any(|it| it.eq_ignore_ascii_case(name))
     }
 
     pub(crate) fn store(&self, conn: &Connection) -> Result<(), Error> {
@@ -187,6 +200,18 @@ impl fmt::Display for Catalog {
         }
         blocks.extend(self.views.iter().map(|view| format!("{};\n", view.sql)));
         out.write_str(&blocks.join("\n"))
+    }
+}
+
+impl Column {
+    /// Whether its declared type stands for numbers. SQLite also gives numeric affinity to every
+    /// type that it does not know, such as `STRING`, and to `POINT` for its `INT`.
+    pub fn is_declared_numeric(&self) -> bool {
+        const STEMS: [&str; 11] = [
+            "BOOL", "DATE", "DEC", "DOUB", "FLOA", "MONEY", "NUM", "REAL", "SERIAL", "TIME", "YEAR",
+        ];
+        let declared = self.declared_type.to_ascii_uppercase().replace("POINT", "");
+        declared.contains("INT") || STEMS.iter().any(|stem| declared.contains(stem))
     }
 }
 

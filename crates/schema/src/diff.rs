@@ -5,6 +5,7 @@ use serde::Serialize;
 use crate::error::refuse;
 use crate::expression::leading_guard;
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
+use crate::plan::rehearse;
 use crate::rules::split_validity_tests;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses};
 use crate::{Catalog, Column, Error, Index, Table, View, plan, quote};
@@ -40,7 +41,8 @@ impl Diff {
 /// Compares `file`, the whole schema that is wanted, with `live`. Case, quoting, comments and the
 /// order of columns make no difference. What the file lacks is dropped.
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
-    let wanted = Catalog::from_ddl(&[tidy(file)])?;
+    // Whatever differs from the live schema is judged at the end, with the whole plan.
+    let (_, wanted) = rehearse(&Catalog::default(), &[tidy(file)], &|name| live.has_name(name))?;
     let mut edits = Vec::new();
     for table in &live.tables {
         if let Some(new) = wanted.table(&table.name) {
@@ -78,6 +80,11 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
     Ok(diff)
+}
+
+/// Whether a schema file has no DDL at all, as after a failed export.
+pub fn is_blank(file: &str) -> bool {
+    lexer::statements(&tokenize(&tidy(file))).next().is_none()
 }
 
 /// Undoes what tools and editors do to a file, and keeps the line numbers: statements that
@@ -122,7 +129,13 @@ impl<'a> TableEdit<'a> {
                 continue;
             };
             let changed = column_traits(column, definition) != column_traits(wanted, text);
-            if column.generated.is_some() && (changed || mentions(definition, &dropped)) {
+            if column.generated.is_some() && wanted.generated.is_none() {
+                refuse!(
+                    "generated column {0} cannot become an ordinary one, which would start empty. \
+                     Add a column with another name and fill it from {0}",
+                    column.name
+                );
+            } else if column.generated.is_some() && (changed || mentions(definition, &dropped)) {
                 dropped.push(column);
             } else if changed {
                 refuse!(

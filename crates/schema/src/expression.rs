@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 
 use crate::error::refuse;
-use crate::lexer::{Kind, Token, closing, items, starts_with};
+use crate::lexer::{Kind, Token, closing, items, render, starts_with};
 use crate::syntax::Tokens;
-use crate::{Column, Error, Table};
+use crate::{Error, Table};
 
 /// Functions that return a value, of about their arguments' size, for all arguments.
 const TOTAL: &[&str] = &[
@@ -22,6 +22,7 @@ const TOTAL: &[&str] = &[
     "ifnull",
     "iif",
     "instr",
+    "json_valid",
     "length",
     "likelihood",
     "likely",
@@ -44,7 +45,9 @@ const TOTAL: &[&str] = &[
     "upper",
 ];
 /// Functions that are total for some constant arguments, which [`documents`] checks.
-const CONDITIONAL: &[&str] = &["->", "->>", "glob", "json_valid", "like", "replace"];
+const CONDITIONAL: &[&str] = &["->", "->>", "glob", "like", "replace"];
+/// Functions whose time is the product of their arguments' lengths.
+const SEARCHES: &[&str] = &["instr", "ltrim", "rtrim", "trim", "unhex"];
 /// Functions of a document and paths.
 const LOOKUPS: &[&str] = &["json_array_length", "json_extract", "json_type", "jsonb_extract"];
 /// Far below the length at which SQLite calls a pattern too complex.
@@ -71,7 +74,9 @@ pub(crate) fn documents<'t>(
         let document = match (called.as_deref(), arguments) {
             (Some(name), Some(arguments)) if LOOKUPS.contains(&name) => lookup(name, &arguments)?,
             (Some("replace"), Some(arguments)) => check_replace(&arguments).map(|()| None)?,
-            (Some("json_valid"), Some(arguments)) => check_flags(&arguments).map(|()| None)?,
+            (Some(name), Some(arguments)) if SEARCHES.contains(&name) => {
+                check_search(name, &arguments).map(|()| None)?
+            }
             (Some("like" | "glob"), Some(_)) => refuse!("a pattern must be a plain string"),
             _ if token.is_any(&["LIKE", "GLOB"]) => {
                 check_pattern(&expression[at + 1..]).map(|()| None)?
@@ -92,17 +97,14 @@ pub(crate) fn documents<'t>(
     Ok(documents)
 }
 
-/// The test that `column`, written as `reference`, holds valid JSON.
-pub(crate) fn validity_test(column: &Column, reference: &str) -> String {
-    let declared = column.declared_type.to_ascii_uppercase();
-    // The flags admit JSONB, but SQLite before 3.45 cannot open a file whose schema has them.
-    match declared.contains("BLOB") || declared.contains("JSONB") {
-        true => format!("json_valid({reference}, 10)"),
-        false => format!("json_valid({reference})"),
-    }
+/// The test that the column written as `reference` holds JSON text. No test can vouch for binary
+/// JSON: SQLite finds some blobs valid, and then fails on a lookup in them.
+pub(crate) fn validity_test(reference: &str) -> String {
+    format!("json_valid({reference})")
 }
 
-/// The column and the length of the [`validity_test`] that starts `tokens`.
+/// The column and the length of the [`validity_test`] that starts `tokens`. Stored schemas may have
+/// it with the flags 10.
 pub(crate) fn leading_validity_test(tokens: Tokens) -> Option<(String, usize)> {
     let [_, _, column, rest @ ..] = tokens else { return None };
     let ending = [&[")"][..], &[",", "10", ")"]].into_iter().find(|it| starts_with(rest, it))?;
@@ -110,9 +112,9 @@ pub(crate) fn leading_validity_test(tokens: Tokens) -> Option<(String, usize)> {
         .then(|| (column.unquoted(), 3 + ending.len()))
 }
 
-/// A stand-in for `column` that is NULL where it holds malformed JSON.
-pub(crate) fn guard(column: &Column, reference: &str) -> String {
-    format!("CASE WHEN {} THEN {reference} END", validity_test(column, reference))
+/// A stand-in for a column that is NULL unless it holds JSON text.
+pub(crate) fn guard(reference: &str) -> String {
+    format!("CASE WHEN {} THEN {reference} END", validity_test(reference))
 }
 
 /// The column reference and the length of the [`guard`] that starts `tokens`.
@@ -165,14 +167,15 @@ fn arrow<'t>(before: Tokens<'t>, after: Tokens<'t>) -> Result<Option<Token<'t>>,
     Ok(before.last().copied().filter(|_| guarded.is_none()))
 }
 
-fn check_flags(arguments: &[Tokens]) -> Result<(), Error> {
-    match arguments {
-        [_] => Ok(()),
-        [_, [flags]] if matches!(flags.text.parse(), Ok(1..=15)) => Ok(()),
-        _ => {
-            refuse!("json_valid() can raise an error unless its flags are a constant from 1 to 15")
-        }
+fn check_search(name: &str, arguments: &[Tokens]) -> Result<(), Error> {
+    let is_constant = |argument: &Tokens| {
+        let is_literal = |it: &Token| !it.is_name() || it.is("char");
+        argument.iter().all(is_literal) && render(argument).len() <= MAX_PATTERN_BYTES
+    };
+    if arguments.len() > 1 && !arguments.iter().any(is_constant) {
+        refuse!("{name}() can run for hours unless one of its arguments is a short constant");
     }
+    Ok(())
 }
 
 fn check_replace(arguments: &[Tokens]) -> Result<(), Error> {

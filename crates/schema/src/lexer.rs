@@ -63,18 +63,36 @@ pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Joins conditions with `AND`, in a tree shallow enough for SQLite however many they are.
+pub fn all_of(terms: &[String]) -> String {
+    const IN_A_ROW: usize = 100;
+    match terms.len() {
+        ..=IN_A_ROW => terms.join(" AND "),
+        _ => {
+            let groups = terms.chunks(IN_A_ROW).map(|group| format!("({})", all_of(group)));
+            all_of(&groups.collect::<Vec<_>>())
+        }
+    }
+}
+
 /// The tokens of `sql`.
 pub fn tokenize(sql: &str) -> Vec<Token<'_>> {
-    let mut tokens = Vec::new();
-    let mut offset = 0;
-    while offset < sql.len() {
-        let (kind, length) = scan(&sql.as_bytes()[offset..]);
-        if let Some(kind) = kind {
-            tokens.push(Token { kind, text: &sql[offset..offset + length], offset });
+    tokens(sql).collect()
+}
+
+/// The tokens of `sql`, for a caller that need not hold them all.
+pub fn tokens(sql: &str) -> impl Iterator<Item = Token<'_>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        while end < sql.len() {
+            let (offset, (kind, length)) = (end, scan(&sql.as_bytes()[end..]));
+            end += length;
+            if let Some(kind) = kind {
+                return Some(Token { kind, text: &sql[offset..end], offset });
+            }
         }
-        offset += length;
-    }
-    tokens
+        None
+    })
 }
 
 /// The statements among `tokens`, without their semicolons. Empty ones are left out.

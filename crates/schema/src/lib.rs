@@ -11,17 +11,20 @@ mod error;
 mod expression;
 mod inspect;
 pub mod lexer;
+mod oldest;
 mod plan;
 mod rules;
 mod scratch;
+mod sizes;
 mod syntax;
 
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply};
-pub use diff::{Diff, DiffStep, diff};
+pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
-pub use lexer::quote;
-pub use plan::{Draft, plan};
+pub use lexer::{all_of, quote};
+pub use oldest::OLDEST_SQLITE;
+pub use plan::{Draft, plan, plan_unjudged};
 
 /// Names that start with this belong to Meshrow.
 pub const RESERVED_PREFIX: &str = "_meshrow_";

@@ -9,8 +9,9 @@ use crate::error::refuse;
 use crate::lexer::{self, Kind, has_prefix, render, render_with, tokenize};
 use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
+use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, inspect, is_reserved, quote};
+use crate::{Catalog, Change, Error, Table, inspect, is_reserved, oldest, quote};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -18,13 +19,24 @@ const MAX_TABLES: usize = 2_000;
 
 /// Validates `ddl` against `catalog`, as one change. Each text may hold several statements.
 pub fn plan<S: AsRef<str>>(catalog: &Catalog, ddl: &[S]) -> Result<Change, Error> {
-    rehearse(catalog, ddl).map(|(change, _)| change)
+    rehearse(catalog, ddl, &|_| false).map(|(change, _)| change)
 }
+
+/// Like [`plan`], but takes what `ddl` creates as it is. It shows how nodes fare with a schema that
+/// was agreed under looser rules, and is not for clients' DDL.
+pub fn plan_unjudged<S: AsRef<str>>(catalog: &Catalog, ddl: &[S]) -> Result<Change, Error> {
+    rehearse(catalog, ddl, &|_| true).map(|(change, _)| change)
+}
+
+/// Says by its name whether a table, index or view is taken without a look at the rules. What a
+/// fleet already has may be older than they are.
+pub(crate) type Exempt<'a> = &'a dyn Fn(&str) -> bool;
 
 /// The change, and the catalog that it leads to.
 pub(crate) fn rehearse<S: AsRef<str>>(
     catalog: &Catalog,
     ddl: &[S],
+    exempt: Exempt,
 ) -> Result<(Change, Catalog), Error> {
     let too_large = |what: String| Error::TooLarge(format!("{what}. Send it in parts"));
     if ddl.iter().map(|text| text.as_ref().len()).sum::<usize>() > MAX_DDL_BYTES {
@@ -39,7 +51,7 @@ pub(crate) fn rehearse<S: AsRef<str>>(
     let mut draft = Draft::new(catalog)?;
     for (number, tokens) in texts.iter().enumerate() {
         for statement in lexer::statements(tokens) {
-            draft.statement(statement).map_err(|error| {
+            draft.statement(statement, exempt).map_err(|error| {
                 error.blame(Some(number), &describe(ddl[number].as_ref(), statement))
             })?;
         }
@@ -64,6 +76,8 @@ pub struct Draft {
     change: Change,
     /// Tables with a higher id are created by this change.
     last_old_table: u32,
+    /// The views that this change creates under the rules.
+    new_views: Vec<String>,
 }
 
 impl Draft {
@@ -71,7 +85,8 @@ impl Draft {
         let conn = Scratch::new(catalog)?;
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
-        Ok(Self { conn, catalog: catalog.clone(), change, last_old_table: catalog.last_table_id })
+        let (catalog, last_old_table) = (catalog.clone(), catalog.last_table_id);
+        Ok(Self { conn, catalog, change, last_old_table, new_views: Vec::new() })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -81,7 +96,8 @@ impl Draft {
             return Err(Error::TooLarge(format!("a schema change is limited to {limits}")));
         }
         for statement in lexer::statements(&tokenize(ddl)) {
-            self.statement(statement).map_err(|it| it.blame(None, &describe(ddl, statement)))?;
+            let judged = self.statement(statement, &|_| false);
+            judged.map_err(|it| it.blame(None, &describe(ddl, statement)))?;
         }
         Ok(())
     }
@@ -98,7 +114,7 @@ impl Draft {
         Ok((change, self.catalog.clone()))
     }
 
-    fn statement(&mut self, tokens: Tokens) -> Result<(), Error> {
+    fn statement(&mut self, tokens: Tokens, exempt: Exempt) -> Result<(), Error> {
         if tokens.iter().any(|token| token.text.contains('\0')) {
             refuse!("the statement holds a NUL character. Save the text as UTF-8");
         }
@@ -109,9 +125,9 @@ impl Draft {
         }
         let mut cursor = Cursor { rest: tokens };
         if cursor.eat(&["CREATE"]) {
-            self.create(tokens, cursor)
+            self.create(tokens, cursor, exempt)
         } else if cursor.eat(&["ALTER", "TABLE"]) {
-            self.alter_table(tokens, cursor)
+            self.alter_table(tokens, cursor, exempt)
         } else if let Some(kind) =
             ["TABLE", "INDEX", "VIEW", "TRIGGER"].into_iter().find(|it| cursor.eat(&["DROP", it]))
         {
@@ -127,7 +143,7 @@ impl Draft {
         }
     }
 
-    fn create(&mut self, tokens: Tokens, mut cursor: Cursor) -> Result<(), Error> {
+    fn create(&mut self, tokens: Tokens, mut cursor: Cursor, exempt: Exempt) -> Result<(), Error> {
         let Some(kind) = ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| cursor.eat(&[it])) else {
             return Err(Error::refused(cannot_create(cursor.rest)));
         };
@@ -145,13 +161,24 @@ impl Draft {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
         }
         match kind {
+            "TABLE" if exempt(&name) => {
+                self.conn.prepare(&render(tokens))?;
+                let sql = render(tokens) + without_rowid(&TableSyntax::of(tokens)?);
+                self.run(sql, None, Some(name))
+            }
+            _ if exempt(&name) => self.run(render(tokens), None, None),
             "TABLE" => self.create_table(tokens, name),
             "INDEX" => self.create_index(tokens, &name),
-            _ => self.run(render(tokens), None, None),
+            _ => {
+                self.new_views.push(name);
+                self.run_judged(render(tokens), None, None)
+            }
         }
     }
 
     fn create_table(&mut self, tokens: Tokens, name: String) -> Result<(), Error> {
+        let (sizes, outline) = (Sizes::new(tokens), TableSyntax::parse(tokens));
+        outline.iter().flat_map(|it| it.definitions()).try_for_each(|it| sizes.check(it))?;
         self.conn.prepare(&render(tokens)).map(drop).or_else(|error| {
             // Our own words are better for these two.
             let text = error.to_string();
@@ -166,11 +193,7 @@ impl Draft {
         if self.catalog.tables.len() >= MAX_TABLES {
             return Err(Error::TooLarge(format!("a schema is limited to {MAX_TABLES} tables")));
         }
-        let suffix = match syntax.options {
-            [] => " WITHOUT ROWID",
-            options if has_words(options, &["WITHOUT"]) => "",
-            _ => ", WITHOUT ROWID",
-        };
+        let suffix = without_rowid(&syntax);
         let rewrites = self.trial(&(render(tokens) + suffix), &name, true, |judge| {
             judge.keys()?;
             syntax.definitions().try_for_each(|definition| judge.checks(definition))?;
@@ -181,31 +204,39 @@ impl Draft {
             Ok(rewrites)
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
-        self.run(sql, None, Some(name))
+        self.run_judged(sql, None, Some(name))
     }
 
     fn create_index(&mut self, tokens: Tokens, name: &str) -> Result<(), Error> {
         let sql = render(tokens);
+        if let Ok(index) = IndexSyntax::of(tokens) {
+            self.check_size(&index.table, tokens)?;
+        }
         self.conn.prepare(&sql)?;
         let index = IndexSyntax::of(tokens)?;
         let table = self.table(&index.table)?;
-        let judge = Judge { conn: &self.conn, table, fresh: table.id > self.last_old_table };
+        let judge = Judge::new(&self.conn, table, table.id > self.last_old_table);
         let tests = judge.index(&index)?.join(" AND ");
         if tests.is_empty() {
-            return self.run(sql, None, None);
+            return self.run_judged(sql, None, None);
         }
         self.change.notes.push(format!(
-            "index {name} leaves out rows with malformed JSON, so a query uses it only if it also \
-             says AND {tests}"
+            "index {name} leaves out rows that hold no JSON text, so a query uses it only if it \
+             also says AND {tests}"
         ));
         let condition = match index.condition {
             [] => tests,
             condition => format!("{tests} AND ({})", render(condition)),
         };
-        self.run(format!("{} WHERE {condition}", render(index.head)), None, None)
+        self.run_judged(format!("{} WHERE {condition}", render(index.head)), None, None)
     }
 
-    fn alter_table(&mut self, tokens: Tokens, mut cursor: Cursor) -> Result<(), Error> {
+    fn alter_table(
+        &mut self,
+        tokens: Tokens,
+        mut cursor: Cursor,
+        exempt: Exempt,
+    ) -> Result<(), Error> {
         let name = cursor.name()?;
         rules::check_name(&name)?;
         let mut after = name.clone();
@@ -217,7 +248,7 @@ impl Draft {
                 "a column's type and constraints cannot change, since other nodes may hold rows \
                  that break them. Add a new column, copy the values, and drop the old one"
             );
-        } else if cursor.eat(&["ADD"]) {
+        } else if !exempt(&name) && cursor.eat(&["ADD"]) {
             cursor.eat(&["COLUMN"]);
             return self.add_column(tokens, name, cursor.rest);
         } else if cursor.eat(&["RENAME", "TO"]) {
@@ -231,6 +262,7 @@ impl Draft {
 
     fn add_column(&mut self, tokens: Tokens, name: String, column: Tokens) -> Result<(), Error> {
         rules::check_clauses(column)?;
+        self.check_size(&name, column)?;
         if has_words(column, &["UNIQUE"]) {
             refuse!("{}", rules::NO_UNIQUE);
         }
@@ -249,7 +281,12 @@ impl Draft {
             Ok(rewrites)
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites);
-        self.run(sql, Some(name.clone()), Some(name))
+        self.run_judged(sql, Some(name.clone()), Some(name))
+    }
+
+    fn check_size(&self, table: &str, definition: Tokens) -> Result<(), Error> {
+        let check = |table: &Table| Sizes::new(&tokenize(&table.sql)).check(definition);
+        self.catalog.table(table).map_or(Ok(()), check)
     }
 
     fn table(&self, name: &str) -> Result<&Table, Error> {
@@ -271,16 +308,28 @@ impl Draft {
         let column = table.key_columns().next().map_or("", |column| &column.name);
         let insert = format!("INSERT INTO {} ({}) VALUES (0)", quote(&table.name), quote(column));
         self.conn.prepare(&insert)?;
-        judge(&Judge { conn: &self.conn, table: &table, fresh })
+        judge(&Judge::new(&self.conn, &table, fresh))
     }
 
     fn rewritten(&mut self, tokens: Tokens, table: &str, rewrites: &Rewrites) -> String {
         if !rewrites.is_empty() {
-            let note = format!("a generated column of {table} treats malformed JSON as NULL");
+            let note = format!("a generated column of {table} takes all but JSON text for NULL");
             self.change.notes.push(note);
         }
         // The spaces keep a guard apart from a neighbouring keyword, as in `NOT"meta"`.
         render_with(tokens, |token| rewrites.get(&token.offset).map(|guard| format!(" {guard} ")))
+    }
+
+    /// Runs a statement whose text goes into the file, where other programs must parse it.
+    fn run_judged(
+        &mut self,
+        sql: String,
+        before: Option<String>,
+        after: Option<String>,
+    ) -> Result<(), Error> {
+        self.run(sql.clone(), before, after)?;
+        self.change.notes.extend(oldest::check(&tokenize(&sql))?);
+        Ok(())
     }
 
     /// Runs a statement, and adds it to the change unless it did nothing.
@@ -307,12 +356,21 @@ impl Draft {
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         for view in &self.catalog.views {
-            check_view(&self.conn, &view.name)
+            check_view(&self.conn, &view.name, self.new_views.contains(&view.name))
                 .map_err(|error| error.blame(None, &format!("view {}", view.name)))?;
         }
         let mut seen = BTreeSet::new();
         self.change.notes.retain(|note| seen.insert(note.clone()));
         Ok((self.change, self.catalog))
+    }
+}
+
+/// What must follow a `CREATE TABLE` statement for the table to have no rowid.
+fn without_rowid(table: &TableSyntax) -> &'static str {
+    match table.options {
+        [] => " WITHOUT ROWID",
+        options if has_words(options, &["WITHOUT"]) => "",
+        _ => ", WITHOUT ROWID",
     }
 }
 
@@ -335,7 +393,7 @@ fn cannot_create(what: Tokens) -> &'static str {
     }
 }
 
-fn check_view(conn: &Scratch, name: &str) -> Result<(), Error> {
+fn check_view(conn: &Scratch, name: &str, is_new: bool) -> Result<(), Error> {
     const PRIVATE: &str = "a view can read only your own tables and views";
     let uses = match conn.uses(&format!("SELECT * FROM {}", quote(name))) {
         Ok(uses) => uses,
@@ -348,6 +406,9 @@ fn check_view(conn: &Scratch, name: &str) -> Result<(), Error> {
         ),
         Err(other) => return Err(other),
     };
+    if is_new {
+        uses.functions.iter().try_for_each(|function| rules::check_function(function))?;
+    }
     let is_local = |table: &&String| {
         is_reserved(table)
             || ["sqlite_", "pragma_"].iter().any(|prefix| has_prefix(table, prefix))

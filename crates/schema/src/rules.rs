@@ -9,12 +9,17 @@ use crate::error::{refuse, sqlite_message};
 use crate::expression::{self, leading_validity_test};
 use crate::lexer::{Token, closing, has_prefix, render, starts_with, tokenize};
 use crate::scratch::{Scratch, Uses};
+use crate::sizes::Sizes;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
-use crate::{Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
+use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
 
 pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
-    same value. Make those columns the primary key, of this table or of a second one, or use a \
+    same value. Make those columns the primary key, so that such rows merge into one, or use a \
     plain index";
+/// PostgreSQL's limit is 32.
+const MAX_KEY_COLUMNS: usize = 100;
+/// How many times longer than a column's value an expression's result may be, at worst.
+const MAX_GROWTH: u64 = 1024;
 
 /// Text to put in place of tokens, by their offsets.
 pub(crate) type Rewrites = BTreeMap<usize, String>;
@@ -35,6 +40,15 @@ pub(crate) fn check_column_name(name: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// Refuses a function that tells of the node's own connection.
+pub(crate) fn check_function(name: &str) -> Result<(), Error> {
+    let own = ["changes", "last_insert_rowid", "total_changes"];
+    if own.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+        refuse!("{name}() would give a number of the node's own. Supply the value from the client");
+    }
+    Ok(())
+}
+
 /// Refuses the clauses of a column definition or table constraint that no merge can honour.
 pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
     if definition.iter().any(|token| token.is("AUTOINCREMENT")) {
@@ -42,6 +56,11 @@ pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
             "AUTOINCREMENT would give the same key to different rows on different nodes. Supply \
              keys from the client, or use TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16))))"
         );
+    }
+    for call in clauses(definition, "DEFAULT").into_iter().flat_map(|it| it.windows(2)) {
+        if call[1].is("(") {
+            check_function(&call[0].unquoted())?;
+        }
     }
     if has_words(definition, &["REFERENCES"]) {
         refuse!(
@@ -95,14 +114,19 @@ pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(
 
 /// Judges the parts of a table that exists in the scratch database.
 pub(crate) struct Judge<'a> {
-    pub conn: &'a Scratch,
+    conn: &'a Scratch,
     pub table: &'a Table,
     /// The same change creates the table, so every write to it is made under these rules.
-    pub fresh: bool,
+    fresh: bool,
+    sizes: Sizes,
 }
 
-impl Judge<'_> {
-    /// Refuses uniqueness besides the key's.
+impl<'a> Judge<'a> {
+    pub fn new(conn: &'a Scratch, table: &'a Table, fresh: bool) -> Self {
+        Self { conn, table, fresh, sizes: Sizes::new(&tokenize(&table.sql)) }
+    }
+
+    /// Refuses uniqueness besides the key's, and a key that could not be kept as it is written.
     pub fn keys(&self) -> Result<(), Error> {
         let unique = r#"SELECT 1 FROM pragma_index_list(?1) WHERE "unique" AND origin <> 'pk'"#;
         if self.conn.prepare(unique)?.exists([&self.table.name])? {
@@ -111,6 +135,23 @@ impl Judge<'_> {
         let columns: BTreeSet<_> = self.table.key.iter().map(|part| part.column).collect();
         if columns.len() < self.table.key.len() {
             refuse!("the primary key names a column twice. Name it once");
+        }
+        if columns.len() > MAX_KEY_COLUMNS {
+            refuse!("a primary key is limited to {MAX_KEY_COLUMNS} columns");
+        }
+        // The values of these never look like numbers.
+        let is_harmless = |kind: &str| {
+            ["BYTEA", "CIDR", "INET", "UUID"].iter().any(|it| it.eq_ignore_ascii_case(kind))
+        };
+        for column in self.table.key_columns() {
+            let (name, kind) = (&column.name, &column.declared_type);
+            let converts = self.table.affinity(column) == Affinity::Numeric;
+            if converts && !column.is_declared_numeric() && !is_harmless(kind) {
+                refuse!(
+                    "SQLite does not know the type {kind}, and would turn keys such as '007' or \
+                     '1e3' into numbers. Declare {name} as TEXT or BLOB"
+                );
+            }
         }
         Ok(())
     }
@@ -167,7 +208,7 @@ impl Judge<'_> {
         }
         let documents =
             self.documents(&[expression], &uses, &format!("generated column {name}"))?;
-        let guard = |(column, at): (_, Token)| (at.offset, expression::guard(column, at.text));
+        let guard = |(_, at): (_, Token)| (at.offset, expression::guard(at.text));
         Ok(documents.into_iter().map(guard).collect())
     }
 
@@ -186,7 +227,7 @@ impl Judge<'_> {
         for (column, at) in self.documents(&expressions, &uses, "the index")? {
             if !tested.iter().any(|name| name.eq_ignore_ascii_case(&column.name)) {
                 tested.push(column.name.clone());
-                tests.push(expression::validity_test(column, at.text));
+                tests.push(expression::validity_test(at.text));
             }
         }
         Ok(tests)
@@ -209,6 +250,7 @@ impl Judge<'_> {
         let mut unchecked = Vec::new();
         for expression in expressions {
             let found = expression::documents(self.table, expression, &uses.functions);
+            let found = found.and_then(|found| self.check_results(expression, found));
             for at in found.map_err(|reason| {
                 Error::refused(format!(
                     "{subject} {}, and {reason}. Compute the value in a view, or store it in an \
@@ -225,20 +267,40 @@ impl Judge<'_> {
         Ok(unchecked)
     }
 
-    /// Whether the table has `CHECK (json_valid(column))`, perhaps after `column IS NULL OR`.
+    /// Refuses an expression that could outgrow SQLite's limit on a value, or that reads binary JSON.
+    fn check_results<'t>(
+        &self,
+        expression: Tokens,
+        documents: Vec<Token<'t>>,
+    ) -> Result<Vec<Token<'t>>, Error> {
+        if self.sizes.of(expression).growth > MAX_GROWTH {
+            refuse!(
+                "its result can be over {MAX_GROWTH} times as long as the values that it reads"
+            );
+        }
+        let columns = documents.iter().filter_map(|at| self.table.column(&at.unquoted()));
+        let is_blob = |it: &&Column| it.declared_type.to_ascii_uppercase().contains("BLOB");
+        if let Some(column) = columns.filter(is_blob).find(|it| !self.is_checked_json(it)) {
+            refuse!("a lookup can raise an error on the binary JSON in {}", column.name);
+        }
+        Ok(documents)
+    }
+
+    /// Whether the table has `CHECK (json_valid(column))`, perhaps after `column IS NULL OR`. One
+    /// that is written on another column does not count, since it goes when that column is dropped.
     fn is_checked_json(&self, column: &Column) -> bool {
         let tokens = tokenize(&self.table.sql);
         let Some(syntax) = TableSyntax::parse(&tokens) else { return false };
         let is_column = |name: &str| name.eq_ignore_ascii_case(&column.name);
-        syntax.definitions().flat_map(|it| clauses(it, "CHECK")).any(|mut check| {
+        let lasting = syntax.column(&column.name).into_iter().chain(syntax.constraints.clone());
+        lasting.flat_map(|it| clauses(it, "CHECK")).any(|mut check| {
             if is_column(&check[0].unquoted())
                 && check[0].is_name()
                 && starts_with(&check[1..], &["IS", "NULL", "OR"])
             {
                 check = &check[4..];
             }
-            leading_validity_test(check)
-                .is_some_and(|(name, length)| is_column(&name) && length == check.len())
+            check.len() == 4 && leading_validity_test(check).is_some_and(|it| is_column(&it.0))
         })
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
-use meshrow_schema::{Affinity, quote};
+use meshrow_schema::{Affinity, all_of, quote};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
@@ -21,6 +21,10 @@ use crate::sandbox::Facts;
 use crate::{Error, Limits, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
+/// Is called for a row that is about to be inserted with NULL in its key.
+const KEYLESS: &str = "_meshrow_keyless";
+/// From here on, neighbouring integers are one real.
+const INEXACT: f64 = (1_u64 << 53) as f64;
 /// A function takes fewer arguments than a table has columns, so a wide row takes several calls.
 const VALUES_PER_CALL: usize = 120;
 const EVENTS: [(Op, &str); 3] =
@@ -29,6 +33,7 @@ const EVENTS: [(Op, &str); 3] =
 #[derive(Default)]
 struct State {
     layouts: HashMap<TableId, Arc<Layout>>,
+    trigger_prefix: String,
     recorder: Option<Recorder>,
 }
 
@@ -59,6 +64,8 @@ impl Capture {
         let shared = state.clone();
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
         conn.create_scalar_function(FUNCTION, -1, flags, move |call| shared.lock().take(call))?;
+        let shared = state.clone();
+        conn.create_scalar_function(KEYLESS, 1, flags, move |call| shared.lock().keyless(call))?;
         // Without this, REPLACE removes a row unseen.
         conn.pragma_update(None, "recursive_triggers", true)?;
         Ok(Self(state))
@@ -81,8 +88,25 @@ impl Capture {
                 conn.execute_batch(&trigger(layout, event, prefix))?;
             }
         }
-        self.0.lock().layouts = layouts.iter().map(|layout| (layout.id, layout.clone())).collect();
+        let mut state = self.0.lock();
+        state.layouts = layouts.iter().map(|layout| (layout.id, layout.clone())).collect();
+        state.trigger_prefix = prefix.to_owned();
         Ok(())
+    }
+
+    /// The DDL of a trigger that keeps `INSERT OR IGNORE` from skipping a row that has no key.
+    /// Stock SQLite would have stored that row. A table gets the trigger only once a client needs
+    /// it, since it slows peers' inserts too.
+    pub fn key_guard(&self, table: &str) -> Option<String> {
+        let state = self.0.lock();
+        let layout = state.layouts.values().find(|it| it.name.eq_ignore_ascii_case(table))?;
+        let (prefix, id, table) = (&state.trigger_prefix, layout.id, quote(&layout.name));
+        let present = layout.key_columns().map(|it| format!("NEW.{} NOT NULL", quote(&it.name)));
+        Some(format!(
+            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_KEY BEFORE INSERT ON main.{table}
+             BEGIN SELECT {KEYLESS}({id}) WHERE NOT ({}); END",
+            all_of(&present.collect::<Vec<_>>())
+        ))
     }
 
     pub fn start(&self, limits: Limits, spool_dir: Arc<Path>) {
@@ -103,8 +127,12 @@ impl Capture {
     pub fn start_statement(&self, facts: &Facts) {
         if let Some(recorder) = &mut self.0.lock().recorder {
             recorder.facts.inserts = facts.inserts;
+            recorder.facts.ignores = facts.ignores;
             recorder.facts.assigns.clone_from(&facts.assigns);
             recorder.assigned.clear();
+            // The statement before may have failed in the middle of a row.
+            recorder.values.clear();
+            recorder.replaced = None;
         }
     }
 
@@ -149,9 +177,26 @@ fn trigger(layout: &Layout, event: usize, prefix: &str) -> String {
     )
 }
 
+/// Fails the running statement. The client hears the recorder's `failure` instead.
+fn stop() -> rusqlite::Error {
+    rusqlite::Error::UserFunctionError("the change was not captured".into())
+}
+
 impl State {
+    fn keyless(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
+        let table = &self.layouts.get(&call.get(0)?).ok_or_else(stop)?.name;
+        let Some(recorder) = self.recorder.as_mut().filter(|it| it.facts.ignores) else {
+            return Ok(Null);
+        };
+        let message = format!(
+            "NOT NULL constraint failed: a row for {table} has no value for its primary key. \
+             Nothing numbers rows, so give each one a key"
+        );
+        recorder.failure = Some(Error::client(Code::Constraint, message));
+        Err(stop())
+    }
+
     fn take(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
-        let stop = || rusqlite::Error::UserFunctionError("the change was not captured".into());
         let layout = self.layouts.get(&call.get(0)?).ok_or_else(stop)?;
         let (op, _) = *EVENTS.get(usize::from(call.get::<u8>(1)?)).ok_or_else(stop)?;
         let recorder = self.recorder.as_mut().ok_or_else(stop)?;
@@ -190,6 +235,9 @@ impl Recorder {
         let old_key = self.values.split_off(new);
         let row = std::mem::take(&mut self.values);
         check_stable(layout, &row)?;
+        if op == Op::Insert || op == Op::Update && whole && layout.key_of(&row) != old_key {
+            check_key(layout, &row)?;
+        }
         match op {
             Op::Insert => match self.replaced.take() {
                 Some(old_key) => self.update(layout, old_key, row, true),
@@ -251,6 +299,28 @@ impl Recorder {
         let message = format!("the transaction changes more than {limit}: split it up");
         Err(Error::client(Code::TooLarge, message))
     }
+}
+
+/// A column with numeric affinity turns text that looks like a number into one, and rounds a number
+/// that is too long. Two keys could so become one.
+fn check_key(layout: &Layout, row: &[Value]) -> Result<()> {
+    for part in &layout.key {
+        let (column, value) = (&layout.columns[part.position], &row[part.position]);
+        let why = match value {
+            _ if matches!(column.affinity, Affinity::Text | Affinity::None) => continue,
+            Value::Integer(_) | Value::Real(_) if !column.declared_numeric => {
+                "SQLite does not know its declared type, and makes a number of this key"
+            }
+            Value::Real(real) if real.abs() >= INEXACT => {
+                "this key is too long to be stored exactly"
+            }
+            _ => continue,
+        };
+        let (table, column) = (&layout.name, &column.name);
+        let message = format!("{table}.{column}: {why}. Use a table whose key is declared TEXT");
+        return Err(Error::client(Code::Constraint, message));
+    }
+    Ok(())
 }
 
 /// SQLite makes the real -2^63 of some texts, and the least integer of that real. It is the one

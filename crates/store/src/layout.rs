@@ -22,6 +22,8 @@ pub(crate) struct Column {
     pub name: String,
     pub in_key: bool,
     pub affinity: Affinity,
+    /// See [`meshrow_schema::Column::is_declared_numeric`].
+    pub declared_numeric: bool,
 }
 
 pub(crate) struct KeyPart {
@@ -42,6 +44,7 @@ impl Layout {
             name: c.name.clone(),
             in_key: table.is_key(c.id),
             affinity: table.affinity(c),
+            declared_numeric: c.is_declared_numeric(),
         });
         let (name, columns) = (table.name.clone(), columns.collect());
         let has_generated = table.columns.iter().any(|column| column.generated.is_some());

@@ -25,6 +25,7 @@ mod limits;
 mod mapped;
 mod memory;
 mod pin;
+mod pitfalls;
 mod policy;
 mod prepared;
 mod range;

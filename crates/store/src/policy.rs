@@ -2,6 +2,9 @@
 
 use meshrow_schema::is_reserved;
 use meshrow_schema::lexer::tokenize;
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext};
 
 const SCHEMA_CHANGE: &str = "schema changes need the fleet's agreement: \
@@ -11,6 +14,11 @@ const TRANSACTION_CONTROL: &str = "each request is one transaction: \
 const OTHER_FILES: &str = "ATTACH and DETACH are not allowed: SQL cannot reach other files";
 const STATISTICS: &str = "ANALYZE is not allowed: \
     statistics would let nodes plan a query differently, and so order its rows differently";
+
+const ROW_NUMBERS: &str = "last_insert_rowid() is not allowed: tables have no row numbers. \
+    Use the key that you inserted, or RETURNING";
+const ALL_CHANGES: &str = "total_changes() is not allowed: it would count others' writes too. \
+    Use changes(), or the statements' rows_affected";
 
 /// Pragmas that only describe the schema or the SQL dialect.
 const PRAGMAS: &[&str] = &[
@@ -28,6 +36,19 @@ const PRAGMAS: &[&str] = &[
 /// Built-in tables that show the node's pages, statements or triggers.
 const LOCAL_TABLES: &[&str] = &["dbstat", "sqlite_temp_master", "sqlite_temp_schema"];
 
+/// Sets up a connection that runs clients' SQL.
+pub(crate) fn configure(conn: &mut Connection) -> rusqlite::Result<()> {
+    // SQLite would take a quoted name that matches no column for a string.
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
+    // The authorizer is not asked about a column's default, which an older schema may have.
+    for (name, reason) in [("last_insert_rowid", ROW_NUMBERS), ("total_changes", ALL_CHANGES)] {
+        conn.create_scalar_function(name, 0, FunctionFlags::SQLITE_UTF8, move |_| {
+            Err::<i64, _>(rusqlite::Error::UserFunctionError(reason.into()))
+        })?;
+    }
+    Ok(())
+}
+
 fn among(names: &[&str], name: &str) -> bool {
     names.iter().any(|known| known.eq_ignore_ascii_case(name))
 }
@@ -43,6 +64,12 @@ pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
         | Insert { table_name }
         | Update { table_name, .. }
         | Delete { table_name } => table_refusal(table_name),
+        Function { function_name: name } if among(&["last_insert_rowid"], name) => {
+            Some(ROW_NUMBERS.into())
+        }
+        Function { function_name: name } if among(&["total_changes"], name) => {
+            Some(ALL_CHANGES.into())
+        }
         Function { function_name: name } => (is_reserved(name)
             || among(&["load_extension", "fts3_tokenizer"], name))
         .then(|| format!("{name}() is not allowed: SQL cannot load or call native code")),

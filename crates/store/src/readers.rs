@@ -143,6 +143,7 @@ impl Readers {
     /// compiled. It guards only against pragmas, which a statement can reach as it runs.
     pub fn connect(&self) -> Result<Connection> {
         let mut conn = (self.0.connect)(&self.0.path)?;
+        policy::configure(&mut conn)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
             _ => Authorization::Allow,

@@ -11,7 +11,7 @@ use crate::capture::Capture;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Collected, Error, Limits, Line, Result, RowSink, Script, Seen, Step};
+use crate::{Collected, Error, Limits, Line, Result, RowSink, Script, Seen, Step, pitfalls};
 
 /// A client's transaction.
 #[derive(Debug)]
@@ -107,7 +107,11 @@ impl<'a> Runner<'a> {
         let mut witness = Witness::new(None);
         match self.run_line(line, &mut witness) {
             Ok(changed) if witness.finish(changed) == seen => Ok(()),
-            Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => Ok(()),
+            Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => {
+                // Otherwise the tables and the captured effects would part ways here.
+                let is_contained = undone && !self.visit.is_rolled_back();
+                if is_contained { Ok(()) } else { Err(Error::Client(error)) }
+            }
             // The client has rolled this statement back, so its failure would make no sense to it.
             Err(Error::Client(error)) if error.code == Code::Constraint && undone => {
                 Err(Error::Client(conflict()))
@@ -154,6 +158,10 @@ impl<'a> Runner<'a> {
 
     fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {
         let capture = self.capture;
+        let ignoring = pitfalls::ignoring_insert(&statement.sql);
+        if let Some(guard) = ignoring.and_then(|table| capture.key_guard(&table)) {
+            self.visit.step_out(&guard)?;
+        }
         let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
         outcome.map_err(|error| capture.failure().unwrap_or(error))
     }

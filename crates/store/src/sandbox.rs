@@ -18,7 +18,8 @@ use rusqlite::limits::Limit;
 use crate::prepared::{Prepared, Run};
 use crate::turn::{self, Turn};
 use crate::{
-    Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink, policy,
+    Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink, pitfalls,
+    policy,
 };
 
 /// Statements in each of the cache's two generations.
@@ -41,12 +42,18 @@ pub(crate) type Interrupt = Box<dyn FnMut() -> Option<ApiError> + Send>;
 pub(crate) struct Facts {
     /// It is an `INSERT`, so it deletes a row only to replace it.
     pub inserts: bool,
+    /// It is an `INSERT OR IGNORE`.
+    pub ignores: bool,
     /// The columns in its `SET` list.
     pub assigns: Vec<String>,
     /// It may count a whole table in one instruction, which no deadline can cut short.
     counts_a_table: bool,
     /// It calls a function that is [quadratic](turn::is_quadratic).
     quadratic: bool,
+    /// It calls `changes()`.
+    reads_changes: bool,
+    /// The parameters, counted from 0, that it reads as JSON.
+    json_parameters: Vec<usize>,
 }
 
 /// What SQLite's callbacks share with the sandbox.
@@ -84,6 +91,8 @@ pub(crate) struct Sandbox {
 pub(crate) struct Visit<'a> {
     sandbox: &'a mut Sandbox,
     conn: &'a Connection,
+    /// Until then, `changes()` would tell of someone else's write.
+    has_written: bool,
 }
 
 impl Sandbox {
@@ -92,6 +101,7 @@ impl Sandbox {
         let trigger_prefix = format!("{RESERVED_PREFIX}{:016x}", fastrand::u64(..));
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::pin::install_random(conn)?;
+        policy::configure(conn)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)
@@ -121,7 +131,7 @@ impl Sandbox {
         interrupt: Option<Interrupt>,
     ) -> Result<Visit<'a>> {
         *self.watch.lock() = Watch { deadline: Some(deadline), interrupt, ..Watch::default() };
-        Ok(Visit { sandbox: self, conn })
+        Ok(Visit { sandbox: self, conn, has_written: false })
     }
 
     fn remember(&mut self, sql: &str, compiled: Compiled) {
@@ -138,6 +148,11 @@ impl Visit<'_> {
     /// From here on, statements that outlast `turn` fail with [`Error::Slow`].
     pub fn take_turn(&mut self, turn: Turn) {
         self.sandbox.watch.lock().turn = Some(turn);
+    }
+
+    /// Whether SQLite has given up the whole transaction, as it does for `OR ROLLBACK`.
+    pub fn is_rolled_back(&self) -> bool {
+        self.conn.is_autocommit()
     }
 
     /// Runs the store's own SQL.
@@ -182,10 +197,15 @@ impl Visit<'_> {
                 let message = "a query cannot write: send this statement to /v1/transactions";
                 return Err(Error::client(Code::Forbidden, message));
             }
+            if facts.reads_changes && !self.has_written {
+                let message = "changes() needs an earlier write in the same request";
+                return Err(Error::client(Code::Forbidden, message));
+            }
+            self.has_written |= !prepared.is_read_only();
             starting(facts);
             careful.store(facts.quadratic, Relaxed);
             self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, limit as i32)?;
-            execute(prepared, &statement.params, sink)
+            execute(prepared, facts, &statement.params, sink)
         };
         let result = run();
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
@@ -245,7 +265,12 @@ impl Visit<'_> {
             let message = "this is more than one statement: send each as a string of its own";
             return Err(Error::client(Code::BadSql, message));
         }
-        Ok(Compiled { prepared, facts: std::mem::take(&mut self.sandbox.watch.lock().facts) })
+        let mut facts = std::mem::take(&mut self.sandbox.watch.lock().facts);
+        facts.ignores = facts.inserts && pitfalls::ignoring_insert(sql).is_some();
+        if prepared.parameter_count() > 0 {
+            facts.json_parameters = pitfalls::json_parameters(sql);
+        }
+        Ok(Compiled { prepared, facts })
     }
 }
 
@@ -282,6 +307,7 @@ impl Watch {
             AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
             AuthAction::Function { function_name } => {
                 self.facts.quadratic |= turn::is_quadratic(function_name);
+                self.facts.reads_changes |= function_name.eq_ignore_ascii_case("changes");
             }
             AuthAction::Update { column_name, .. } => {
                 self.facts.assigns.push(column_name.to_owned());
@@ -316,9 +342,15 @@ pub fn timed_out() -> ApiError {
     ApiError::new(Code::Timeout, "the statement ran past the request's time limit")
 }
 
-fn execute(prepared: &mut Prepared, params: &Params, sink: &mut dyn RowSink) -> Result<u64> {
+fn execute(
+    prepared: &mut Prepared,
+    facts: &Facts,
+    params: &Params,
+    sink: &mut dyn RowSink,
+) -> Result<u64> {
     let read_only = prepared.is_read_only();
     let values = bindings(prepared, params)?;
+    pitfalls::check_json(&facts.json_parameters, &values)?;
     let mut run = prepared.run(values.into_iter().map(parameter))?;
     // The first step recompiles after a schema change, and only then are the columns known.
     let mut has_row = run.step()?;

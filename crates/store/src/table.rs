@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_core::rows::{Cell, ColumnId, Op, Value};
-use meshrow_schema::quote;
+use meshrow_schema::{all_of, quote};
 use rusqlite::Connection;
 
 use crate::Result;
@@ -123,7 +123,8 @@ impl Table {
 /// included. Should SQLite compile this one again, it only gets its checks back.
 fn prepare_unchecked(conn: &Connection, sql: &str) -> Result<Prepared> {
     Prepared::new(conn, "PRAGMA ignore_check_constraints = ON")?;
-    let prepared = Prepared::new(conn, sql);
+    // A statement that does not compile holds up its own transaction, and not the whole node.
+    let prepared = Prepared::first(conn, sql).map(|(prepared, _)| prepared);
     Prepared::new(conn, "PRAGMA ignore_check_constraints = OFF")?;
     prepared
 }
@@ -133,7 +134,7 @@ fn by_key(layout: &Layout) -> String {
     let terms = parts.map(|((part, column), number)| {
         format!("{} = ?{number} COLLATE {}", quote(&column.name), part.collation.name())
     });
-    terms.collect::<Vec<_>>().join(" AND ")
+    all_of(&terms.collect::<Vec<_>>())
 }
 
 /// The key's values are its first parameters, and the cells follow.

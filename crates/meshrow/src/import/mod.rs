@@ -60,6 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             })?;
         }
         drop(bar);
+        if !source.left_out.is_empty() {
+            eprintln!("Left out as replication's bookkeeping: {}", source.left_out.join(", "));
+        }
         println!(
             "Imported {} into {}",
             count(total, "row"),

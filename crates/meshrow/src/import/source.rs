@@ -12,10 +12,16 @@ const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
 const BATCH_VALUES: usize = 30_000;
 
-const OWN_OBJECTS: &str = "
-    SELECT type, tbl_name, sql FROM sqlite_schema
-    WHERE sql IS NOT NULL AND NOT (name GLOB 'sqlite_*' OR name GLOB '*__crsql_*'
-        OR tbl_name GLOB 'crsql_*' OR tbl_name GLOB '__corro_*' OR tbl_name GLOB '_meshrow_*')
+/// The last column says whether the object is bookkeeping. Only a file that cr-sqlite has set up
+/// has that extension's or Corrosion's.
+const OBJECTS: &str = "
+    SELECT type, tbl_name, sql, tbl_name GLOB '_meshrow_*'
+        OR EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'crsql_master')
+        AND (tbl_name GLOB '__corro_*'
+            OR tbl_name IN ('crsql_master', 'crsql_site_id', 'crsql_tracked_peers', 'crsql_db_versions')
+            OR tbl_name GLOB '*__crsql_clock' OR tbl_name GLOB '*__crsql_pks'
+            OR type = 'trigger' AND name GLOB '*__crsql_*')
+    FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB 'sqlite_*'
     ORDER BY type != 'table', rowid";
 
 /// A file, with one read held open so that all tables are from the same moment.
@@ -23,6 +29,8 @@ pub struct Source {
     conn: Connection,
     pub objects: Vec<Object>,
     pub tables: Vec<Table>,
+    /// The tables that were taken for bookkeeping.
+    pub left_out: Vec<String>,
 }
 
 /// A table, index, view or trigger.
@@ -55,13 +63,17 @@ impl Source {
     pub fn open(path: &Path, only: &[String]) -> Result<Self> {
         let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         conn.execute_batch("BEGIN")?;
-        let found: Vec<(String, String, String)> = conn
-            .prepare(OWN_OBJECTS)?
+        let found: Vec<(String, String, String, bool)> = conn
+            .prepare(OBJECTS)?
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
-        let (mut objects, mut tables) = (Vec::new(), Vec::new());
-        for (kind, table, sql) in found {
+        let (mut objects, mut tables, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        for (kind, table, sql, is_bookkeeping) in found {
             if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
+                continue;
+            }
+            if is_bookkeeping {
+                left_out.extend((kind == "table").then_some(table));
                 continue;
             }
             if kind == "table" {
@@ -74,7 +86,7 @@ impl Source {
             ensure!(found, "it has no table called {name}");
         }
         ensure!(!tables.is_empty(), "it has no tables");
-        Ok(Self { conn, objects, tables })
+        Ok(Self { conn, objects, tables, left_out })
     }
 
     /// Goes through a table in key order, which is how a node takes rows fastest.

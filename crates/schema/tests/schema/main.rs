@@ -2,6 +2,8 @@
 
 mod changes;
 mod files;
+mod oldest;
+mod poison;
 mod refusals;
 
 use meshrow_schema::{Catalog, Change, Error, apply, plan};

@@ -5,6 +5,7 @@ mod changes;
 mod merge;
 mod node;
 mod pages;
+mod pitfalls;
 mod power;
 #[cfg(target_os = "linux")]
 mod power_install;

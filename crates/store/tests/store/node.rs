@@ -82,6 +82,12 @@ impl Node {
         assert!(self.batch(|db| db.apply_schema(&change)).unwrap());
     }
 
+    /// Makes a change that today's rules may refuse, as an older release could have.
+    pub fn migrate_unjudged(&mut self, ddl: &str) {
+        let change = meshrow_schema::plan_unjudged(self.db.catalog(), &[ddl]).unwrap().encode();
+        assert!(self.batch(|db| db.apply_schema(&change)).unwrap());
+    }
+
     pub fn run(&mut self, time: u64, sql: &[Statement], limits: Limits) -> Result<Local, ApiError> {
         let stamp = self.stamp(time);
         self.batch(|db| db.run_local(sql, stamp, &limits)).map_err(client_error)

@@ -70,6 +70,10 @@ pub struct Status {
     pub decree: u64,
     /// Delete markers held.
     pub markers: u64,
+    /// Since the node started, the inserts that lost to a delete which they did not know of, though
+    /// they were stamped after it.
+    #[serde(default)]
+    pub lost_inserts: u64,
     /// The prune point, in microseconds since the Unix epoch.
     pub prune_point: u64,
     /// Names of the members whose silence holds the prune point back.

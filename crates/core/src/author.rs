@@ -23,12 +23,14 @@ pub struct Author {
     origin: OriginId,
     /// Dependencies of earlier transactions, which later ones inherit through the origin's order.
     declared: BTreeMap<OriginId, Micros>,
+    /// How far the node's tables were pruned when it last wrote rows.
+    pruned: Micros,
 }
 
 impl Author {
     /// `origin` must be random and never used before.
     pub fn new(origin: OriginId) -> Self {
-        Self { origin, declared: BTreeMap::new() }
+        Self { origin, declared: BTreeMap::new(), pruned: 0 }
     }
 
     /// The first transaction of a new fleet, for an empty ledger.
@@ -44,6 +46,13 @@ impl Author {
             && !ledger.is_ended(self.origin)
             && !ledger.is_closed_out();
         running.then(|| self.stamp_after(ledger, wall)).ok_or(NotWritable)
+    }
+
+    /// The dependency to add to the next transaction with rows, if the tables have been pruned
+    /// further since the last. Its inserts say nothing of deletes up to `pruned`, so a node that is
+    /// replaying old history must have them all first. It has once it has applied their seal.
+    pub fn seal_for(&mut self, ledger: &Ledger, pruned: Micros) -> Option<Stamp> {
+        (std::mem::replace(&mut self.pruned, pruned) < pruned).then(|| ledger.decree_stamp())
     }
 
     /// Wraps row effects that were made under `stamp`, the latest from [`Author::next_stamp`].

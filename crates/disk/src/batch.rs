@@ -185,6 +185,7 @@ impl<'a> Batch<'a> {
             Err(error) => return Ok(Done::Replied(Err(ApiError::new(Code::NotReady, error)))),
         };
         let limits = self.shared.options.limits;
+        db.set_causal_deletes(ledger.has_causal_deletes());
         let local = match work {
             Work::Client(request, run_time) | Work::Heavy(request, run_time) => {
                 let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
@@ -204,12 +205,9 @@ impl<'a> Batch<'a> {
                 let local = aside.finish().map_err(meshrow_store::Error::Client);
                 local.and_then(|local| db.adopt_local(local, stamp))
             }
-            Work::Rows(rows) => {
-                let row_count = db.apply_rows(stamp, &rows);
-                row_count.map(|row_count| Local { rows, row_count, ..Local::default() })
-            }
+            Work::Rows(rows) => db.adopt_local(Local { rows, ..Local::default() }, stamp),
         };
-        let local = match local {
+        let mut local = match local {
             Err(error @ meshrow_store::Error::Unappliable(_)) => {
                 return Ok(Done::Replied(Err(error.into())));
             }
@@ -225,6 +223,7 @@ impl<'a> Batch<'a> {
                 ..written
             })));
         }
+        local.deps.extend(self.author.seal_for(ledger, db.pruned()));
         let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
         written.txn = Some(txn.id());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();

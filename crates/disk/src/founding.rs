@@ -15,8 +15,6 @@ use crate::identity::Identity;
 use crate::replica::Replica;
 use crate::{Directory, Error, random_id, recovery, replies};
 
-const FORGET_STEP: usize = 100_000;
-
 impl Directory {
     /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
     pub fn found(&self, card: Card, wall: Micros) -> Result<(), Error> {
@@ -77,10 +75,5 @@ fn first_txn(member: MemberId, card: Card, wall: Micros) -> Result<Txn, Error> {
 /// Versions, markers and saved replies all name origins that the new fleet does not have.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
-    while db.needs_pruning(Micros::MAX) {
-        db.begin()?;
-        db.prune_step(Micros::MAX, FORGET_STEP)?;
-        db.commit()?;
-    }
-    Ok(())
+    Ok(db.forget_versions()?)
 }

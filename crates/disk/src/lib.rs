@@ -124,6 +124,7 @@ pub struct Written {
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
     pub markers: u64,
+    pub lost_inserts: u64,
     /// Row changes since the process started, peers' and local.
     pub rows_applied: u64,
     pub db_bytes: u64,

@@ -92,6 +92,7 @@ impl Replica {
     }
 
     pub fn begin(&mut self) -> Result<(), Error> {
+        self.db.assume_pruned(self.ledger.prune_point())?;
         Ok(self.db.begin()?)
     }
 

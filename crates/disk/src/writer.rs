@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_core::author::Author;
-use meshrow_core::ids::{MemberId, OriginId};
+use meshrow_core::ids::{MemberId, Micros, OriginId};
 
 use crate::batch::Batch;
 use crate::identity::Identity;
@@ -21,6 +21,9 @@ const REPORT_HELD_READ: Duration = Duration::from_secs(10);
 const PRUNE_STEP: usize = 1000;
 /// After a pruning step the writer leaves this many times as long to other work.
 const PRUNE_REST: u32 = 7;
+/// The first write after pruning depends on the seal. By this time peers have that, so they do not
+/// hold the write up.
+const PRUNE_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Writer<'a> {
     pub dir: &'a Directory,
@@ -32,6 +35,8 @@ pub struct Writer<'a> {
     pub restart: bool,
     author: Author,
     save_at: Option<Instant>,
+    /// The furthest that the ledger has allowed pruning to go.
+    prunable: Micros,
     prune_at: Instant,
 }
 
@@ -53,6 +58,7 @@ impl<'a> Writer<'a> {
             restart: false,
             author,
             save_at: None,
+            prunable: 0,
             prune_at,
         }
     }
@@ -66,7 +72,7 @@ impl<'a> Writer<'a> {
             if has_jobs {
                 Batch::new(self.shared, self.origin, &mut self.replica, &mut self.author).run()?;
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
-                self.shared.stats.lock().markers = self.replica.db.markers();
+                self.count_markers();
             }
             let task = self.shared.queue.lock().tasks.pop_front();
             task.map(|task| task(self)).transpose()?;
@@ -99,18 +105,27 @@ impl<'a> Writer<'a> {
         queue.failure.take().map_or(Ok(queue.has_next()), Err)
     }
 
+    fn count_markers(&mut self) {
+        let mut stats = self.shared.stats.lock();
+        stats.markers = self.replica.db.markers();
+        stats.lost_inserts += self.replica.db.take_lost_inserts();
+    }
+
     fn next_pruning(&self) -> Option<Instant> {
-        self.replica.db.needs_pruning(self.replica.ledger.prune_point()).then_some(self.prune_at)
+        self.replica.db.needs_pruning(self.prunable).then_some(self.prune_at)
     }
 
     fn do_chores(&mut self) -> Result<(), Error> {
-        let now = Instant::now();
+        let (now, ledger) = (Instant::now(), &self.replica.ledger);
+        if self.prunable < ledger.prune_point() && self.prunable < ledger.prunable() {
+            (self.prunable, self.prune_at) = (ledger.prunable(), now + PRUNE_AFTER);
+        }
         if self.next_pruning().is_some_and(|due| due <= now) {
             self.replica.begin()?;
-            self.replica.db.prune_step(self.replica.ledger.prune_point(), PRUNE_STEP)?;
+            self.replica.db.prune_step(self.prunable, PRUNE_STEP)?;
             self.replica.commit()?;
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
-            self.shared.stats.lock().markers = self.replica.db.markers();
+            self.count_markers();
         }
         if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_ledger()?;

@@ -82,6 +82,10 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     ];
     lines.extend(status.snapshot.iter().map(|it| ("snapshot", it.progress.clone())));
     lines.extend(status.warnings.iter().map(|it| ("warning", it.clone())));
+    if status.lost_inserts > 0 {
+        let lost = count(status.lost_inserts, "insert");
+        lines.push(("conflicts", format!("{lost} lost to a delete that the writer had not seen")));
+    }
     if status.stranded > 0 {
         let stranded = count(status.stranded, "transaction");
         lines.push(("stranded", format!("{stranded}; see `meshrow stranded list`")));

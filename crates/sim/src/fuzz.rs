@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use meshrow_core::ids::{MILLI, Micros, SECOND, Stamp};
-use meshrow_core::rows::{self, Effect, Op, RowVersions, Tables, Value};
+use meshrow_core::rows::{self, Effect, Knew, Op, RowVersions, Tables, Value};
 use meshrow_core::txn::Txn;
 
 use crate::network::Host;
@@ -153,6 +153,8 @@ pub fn effects(input: &[u8]) {
         "text".into(),
         Value::Blob(vec![1; 40]),
     ];
+    let marker = Stamp { time: 3, ..Stamp::default() };
+    let knew = [Knew::Nothing { pruned: 2 }, Knew::Own, Knew::Delete(marker)];
     let effect = |(index, op): (usize, Op)| {
         let cells = (0..).zip(values.iter().skip(index % 3).cloned()).filter(|_| op != Op::Delete);
         Effect {
@@ -160,6 +162,7 @@ pub fn effects(input: &[u8]) {
             op,
             key: vec![values[4].clone(), 3.into()],
             cells: cells.collect(),
+            knew: if op == Op::Update { Knew::Own } else { knew[index % 3] },
         }
     };
     let ops = [Op::Insert, Op::Update, Op::Update, Op::Delete, Op::Update, Op::Insert];

@@ -9,7 +9,7 @@ use std::iter::successors;
 
 use meshrow_core::control::Decree;
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
-use meshrow_core::rows::{Effect, Op, Row, RowKey, Tables, Value};
+use meshrow_core::rows::{Effect, Knew, Op, Row, RowKey, Tables, Value, oracle};
 
 use crate::schema::{Schema, WITNESSES};
 
@@ -29,7 +29,7 @@ fn witness_key(origin: OriginId, end: End) -> Vec<Value> {
 
 pub fn witness(origin: OriginId, end: End, serial: usize) -> Effect {
     let cells = vec![(0, Value::Integer(serial as i64))];
-    Effect { table: WITNESSES, op: Op::Insert, key: witness_key(origin, end), cells }
+    Effect::new(WITNESSES, Op::Insert, witness_key(origin, end), cells)
 }
 
 pub fn holdings(tables: &Tables, end: End) -> Holdings {
@@ -74,6 +74,7 @@ pub struct Write {
     pub stamp: Stamp,
     /// Its place among its origin's writes, from 1.
     pub serial: usize,
+    /// They say what [`History::knew`] gave, which may differ from what the node sent.
     pub effects: Vec<Effect>,
     pub lineage: u64,
     pub acknowledged: bool,
@@ -128,15 +129,23 @@ impl Write {
 }
 
 impl History {
-    /// The rows of one database that ran the held transactions in stamp order.
+    fn effects<'a>(&'a self, held: &'a Holdings) -> impl Iterator<Item = (Stamp, &'a Effect)> {
+        let writes = self.writes.values().filter(|write| write.is_in(held));
+        writes.flat_map(|write| write.effects.iter().map(|effect| (write.stamp, effect)))
+    }
+
+    /// The rows that the conflict rule makes of the held transactions.
     pub fn replay(&self, held: &Holdings, schema: &Schema) -> BTreeMap<RowKey, Row> {
-        let mut rows = BTreeMap::new();
-        let effects =
-            self.writes.values().filter(|write| write.is_in(held)).flat_map(|w| &w.effects);
-        for effect in effects.filter_map(|effect| schema.fit(effect.clone())) {
-            Tables::replay(&mut rows, &effect);
-        }
-        rows
+        let fit = |(stamp, effect): (_, &Effect)| Some((stamp, schema.fit(effect.clone())?));
+        let effects: Vec<_> = self.effects(held).filter_map(fit).collect();
+        oracle::rows(effects.iter().map(|(stamp, effect)| (*stamp, effect)))
+    }
+
+    /// The newest delete of a row that a node knows of, whatever it has pruned, when its
+    /// transaction at `stamp` has had the `earlier` effects.
+    pub fn knew(&self, held: &Holdings, row: &RowKey, stamp: Stamp, earlier: &[Effect]) -> Knew {
+        let effects = self.effects(held).chain(earlier.iter().map(|effect| (stamp, effect)));
+        oracle::knew(stamp, effects.filter(|(_, it)| it.table == row.0 && it.key == row.1))
     }
 
     /// Whether the member's record may have been lost with the sponsors that made it.

@@ -286,7 +286,7 @@ impl Recorder {
         if self.paused {
             return Ok(());
         }
-        let effect = Effect { table: layout.id, op, key, cells };
+        let effect = Effect::new(layout.id, op, key, cells);
         self.out.add_effect(&mut self.writer, effect)?;
         self.rows += 1;
         let limit = if self.rows > self.limits.rows {

@@ -1,5 +1,6 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod markers;
 mod merge;
 mod pages;
 mod rows;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::Stamp;
 use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
@@ -25,7 +26,7 @@ use crate::durable::{Checkpointer, Pages};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
-use crate::replica::Replica;
+use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
 use crate::versions::Versions;
@@ -84,6 +85,7 @@ pub struct Database {
     dir: Arc<Path>,
     batch: Vec<Step>,
     feed: Feed,
+    lost_inserts: u64,
 }
 
 impl Database {
@@ -116,6 +118,7 @@ impl Database {
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
             feed: Feed::default(),
+            lost_inserts: 0,
         };
         database.reload_schema()?;
         Ok(database)
@@ -153,6 +156,7 @@ impl Database {
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.replica.versions.committed();
+        self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts);
         Ok(())
     }
 
@@ -188,11 +192,13 @@ impl Database {
     }
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
-    /// then merge with it as if it had run on another node.
+    /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
     pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
-        let deps = self.replica.inserts_under(&local.rows).map_err(|error| self.undo(error))?;
-        self.apply_rows(stamp, &local.rows)?;
-        Ok(Local { deps, ..local })
+        let recorded = self.replica.record(Some(&self.conn), stamp, &local.rows, &self.dir);
+        let Recorded { rows, row_count, deps } =
+            recorded.map_err(|error| self.undo(error.blame_peer()))?;
+        self.batch.push(Step::Rows(stamp, rows.clone()));
+        Ok(Local { rows, row_count, deps, ..local })
     }
 
     fn run_client(
@@ -217,7 +223,8 @@ impl Database {
         };
         self.own("RELEASE client", &[])?;
         let (rows, row_count) = captured?;
-        let deps = self.replica.record(stamp, &rows).map_err(|error| match error {
+        let recorded = self.replica.record(None, stamp, &rows, &self.dir);
+        let Recorded { rows, deps, .. } = recorded.map_err(|error| match error {
             Error::Unappliable(reason) => self.undo(Error::client(Code::Internal, reason)),
             error => self.undo(error),
         })?;
@@ -266,22 +273,6 @@ impl Database {
         self.execute(file::PUT_META, vec![key.into(), Value::Blob(value.to_vec())]).map(drop)
     }
 
-    /// Whether [`prune_step`](Self::prune_step) has work to do.
-    pub fn needs_pruning(&self, point: Micros) -> bool {
-        self.replica.versions.needs_pruning(point)
-    }
-
-    /// Forgets some of the versions and markers that have nothing newer than `point`, looking at
-    /// about `budget` of them. Says whether there is more to do.
-    ///
-    /// The database must hold every transaction at or below `point`, and never get one again.
-    pub fn prune_step(&mut self, point: Micros, budget: usize) -> Result<bool> {
-        if self.needs_pruning(point) {
-            self.replica.versions.prune(point, budget).map_err(Error::blame_storage)?;
-        }
-        Ok(self.needs_pruning(point))
-    }
-
     /// One key's stored columns, if it has a row, and what is remembered of its changes.
     pub fn inspect(
         &mut self,
@@ -296,16 +287,6 @@ impl Database {
     pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row)
-    }
-
-    /// Sets how many bytes of recent versions are kept in memory. Older ones cost more to keep.
-    pub fn set_recent_versions_limit(&mut self, bytes: usize) {
-        self.replica.versions.recent_limit = bytes;
-    }
-
-    /// The delete markers kept, as of the last commit.
-    pub fn markers(&self) -> u64 {
-        self.replica.versions.markers()
     }
 
     pub fn path(&self) -> &Path {
@@ -339,6 +320,7 @@ impl Database {
         if !self.conn.is_autocommit() {
             self.own("ROLLBACK", &[])?;
         }
+        self.replica.lost_inserts = 0;
         self.replica.versions.rolled_back(&self.conn)?;
         let same = Catalog::load(&self.conn).is_ok_and(|old| old.version == self.catalog.version);
         if same { Ok(()) } else { self.reload_schema() }

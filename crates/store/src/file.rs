@@ -12,7 +12,7 @@ use crate::{Error, Result, durable, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// The oldest that [`upgrade`] takes.
 const OLDEST_FORMAT: u32 = 2;
 /// A `WITHOUT ROWID` row of over a quarter of a page takes a further whole page, and a changed page
@@ -78,11 +78,15 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
 
 /// Brings a file of an older format up to date, in one transaction.
 pub(crate) fn upgrade(conn: &Connection) -> Result<()> {
-    if conn.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? == FORMAT {
+    let format = conn.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))?;
+    if format == FORMAT {
         return Ok(());
     }
     conn.execute_batch("BEGIN IMMEDIATE")?;
-    versions::from_format_2(conn)?;
+    if format == 2 {
+        versions::from_format_2(conn)?;
+    }
+    // Versions of format 3 are read as they are.
     Ok(conn.execute_batch(&format!("PRAGMA user_version = {FORMAT}; COMMIT"))?)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
-use meshrow_core::rows::{self, Effect, Op, Value};
+use meshrow_core::rows::{self, Effect, Knew, Op, Value};
 use meshrow_workload as workload;
 use serde::{Deserialize, Serialize};
 use workload::{Burst, ChangeKind, Dataset, Host, RowChange, WriteConfig, WriteKind, Writes};
@@ -278,5 +278,7 @@ fn effect(change: RowChange) -> Effect {
             .into_iter()
             .map(|(column, cell)| (column as u32, value(cell)))
             .collect(),
+        // A prune point of today takes as many bytes.
+        knew: Knew::Nothing { pruned: 1 << 50 },
     }
 }

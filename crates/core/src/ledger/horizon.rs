@@ -54,6 +54,7 @@ impl Ledger {
         self.last_rows > self.prune_point()
             || self.decreed.epoch > self.decreed.seal_number
             || self.has_ended_origins()
+            || self.prunable() < self.prune_point()
     }
 
     /// Each member that has started has one origin that is not ended.

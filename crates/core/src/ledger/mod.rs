@@ -8,6 +8,7 @@ mod format;
 mod horizon;
 mod install;
 mod promise;
+mod prunable;
 mod released;
 #[cfg(test)]
 mod tests;
@@ -130,7 +131,7 @@ impl Ledger {
         self.clock
     }
 
-    /// Versions and markers up to this time may be dropped.
+    /// History is sealed up to this time. Versions and markers go as [`Ledger::prunable`] allows.
     pub fn prune_point(&self) -> Micros {
         self.decreed.prune_point
     }

@@ -4,9 +4,16 @@
 //! only when they differ from the previous effect's, and a value may refer to the previous
 //! effect's value in the same place.
 
-use super::{Effect, Op, Value, put_varint, take_varint};
+use std::ops::Range;
+
+use super::stored::{put_stamp, take_stamp};
+use super::{Effect, Knew, Op, Value, put_varint, take_varint};
 
 const SAME_SHAPE: u64 = 0;
+// No shape starts with one of these. Each holds for all inserts and deletes up to the next.
+const KNEW_OWN: u8 = 4;
+const KNEW_DELETE: u8 = 8;
+const KNEW_NOTHING: u8 = 12;
 /// SQLite's own limit on a table's columns.
 const MAX_COLUMNS: u64 = 2000;
 
@@ -57,6 +64,7 @@ pub fn decode(bytes: &[u8]) -> Result<Vec<Effect>, DecodeError> {
 #[derive(Default)]
 pub struct EffectWriter {
     previous: Option<Effect>,
+    knew: Knew,
 }
 
 impl EffectWriter {
@@ -72,6 +80,10 @@ impl EffectWriter {
         out: &mut Vec<u8>,
         mut put_long: impl FnMut(&mut Vec<u8>, &[u8]),
     ) {
+        if effect.op != Op::Update && effect.knew != self.knew {
+            self.knew = effect.knew;
+            put_knew(out, effect.knew);
+        }
         let previous = self.previous.as_ref().filter(|previous| same_shape(previous, &effect));
         match previous {
             Some(_) => put_varint(out, SAME_SHAPE),
@@ -102,21 +114,33 @@ impl EffectWriter {
 /// Decodes one transaction's effects, one at a time, reusing its buffers.
 pub struct EffectReader<'a> {
     input: &'a [u8],
+    len: usize,
     effect: Effect,
+    knew: Knew,
     started: bool,
 }
 
 impl<'a> EffectReader<'a> {
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, effect: Effect::default(), started: false }
+        let (effect, knew) = Default::default();
+        Self { input, len: input.len(), effect, knew, started: false }
     }
 
     pub fn read(&mut self) -> Result<Option<&Effect>, DecodeError> {
-        if self.input.is_empty() {
-            return Ok(None);
+        Ok(self.read_with_body()?.map(|(effect, _)| &*effect))
+    }
+
+    /// Also says where the effect is in the input, less what [`put_knew`] wrote before it. The
+    /// caller may change the effect's `knew`.
+    pub fn read_with_body(&mut self) -> Result<Option<(&mut Effect, Range<usize>)>, DecodeError> {
+        let Some(&first) = self.input.first() else { return Ok(None) };
+        if let KNEW_OWN | KNEW_DELETE | KNEW_NOTHING = first {
+            self.knew = take_knew(&mut self.input).ok_or(DecodeError)?;
         }
+        let start = self.len - self.input.len();
         self.advance().ok_or(DecodeError)?;
-        Ok(Some(&self.effect))
+        self.effect.knew = if self.effect.op == Op::Update { Knew::Own } else { self.knew };
+        Ok(Some((&mut self.effect, start..self.len - self.input.len())))
     }
 
     fn advance(&mut self) -> Option<()> {
@@ -136,6 +160,29 @@ impl<'a> EffectReader<'a> {
         }
         Some(())
     }
+}
+
+/// Says what the inserts and deletes from here on knew. An effect must follow.
+pub fn put_knew(out: &mut Vec<u8>, knew: Knew) {
+    match knew {
+        Knew::Own => out.push(KNEW_OWN),
+        Knew::Delete(stamp) => {
+            out.push(KNEW_DELETE);
+            put_stamp(out, stamp);
+        }
+        Knew::Nothing { pruned } => {
+            out.push(KNEW_NOTHING);
+            put_varint(out, pruned);
+        }
+    }
+}
+
+fn take_knew(input: &mut &[u8]) -> Option<Knew> {
+    Some(match *input.split_off_first()? {
+        KNEW_DELETE => Knew::Delete(take_stamp(input)?),
+        KNEW_NOTHING => Knew::Nothing { pruned: take_varint(input)? },
+        _ => Knew::Own,
+    })
 }
 
 fn values(effect: &Effect) -> impl Iterator<Item = &Value> {
@@ -291,6 +338,7 @@ pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::{OriginId, Stamp};
 
     fn random_value(rng: &mut fastrand::Rng) -> Value {
         let len = [0, 3, 9, 127, 128, 300][rng.usize(..6)];
@@ -307,11 +355,18 @@ mod tests {
     }
 
     fn random_effects(rng: &mut fastrand::Rng) -> Vec<Effect> {
-        let effect = |_| Effect {
-            table: [0, u32::MAX][rng.usize(..2)],
-            op: [Op::Insert, Op::Update, Op::Delete][rng.usize(..3)],
-            key: vec![random_value(rng)],
-            cells: (0..rng.u32(1..3)).map(|column| (column, random_value(rng))).collect(),
+        let effect = |_| {
+            let op = [Op::Insert, Op::Update, Op::Delete][rng.usize(..3)];
+            let marker = Stamp { time: rng.u64(..2), origin: OriginId(u64::MAX) };
+            let knew =
+                [Knew::Own, Knew::Delete(marker), Knew::Nothing { pruned: marker.time << 50 }];
+            Effect {
+                table: [0, u32::MAX][rng.usize(..2)],
+                op,
+                key: vec![random_value(rng)],
+                cells: (0..rng.u32(1..3)).map(|column| (column, random_value(rng))).collect(),
+                knew: if op == Op::Update { Knew::Own } else { knew[rng.usize(..3)] },
+            }
         };
         (0..30).map(effect).collect()
     }
@@ -357,6 +412,7 @@ mod tests {
             op: Op::Update,
             key: vec!["svc-0123456789abcdef".into(), check.into()],
             cells: vec![(3, "passing".into()), (4, latency.into()), (6, 1_799_150_060.into())],
+            knew: Knew::Own,
         };
         assert_eq!(encode([report("http", 12.5)]).len(), 42);
         assert_eq!(encode([report("http", 12.5), report("tcp", 3.25)]).len(), 42 + 11);

@@ -1,6 +1,7 @@
 //! What one statement did to one row.
 
 use super::Value;
+use crate::ids::{Micros, Stamp};
 
 /// A table's permanent id, which outlives renames and is never reused.
 pub type TableId = u32;
@@ -20,6 +21,20 @@ pub enum Op {
     Delete,
 }
 
+/// The newest delete of its key that the node which made an insert or delete knew of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Knew {
+    /// One in its own transaction. A fleet of format 1 says this of every insert and delete, which
+    /// leaves them in stamp order. So does a captured effect, until the store has looked it up.
+    #[default]
+    Own,
+    Delete(Stamp),
+    /// None after `pruned`, up to which that node may have forgotten deletes.
+    Nothing {
+        pruned: Micros,
+    },
+}
+
 /// One row change. A transaction's effects apply in order, and several may touch one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effect {
@@ -29,4 +44,13 @@ pub struct Effect {
     pub key: Vec<Value>,
     /// A key column is among them only when an update respells it: `'A'` for `'a'` under `NOCASE`.
     pub cells: Vec<Cell>,
+    /// It means nothing in an update.
+    pub knew: Knew,
+}
+
+impl Effect {
+    /// An effect that does not yet say what its node knew.
+    pub fn new(table: TableId, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Self {
+        Self { table, op, key, cells, knew: Knew::Own }
+    }
 }

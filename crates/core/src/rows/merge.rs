@@ -1,32 +1,53 @@
 //! The merge rule for one row.
 //!
-//! A key keeps its newest insert or delete, and the stamp of each column assigned since. Each
-//! part merges by maximum, so effects commute between transactions. Effects of one transaction
-//! share a stamp and apply in order, so a tie goes to the effect that comes second.
+//! Inserts and deletes compete by *era* first and by stamp second. An insert's era is the newest
+//! delete of its key that its node knew of, and a delete's era is just after the one that its node
+//! knew of. So an insert that knew of no delete loses to every delete, whatever the clocks say.
+//!
+//! A key keeps the winner, its newest delete, and the stamp of each column assigned since that
+//! delete. Each part merges by maximum, so effects commute between transactions. Effects of one
+//! transaction share a stamp and apply in order, so a tie goes to the effect that comes second.
+//!
+//! Each node forgets versions at its own pace, up to the time called `pruned` here. That changes
+//! no outcome as long as two things hold:
+//!
+//! 1. Whoever merges a write holds everything up to its author's `pruned`. [`Author`] sees to it.
+//! 2. A node holds every write whose author lacked something up to the node's `pruned`. See
+//!    [`Ledger::prunable`].
+//!
+//! [`Author`]: crate::author::Author
+//! [`Ledger::prunable`]: crate::ledger::Ledger::prunable
 
-use super::codec::{put_value, take_value};
-use super::{Cell, ColumnId, Effect, Op, TableId, Value, put_varint, take_varint};
+use super::{Cell, ColumnId, Effect, Knew, Op, TableId, Value};
 use crate::ids::{Micros, OriginId, Stamp};
 
-/// The newest insert or delete of a key.
+/// What a key's inserts and deletes have come to. A default stamp means none, or a forgotten one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Life {
-    /// The default stamp when it is older than anything that can still arrive.
+    /// The insert or delete with the greatest era, and of those the latest.
     pub since: Stamp,
+    /// The era of `since`, which is never later than it.
+    pub era: Stamp,
+    /// The newest delete that was merged, or that an insert named.
+    pub deleted: Stamp,
+    /// The latest time of a former `since` that lost to an earlier stamp. These versions outlast
+    /// it, or an older copy of them in storage would show again.
+    pub displaced: Micros,
+    /// Whether `since` is an insert that is no older than `deleted`.
     pub live: bool,
 }
 
 /// What a node remembers of one key in order to settle conflicts. For a dead row this is the
 /// delete marker.
 ///
-/// It can be forgotten once nothing older than [`newest`](Self::newest) can still arrive.
+/// It can be forgotten, but only whole, once the node may prune to [`newest`](Self::newest).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RowVersions {
     pub life: Life,
-    /// Columns assigned after `life.since`, in order of id.
+    /// Columns that were updated after `life.deleted`, in order of id.
     pub assigned: Vec<(ColumnId, Stamp)>,
-    /// While the row is dead, the values of `assigned`: an insert that falls between the delete
-    /// and those updates may still arrive.
+    /// The values of `assigned` that the table does not show, because the row is dead or a later
+    /// insert overwrote them. An insert that is older than them may yet arrive and win.
     pub hidden: Vec<Cell>,
 }
 
@@ -35,160 +56,225 @@ pub struct RowVersions {
 pub enum Write {
     /// The effect lost, or concerns a dead row.
     Nothing,
-    /// Run the effect as it is.
+    /// Run the insert or update as it is.
     Whole,
     /// Run the update with only these of its cells.
     Only(Vec<Cell>),
     /// Run the insert, then assign these cells, which are newer than it.
     Under(Vec<Cell>),
+    /// Delete the row. An insert does so too, if it displaces the row and is itself deleted.
+    Remove,
+}
+
+impl Life {
+    /// What an insert or delete of this key says, if a node that has pruned to `pruned` makes it
+    /// in the transaction at `stamp`.
+    pub fn knew(&self, stamp: Stamp, pruned: Micros) -> Knew {
+        match self.deleted {
+            deleted if deleted == stamp => Knew::Own,
+            deleted if deleted.time > pruned => Knew::Delete(deleted),
+            _ => Knew::Nothing { pruned },
+        }
+    }
+
+    /// Whether merging an effect, which led here from `before`, discarded an insert that stamp
+    /// order alone would have kept.
+    pub fn lost_an_insert(&self, before: &Self, stamp: Stamp, op: Op) -> bool {
+        match self.since == stamp {
+            true => before.live && before.since > stamp,
+            false => op == Op::Insert && stamp > before.since.max(before.deleted),
+        }
+    }
+
+    fn era_of(&self, stamp: Stamp, effect: &Effect, own_pruned: Micros) -> Stamp {
+        let none = Stamp::default();
+        let era = match (effect.op, effect.knew) {
+            (_, Knew::Own) => stamp,
+            (Op::Delete, Knew::Delete(marker)) => just_after(marker),
+            (Op::Delete, Knew::Nothing { pruned }) => just_after(last_at(pruned)),
+            // This node has pruned the marker that the author still had.
+            (_, Knew::Delete(marker)) if self.deleted == none && marker.time <= own_pruned => none,
+            (_, Knew::Delete(marker)) => marker,
+            // The author has pruned the marker that this node still has.
+            (_, Knew::Nothing { pruned }) if self.deleted.time <= pruned => self.deleted,
+            (_, Knew::Nothing { .. }) => none,
+        };
+        era.min(stamp)
+    }
+
+    /// What gives `since` its era again on another node.
+    fn knew_at_since(&self, pruned: Micros) -> Knew {
+        let Stamp { time, origin } = self.era;
+        match (self.live, origin.0.checked_sub(1)) {
+            _ if self.era == self.since => Knew::Own,
+            (true, _) if time == 0 => Knew::Nothing { pruned },
+            (true, _) => Knew::Delete(self.era),
+            (false, Some(before)) => Knew::Delete(Stamp { time, origin: OriginId(before) }),
+            (false, None) => Knew::Nothing { pruned: time.saturating_sub(1) },
+        }
+    }
+
+    /// Whether the table shows an update of this age.
+    fn shows(&self, update: Stamp) -> bool {
+        self.live && update >= self.since
+    }
+
+    pub(super) fn newest(&self) -> Micros {
+        self.since.time.max(self.deleted.time).max(self.displaced)
+    }
+}
+
+fn last_at(time: Micros) -> Stamp {
+    Stamp { time, origin: OriginId(u64::MAX) }
+}
+
+fn just_after(Stamp { time, origin }: Stamp) -> Stamp {
+    let (origin, carry) = origin.0.overflowing_add(1);
+    Stamp { time: time.saturating_add(carry.into()), origin: OriginId(origin) }
 }
 
 impl RowVersions {
     /// The versions of a key of which nothing is remembered.
     pub fn forgotten(live: bool) -> Self {
-        Self { life: Life { since: Stamp::default(), live }, ..Self::default() }
+        Self { life: Life { live, ..Life::default() }, ..Self::default() }
     }
 
     pub fn is_marker(&self) -> bool {
         !self.life.live
     }
 
-    pub fn newest(&self) -> Stamp {
-        self.assigned.iter().map(|(_, stamp)| *stamp).fold(self.life.since, Stamp::max)
+    /// The stamps of the transactions that these versions stand for.
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        let life = [self.life.since, self.life.deleted].into_iter().filter(|at| at.time > 0);
+        life.chain(self.assigned.iter().map(|(_, stamp)| *stamp))
     }
 
-    /// Merges one effect and says what to do to the table.
+    pub fn newest(&self) -> Micros {
+        self.assigned.iter().map(|(_, stamp)| stamp.time).fold(self.life.newest(), Micros::max)
+    }
+
+    /// Merges one effect on a node that has pruned to `pruned`, and says what to do to the table.
     ///
     /// `read` gives a cell of the live row, or `None` if its column is gone. It is called only when
-    /// an insert or delete arrives after a newer update.
+    /// an insert or delete replaces a row whose updates may still count.
     pub fn merge<E>(
         &mut self,
         stamp: Stamp,
         effect: &Effect,
+        pruned: Micros,
         mut read: impl FnMut(ColumnId) -> Result<Option<Value>, E>,
     ) -> Result<Write, E> {
-        if stamp < self.life.since {
-            return Ok(Write::Nothing);
-        }
         if effect.op == Op::Update {
             return Ok(self.update(stamp, &effect.cells));
         }
-        self.assigned.retain(|(_, assigned)| *assigned > stamp);
-        let mut newer = std::mem::take(&mut self.hidden);
-        newer.retain(|(column, _)| self.assigned.iter().any(|(kept, _)| kept == column));
-        let was_live = self.life.live;
-        if was_live {
-            for (column, _) in &self.assigned {
-                newer.extend(read(*column)?.map(|value| (*column, value)));
+        let (before, life) = (self.life, &mut self.life);
+        let (era, inserts) = (before.era_of(stamp, effect, pruned), effect.op == Op::Insert);
+        life.deleted = life.deleted.max(if inserts { era } else { stamp });
+        let wins = (era, stamp) >= (life.era, life.since);
+        if wins {
+            (life.era, life.since, life.live) = (era, stamp, inserts);
+            if before.since.time > stamp.time {
+                life.displaced = life.displaced.max(before.since.time);
             }
         }
-        self.life = Life { since: stamp, live: effect.op == Op::Insert };
-        Ok(match effect.op {
-            Op::Insert if newer.is_empty() => Write::Whole,
-            Op::Insert => Write::Under(newer),
-            _ => {
-                self.hidden = newer;
-                if was_live { Write::Whole } else { Write::Nothing }
-            }
-        })
+        life.live &= life.since >= life.deleted;
+        let life = *life;
+
+        self.assigned.retain(|(_, at)| *at > life.deleted);
+        self.hidden.retain(|(column, _)| find(&self.assigned, *column).is_some());
+        if !wins && life.live == before.live {
+            return Ok(Write::Nothing);
+        }
+        for (column, _) in self.assigned.iter().filter(|(_, at)| before.shows(*at)) {
+            read(*column)?.into_iter().for_each(|value| set(&mut self.hidden, *column, value));
+        }
+        if !life.live {
+            return Ok(if before.live { Write::Remove } else { Write::Nothing });
+        }
+        let shown =
+            |cell: &mut Cell| find(&self.assigned, cell.0).is_some_and(|at| life.shows(*at));
+        let newer: Vec<_> = self.hidden.extract_if(.., shown).collect();
+        Ok(if newer.is_empty() { Write::Whole } else { Write::Under(newer) })
     }
 
     fn update(&mut self, stamp: Stamp, cells: &[Cell]) -> Write {
         let lost: Vec<ColumnId> =
             self.assigned.iter().filter(|(_, at)| *at > stamp).map(|(column, _)| *column).collect();
         let won = || cells.iter().filter(|(column, _)| !lost.contains(column));
-        if stamp > self.life.since {
+        let shows = self.life.shows(stamp);
+        if stamp > self.life.deleted {
             for (column, value) in won() {
                 set(&mut self.assigned, *column, stamp);
-                if !self.life.live {
+                if shows {
+                    self.hidden.retain(|(hidden, _)| hidden != column);
+                } else {
                     set(&mut self.hidden, *column, value.clone());
                 }
             }
         }
         match won().count() {
-            count if count == 0 || !self.life.live => Write::Nothing,
+            count if count == 0 || !shows => Write::Nothing,
             count if count == cells.len() => Write::Whole,
             _ => Write::Only(won().cloned().collect()),
         }
     }
 
-    /// Completes versions that were built without a look at `older`, from effects that were all
-    /// newer than it.
+    /// Completes versions that were built without a look at `older`. Only two kinds of effect may
+    /// do without that look, and only if they are newer than all of it: an update, and anything
+    /// that lies over [a bare insert](Self::encodes_bare_insert).
     pub fn over(mut self, older: Self) -> Self {
-        self.life.since = self.life.since.max(older.life.since);
+        if self.life.since == Stamp::default() {
+            self.life = Life { live: self.life.live, ..older.life };
+        }
         for (column, stamp) in older.assigned {
-            if stamp > self.life.since && !self.assigned.iter().any(|(own, _)| *own == column) {
+            if stamp > self.life.deleted && find(&self.assigned, column).is_none() {
                 set(&mut self.assigned, column, stamp);
-                let hidden = older.hidden.iter().filter(|cell| cell.0 == column && !self.life.live);
-                hidden.for_each(|(_, value)| set(&mut self.hidden, column, value.clone()));
+                if let Some(value) = find(&older.hidden, column).filter(|_| !self.life.shows(stamp))
+                {
+                    set(&mut self.hidden, column, value.clone());
+                }
             }
         }
         self
     }
 
-    /// Effects that bring any replica of this key up to these versions. `row` has the live row's
-    /// cells, and is empty for a dead one.
-    pub fn effects(&self, table: TableId, key: &[Value], row: Vec<Cell>) -> Vec<(Stamp, Effect)> {
-        let effect = |op, cells| Effect { table, op, key: key.to_vec(), cells };
-        let values = if self.life.live { &row } else { &self.hidden };
+    /// Effects that bring any replica of this key up to these versions, from a node that has
+    /// pruned to `pruned`. `row` has the live row's cells, and is empty for a dead one.
+    pub fn effects(
+        &self,
+        table: TableId,
+        key: &[Value],
+        row: Vec<Cell>,
+        pruned: Micros,
+    ) -> Vec<(Stamp, Effect)> {
+        let effect = |op, cells, knew| Effect { table, op, key: key.to_vec(), cells, knew };
+        let Life { since, era, deleted, live, .. } = self.life;
         let mut effects: Vec<(Stamp, Effect)> = Vec::new();
         for (column, stamp) in &self.assigned {
+            let values = if self.life.shows(*stamp) { &row } else { &self.hidden };
             let Some(cell) = values.iter().find(|cell| cell.0 == *column).cloned() else {
                 continue;
             };
             match effects.iter_mut().find(|(at, _)| at == stamp) {
                 Some((_, update)) => update.cells.push(cell),
-                None => effects.push((*stamp, effect(Op::Update, vec![cell]))),
+                None => effects.push((*stamp, effect(Op::Update, vec![cell], Knew::Own))),
             }
         }
-        if self.life.since != Stamp::default() {
-            let op = if self.life.live { Op::Insert } else { Op::Delete };
-            effects.insert(0, (self.life.since, effect(op, row)));
+        if since != Stamp::default() {
+            let op = if live { Op::Insert } else { Op::Delete };
+            effects.insert(0, (since, effect(op, row, self.life.knew_at_since(pruned))));
+        }
+        if deleted != if live { era } else { since } {
+            // It did not win, so the least era that a delete can have serves for its own.
+            let knew = Knew::Nothing { pruned: 0 };
+            effects.insert(0, (deleted, effect(Op::Delete, Vec::new(), knew)));
         }
         effects
     }
+}
 
-    /// Appends the form that is kept on disk, laid out in `docs/formats.md`.
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        let mut previous = Stamp::default();
-        put_varint(out, (self.assigned.len() as u64) << 1 | u64::from(self.life.live));
-        put_stamped(out, 0, self.life.since, &mut previous);
-        for (column, stamp) in &self.assigned {
-            put_stamped(out, *column, *stamp, &mut previous);
-        }
-        for (column, value) in &self.hidden {
-            put_varint(out, u64::from(*column));
-            put_value(out, value);
-        }
-    }
-
-    /// Whether `encode` wrote these bytes for a dead row.
-    pub fn encodes_marker(bytes: &[u8]) -> bool {
-        bytes.first().is_some_and(|head| head & 1 == 0)
-    }
-
-    /// The time of [`newest`](Self::newest), from what `encode` wrote.
-    pub fn newest_encoded(mut input: &[u8]) -> Option<Micros> {
-        let (input, mut previous) = (&mut input, Stamp::default());
-        (0..=take_varint(input)? >> 1)
-            .try_fold(0, |newest, _| Some(take_stamped(input, &mut previous)?.1.time.max(newest)))
-    }
-
-    /// Reads all of `input`, or gives `None` if `encode` did not write it.
-    pub fn decode(mut input: &[u8]) -> Option<Self> {
-        let (input, mut previous) = (&mut input, Stamp::default());
-        let head = take_varint(input)?;
-        let life = Life { since: take_stamped(input, &mut previous)?.1, live: head & 1 == 1 };
-        let assigned =
-            (0..head >> 1).map(|_| take_stamped(input, &mut previous)).collect::<Option<_>>()?;
-        let mut hidden = Vec::new();
-        while !input.is_empty() {
-            let mut cell = (take_varint(input)?.try_into().ok()?, Value::Null);
-            take_value(input, &mut cell.1)?;
-            hidden.push(cell);
-        }
-        Some(Self { life, assigned, hidden })
-    }
+fn find<T>(entries: &[(ColumnId, T)], column: ColumnId) -> Option<&T> {
+    entries.iter().find(|entry| entry.0 == column).map(|entry| &entry.1)
 }
 
 fn set<T>(entries: &mut Vec<(ColumnId, T)>, column: ColumnId, value: T) {
@@ -200,24 +286,4 @@ fn set<T>(entries: &mut Vec<(ColumnId, T)>, column: ColumnId, value: T) {
         Ok(at) => entries[at].1 = value,
         Err(at) => entries.insert(at, (column, value)),
     }
-}
-
-/// Columns are mostly assigned together, so a stamp is written only when it differs from the last.
-fn put_stamped(out: &mut Vec<u8>, column: ColumnId, stamp: Stamp, previous: &mut Stamp) {
-    let differs = stamp != *previous;
-    put_varint(out, u64::from(column) << 1 | u64::from(differs));
-    if differs {
-        out.extend_from_slice(&stamp.time.to_le_bytes());
-        out.extend_from_slice(&stamp.origin.0.to_le_bytes());
-    }
-    *previous = stamp;
-}
-
-fn take_stamped(input: &mut &[u8], previous: &mut Stamp) -> Option<(ColumnId, Stamp)> {
-    let head = take_varint(input)?;
-    if head & 1 == 1 {
-        let mut word = || Some(u64::from_le_bytes(input.split_off(..8)?.try_into().ok()?));
-        *previous = Stamp { time: word()?, origin: OriginId(word()?) };
-    }
-    Some(((head >> 1).try_into().ok()?, *previous))
 }

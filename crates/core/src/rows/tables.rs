@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use super::{ColumnId, DecodeError, Effect, Op, RowVersions, TableId, Value, Write, decode};
+use super::{ColumnId, DecodeError, Effect, Knew, Op, RowVersions, TableId, Value, Write, decode};
 use crate::ids::{Micros, Stamp};
 
 pub type RowKey = (TableId, Vec<Value>);
@@ -14,6 +14,8 @@ pub type Row = BTreeMap<ColumnId, Value>;
 pub struct Tables {
     pub rows: BTreeMap<RowKey, Row>,
     pub versions: BTreeMap<RowKey, RowVersions>,
+    /// Versions up to this time may have been forgotten.
+    pub pruned: Micros,
 }
 
 impl Tables {
@@ -29,25 +31,21 @@ impl Tables {
         let versions = self.versions.entry(key.clone());
         let versions = versions.or_insert_with(|| RowVersions::forgotten(row.is_some()));
         let read = |column| Ok::<_, Infallible>(row.and_then(|row| row.get(&column)).cloned());
-        let Ok(write) = versions.merge(stamp, effect, read);
+        let Ok(write) = versions.merge(stamp, effect, self.pruned, read);
+        let cells = effect.cells.iter().cloned();
         match write {
             Write::Nothing => {}
-            Write::Whole => Self::replay(&mut self.rows, effect),
+            Write::Whole if effect.op == Op::Insert => drop(self.rows.insert(key, cells.collect())),
+            Write::Whole => self.rows.entry(key).or_default().extend(cells),
             Write::Only(cells) => self.rows.entry(key).or_default().extend(cells),
-            Write::Under(cells) => {
-                self.rows.insert(key, effect.cells.iter().cloned().chain(cells).collect());
-            }
+            Write::Under(newer) => drop(self.rows.insert(key, cells.chain(newer).collect())),
+            Write::Remove => drop(self.rows.remove(&key)),
         }
     }
 
-    /// Runs an effect as one database would. Doing so in stamp order is the rule's oracle.
-    pub fn replay(rows: &mut BTreeMap<RowKey, Row>, effect: &Effect) {
-        let (key, cells) = ((effect.table, effect.key.clone()), effect.cells.iter().cloned());
-        match effect.op {
-            Op::Insert => drop(rows.insert(key, cells.collect())),
-            Op::Update => drop(rows.entry(key).and_modify(|row| row.extend(cells))),
-            Op::Delete => drop(rows.remove(&key)),
-        }
+    /// What an insert or delete of this key says in a transaction at `stamp`.
+    pub fn knew(&self, key: &RowKey, stamp: Stamp) -> Knew {
+        self.versions.get(key).map(|it| it.life).unwrap_or_default().knew(stamp, self.pruned)
     }
 
     /// The insert that an update of this key must wait for, if it is still remembered.
@@ -60,7 +58,8 @@ impl Tables {
     /// of markers that went.
     pub fn prune(&mut self, point: Micros) -> usize {
         let before = self.markers();
-        self.versions.retain(|_, versions| versions.newest().time > point);
+        self.pruned = self.pruned.max(point);
+        self.versions.retain(|_, versions| versions.newest() > point);
         before - self.markers()
     }
 
@@ -73,7 +72,7 @@ impl Tables {
     pub fn absorb(&mut self, other: &Self, mut held: impl FnMut(Stamp) -> bool) {
         for (key, versions) in &other.versions {
             let row = || other.rows.get(key).cloned().unwrap_or_default().into_iter().collect();
-            for (stamp, effect) in versions.effects(key.0, &key.1, row()) {
+            for (stamp, effect) in versions.effects(key.0, &key.1, row(), other.pruned) {
                 if !held(stamp) {
                     self.merge(stamp, &effect);
                 }
@@ -86,6 +85,7 @@ impl Tables {
 mod tests {
     use super::*;
     use crate::ids::OriginId;
+    use crate::rows::oracle;
 
     fn random_txn(rng: &mut fastrand::Rng) -> Vec<Effect> {
         let effect = |_| {
@@ -96,7 +96,7 @@ mod tests {
                 Op::Delete => 0..0,
             };
             let cells = columns.map(|column| (column, rng.i64(..).into())).collect();
-            Effect { table: 1, op, key: vec![rng.i64(0..2).into()], cells }
+            Effect::new(1, op, vec![rng.i64(0..2).into()], cells)
         };
         (0..3).map(effect).collect()
     }
@@ -110,13 +110,13 @@ mod tests {
     }
 
     #[test]
-    fn any_order_with_duplicates_or_a_merge_of_two_replicas_equals_stamp_order() {
+    fn effects_of_format_1_in_any_order_or_from_two_replicas_equal_stamp_order() {
         for seed in 0..20_000 {
             let rng = &mut fastrand::Rng::with_seed(seed);
             let stamp = |time| Stamp { time, origin: OriginId(7) };
             let mut txns: Vec<_> = (1..7).map(|time| (stamp(time), random_txn(rng))).collect();
-            let mut expected = BTreeMap::new();
-            txns.iter().flat_map(|txn| &txn.1).for_each(|e| Tables::replay(&mut expected, e));
+            let history = txns.iter().flat_map(|(at, effects)| effects.iter().map(|it| (*at, it)));
+            let expected = oracle::rows(history);
 
             txns.extend_from_within(..rng.usize(..6));
             rng.shuffle(&mut txns);

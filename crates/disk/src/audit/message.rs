@@ -81,6 +81,7 @@ impl Shown {
 pub struct History {
     prune_point: Micros,
     life: Option<Stamp>,
+    deleted: Option<Stamp>,
     assigned: Vec<(ColumnId, Stamp)>,
 }
 
@@ -152,12 +153,13 @@ pub fn show(replica: &mut Replica, subject: Subject, keys: &[Key]) -> Option<Vec
     let show = |key: &Key| {
         let (row, versions) = replica.db.inspect(subject.table, key).ok()?;
         let life = Some(versions.life.since).filter(|since| since.time > prune_point);
+        let deleted = Some(versions.life.deleted).filter(|at| at.time > prune_point);
         let mut assigned = versions.assigned;
         assigned.retain(|(_, stamp)| stamp.time > prune_point);
         assigned.sort_unstable();
         let hash = row.as_ref().map(|row| hash_row(row.iter().map(Value::as_ref), &mut buffer));
         let row = row.filter(|row| size(row) <= room).inspect(|row| room -= size(row));
-        Some(Shown { history: History { prune_point, life, assigned }, hash, row })
+        Some(Shown { history: History { prune_point, life, deleted, assigned }, hash, row })
     };
     keys.iter().take(MAX_ROWS).map(show).collect()
 }

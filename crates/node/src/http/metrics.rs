@@ -46,12 +46,17 @@ fn gauges(status: &Status) -> [Metric; 15] {
     ]
 }
 
-fn counters(status: &Status) -> [Metric; 12] {
+fn counters(status: &Status) -> [Metric; 13] {
     let totals = &status.counters;
     [
         ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
         ("rows_applied", "Row changes applied, local and peers'", totals.rows_applied as f64),
         ("rows_mended", "Diverged rows set right from peers", totals.rows_mended as f64),
+        (
+            "lost_inserts",
+            "Inserts that lost to a delete unknown to them",
+            status.lost_inserts as f64,
+        ),
         ("peer_received_bytes", "Bytes received from peers", totals.peer_bytes_in as f64),
         ("peer_sent_bytes", "Bytes sent to peers", totals.peer_bytes_out as f64),
         ("peer_received_frames", "Frames received from peers", totals.peer_frames_in as f64),

@@ -30,6 +30,7 @@ impl Node {
             pid: std::process::id(),
             uptime_seconds: self.0.started.elapsed().as_secs_f64(),
             markers: disk.markers,
+            lost_inserts: disk.lost_inserts,
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(Into::into),

@@ -178,7 +178,7 @@ impl World {
         if let Some((key, row)) = expected.iter().find(|(key, row)| rows.get(key) != Some(row)) {
             return Err((
                 Check::SameWinner,
-                format!("has {:?} for {key:?}; stamp order gives {row:?}", rows.get(key)),
+                format!("has {:?} for {key:?}; the rule gives {row:?}", rows.get(key)),
             ));
         }
         match self.history.writes.values().find(|w| disk.ledger.holds(w.stamp) != w.is_in(&held)) {

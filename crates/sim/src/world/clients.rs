@@ -4,12 +4,12 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, SECOND};
-use meshrow_core::rows::{self, ColumnId, Effect, Op, TableId, Value};
+use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
 use meshrow_core::txn::Txn;
 
 use super::writer::Job;
 use super::{Trip, World, trace};
-use crate::history::{End, Write, held_of, witness};
+use crate::history::{End, Write, held_of, holdings, witness};
 use crate::network::Host;
 use crate::verdict::{Bug, Check};
 
@@ -56,6 +56,7 @@ impl World {
         let stamp = run.author.next_stamp(&disk.ledger, wall).ok()?;
         let serial = held_of(&disk.tables, run.origin) + 1;
         let mut effects = vec![witness(run.origin, End::First, serial)];
+        let (mut sent, held) = (effects.clone(), holdings(&disk.tables, End::First));
         let (mut inserts, mut padding) = (Vec::new(), 0);
         for statement in statements {
             let (Statement::Upsert(table, key)
@@ -83,7 +84,14 @@ impl World {
             };
             inserts.extend(disk.tables.inserted_at(&row).filter(|_| op == Op::Update));
             let cells = columns.into_iter().map(|column| (*column, value.clone())).collect();
-            effects.push(Effect { table, op, key: row.1, cells });
+            let effect = Effect::new(table, op, row.1.clone(), cells);
+            let (truly, said) = match self.history.knew(&held, &row, stamp, &effects) {
+                _ if op == Op::Update || !disk.ledger.has_causal_deletes() => Default::default(),
+                Knew::Own => (Knew::Own, Knew::Own),
+                truly => (truly, disk.tables.knew(&row, stamp)),
+            };
+            sent.push(Effect { knew: said, ..effect.clone() });
+            effects.push(Effect { knew: truly, ..effect });
         }
         let last = witness(run.origin, End::Last, serial);
         // No schema has this table, so every node skips it.
@@ -91,9 +99,10 @@ impl World {
             table: TableId::MAX,
             op: Op::Delete,
             key: vec![Value::Blob(vec![7; padding])],
-            cells: Vec::new(),
+            ..Effect::default()
         });
-        let encoded = rows::encode(effects.iter().cloned().chain(pad).chain([last.clone()]));
+        let encoded = rows::encode(sent.into_iter().chain(pad).chain([last.clone()]));
+        inserts.extend(run.author.seal_for(&disk.ledger, disk.tables.pruned));
         let txn = run.author.rows(&disk.ledger, stamp, &inserts, encoded.into());
         let lineage = disk.past.lineage;
         trace!(self, 2, host, "writes {stamp} v{} #{serial} {:?}", txn.id().version, &effects[1..]);

@@ -161,10 +161,11 @@ impl World {
             && self.disk(host).ledger.decree_number() > number
         {
             self.check_decree(host, decree);
-            if matches!(decree, Decree::Seal(_)) {
-                let delay = self.rng.u64(..SECOND);
-                self.later(host, delay, Step::Prune);
-            }
+        }
+        let disk = self.disk(host);
+        if txn.control().is_some() && disk.ledger.prunable() > disk.tables.pruned {
+            let delay = self.rng.u64(..SECOND);
+            self.later(host, delay, Step::Prune);
         }
     }
 
@@ -173,7 +174,7 @@ impl World {
             return;
         }
         let disk = self.disk_mut(host);
-        let markers = disk.tables.prune(disk.ledger.prune_point());
+        let markers = disk.tables.prune(disk.ledger.prunable());
         *self.counts.entry("markers pruned").or_default() += markers as u64;
     }
 
@@ -197,7 +198,7 @@ impl World {
             }
             Bug::PruneByAge => {
                 let old = txn.stamp().time.saturating_sub(2 * SECOND);
-                versions.retain(|_, row| !row.is_marker() || row.newest().time > old);
+                versions.retain(|_, row| !row.is_marker() || row.newest() > old);
             }
             _ => {}
         }

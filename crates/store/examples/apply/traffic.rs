@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_core::ids::{OriginId, Stamp};
-use meshrow_core::rows::{Effect, Op, Value, encode};
+use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_workload::{self as workload, ChangeKind, Dataset, Host, Table, WriteConfig, Writes};
 
 /// Loading stamps its transactions before this, and traffic after.
@@ -70,7 +70,8 @@ fn effect(
     cells: Vec<(usize, workload::Value)>,
 ) -> Effect {
     let cells = cells.into_iter().map(|(column, cell)| (column as u32, value(cell))).collect();
-    Effect { table: table as u32 + 1, op, key: key.into_iter().map(value).collect(), cells }
+    let effect = Effect::new(table as u32 + 1, op, key.into_iter().map(value).collect(), cells);
+    Effect { knew: Knew::Nothing { pruned: 0 }, ..effect }
 }
 
 fn value(value: workload::Value) -> Value {

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{
     Cell, Effect, EffectReader, EffectWriter, Op, RowVersions, Value, Write, put_varint,
     take_varint,
@@ -18,6 +18,7 @@ use crate::{Error, Result, key};
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub struct Judge {
     tables: Tables,
+    pruned: Micros,
     /// Opening them takes a while, and a stream may be empty.
     versions: Option<Known>,
 }
@@ -36,6 +37,7 @@ pub struct Verdicts {
     rows: Vec<u8>,
     /// Keys and their whole versions, each after its length.
     versions: Vec<u8>,
+    pub(crate) lost_inserts: u64,
 }
 
 pub(crate) enum Verdict<'a> {
@@ -55,7 +57,8 @@ impl Judge {
     /// The file must have the stream's schema or a later one. Until the stream ends, nothing but
     /// this judge's verdicts may change what `conn` sees.
     pub fn new(conn: &Connection) -> Result<Self> {
-        Ok(Self { tables: open_tables(conn)?, versions: None })
+        let pruned = versions::read_pruned(conn)?.unwrap_or(0);
+        Ok(Self { tables: open_tables(conn)?, pruned, versions: None })
     }
 
     /// Settles the stream's next part, heeding only the transactions that the file `lacks`. Gives
@@ -70,9 +73,8 @@ impl Judge {
         let (mut reader, mut verdicts) = (part.reader(), Verdicts::default());
         let (mut key, mut encoded, mut writer) = (Vec::new(), Vec::new(), EffectWriter::default());
         while reader.next_key(&mut key)? {
-            let Some((versions, row)) = self.settle(conn, &key, &mut reader, &lacks)? else {
-                continue;
-            };
+            let settled = self.settle(conn, &key, &mut reader, &lacks, &mut verdicts.lost_inserts);
+            let Some((versions, row)) = settled? else { continue };
             row.into_iter().for_each(|effect| writer.write(effect, &mut verdicts.rows));
             encoded.clear();
             versions.encode(&mut encoded);
@@ -91,6 +93,7 @@ impl Judge {
         encoded: &[u8],
         reader: &mut PartReader,
         lacks: impl Fn(Stamp) -> bool,
+        lost_inserts: &mut u64,
     ) -> Result<Option<(RowVersions, Option<Effect>)>> {
         let (id, key) = key::decode(encoded).ok_or_else(malformed)?;
         let Some(table) = self.tables.get_mut(&id) else {
@@ -118,8 +121,9 @@ impl Judge {
                     None => RowVersions::forgotten(table.has(conn, &key)?),
                 }),
             };
-            let read = |column| table.cell(conn, &key, column);
-            outcome.add(effect, versions.merge(stamp, effect, read)?);
+            let (before, read) = (versions.life, |column| table.cell(conn, &key, column));
+            outcome.add(effect, versions.merge(stamp, effect, self.pruned, read)?);
+            *lost_inserts += u64::from(versions.life.lost_an_insert(&before, stamp, effect.op));
         }
         Ok(settled.map(|versions| (versions, outcome.into_effect(&table.layout, key))))
     }
@@ -150,11 +154,13 @@ impl Outcome {
     fn add(&mut self, effect: &Effect, write: Write) {
         match write {
             Write::Nothing => return,
+            Write::Remove => return *self = Self { op: Some(Op::Delete), cells: Vec::new() },
             Write::Whole => self.assign(effect.cells.iter().cloned()),
             Write::Only(cells) => self.assign(cells),
             Write::Under(cells) => self.assign(effect.cells.iter().cloned().chain(cells)),
         }
-        self.op.get_or_insert(effect.op);
+        self.op =
+            Some(if effect.op == Op::Update { self.op.unwrap_or(Op::Update) } else { Op::Insert });
     }
 
     fn assign(&mut self, cells: impl IntoIterator<Item = Cell>) {
@@ -176,7 +182,7 @@ impl Outcome {
                 }
             }
         }
-        Some(Effect { table: layout.id, op, key, cells: self.cells })
+        Some(Effect::new(layout.id, op, key, self.cells))
     }
 }
 

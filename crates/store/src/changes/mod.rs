@@ -15,7 +15,7 @@ mod stream;
 use std::io::Write;
 
 use foldhash::HashMap;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{Effect, RowVersions, TableId};
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
@@ -63,12 +63,11 @@ fn for_each_changed(
     mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>) -> Result<()>,
 ) -> Result<()> {
     let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
+    let pruned = versions::read_pruned(conn)?.unwrap_or(0);
     while let Some((key, versions)) = scan.next()? {
         let versions = versions::decode(versions)?;
-        let mut stamps = versions.assigned.iter().map(|(_, stamp)| *stamp);
-        let since = versions.life.since;
-        if since != Stamp::default() && wanted(since) || stamps.any(&mut wanted) {
-            let mut effects = effects(&mut tables, conn, key, &versions)?;
+        if versions.stamps().any(&mut wanted) {
+            let mut effects = effects(&mut tables, conn, key, &versions, pruned)?;
             effects.retain(|(stamp, _)| wanted(*stamp));
             if !effects.is_empty() {
                 visit(key, effects)?;
@@ -84,17 +83,18 @@ fn effects(
     conn: &Connection,
     key: &[u8],
     versions: &RowVersions,
+    pruned: Micros,
 ) -> Result<Vec<(Stamp, Effect)>> {
     let damaged = || Error::Damaged("a row does not match its versions".into());
     let (id, key) = key::decode(key).ok_or_else(damaged)?;
     let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
     if versions.is_marker() {
-        return Ok(versions.effects(id, &key, Vec::new()));
+        return Ok(versions.effects(id, &key, Vec::new(), pruned));
     }
     let row = table.read(conn, &key)?.ok_or_else(damaged)?;
     let key = table.layout.key_of(&row);
     let cells = table.layout.columns.iter().map(|column| column.id).zip(row);
-    Ok(versions.effects(id, &key, cells.collect()))
+    Ok(versions.effects(id, &key, cells.collect(), pruned))
 }
 
 fn open_tables(conn: &Connection) -> Result<Tables> {

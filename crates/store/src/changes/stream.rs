@@ -130,7 +130,7 @@ impl PartReader<'_> {
         Ok(true)
     }
 
-    /// The key's next effect, which itself has no key. An insert or delete comes first.
+    /// The key's next effect, which itself has no key. Inserts and deletes come first.
     pub fn next_effect(&mut self) -> Result<Option<(Stamp, &Effect)>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;

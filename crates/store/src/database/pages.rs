@@ -38,6 +38,7 @@ impl Database {
             (_, Some(_)) => other.still(&other.dir)?.finish()?,
             _ => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
         };
+        self.lost_inserts += other.lost_inserts;
         self.change_pages(|db| durable::replace(&db.conn, &db.path, &*new))
     }
 

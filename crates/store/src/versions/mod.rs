@@ -4,9 +4,10 @@
 //! work. They are appended to a [`recent`] queue, which is indexed in memory. Only when pruning is
 //! held back does the queue overflow into the sorted runs of [`spilled`] entries.
 //!
-//! A change that is newer than all that has spilled wins over it anyway, so it is merged without
+//! An update that is newer than all that has spilled wins over it anyway, so it is merged without
 //! reading those runs. A recent entry may therefore be only part of the truth, and is joined with
-//! the spilled one when an older change arrives.
+//! the spilled one when an older change arrives. An insert or delete can lose to an older one, so
+//! it reads every run that holds more than bare inserts.
 
 mod blocks;
 mod filter;
@@ -17,7 +18,7 @@ mod spilled;
 mod upgrade;
 
 use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::rows::RowVersions;
+use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 
 use self::open::Open;
@@ -25,10 +26,13 @@ use self::recent::Recent;
 pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
 pub(crate) use self::upgrade::from_format_2;
-use crate::{Error, Result};
+use crate::prepared::Prepared;
+use crate::{Error, Result, file};
 
 pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, blocks::SCHEMA];
 
+/// The key in `_meshrow_meta` of the time up to which versions may have been forgotten.
+const PRUNED: &str = "pruned";
 /// About a million changes: three minutes of a fleet that makes 6,000 a second.
 pub(crate) const RECENT_BYTES: usize = 48 << 20;
 /// The open batch's entries go to the queue early when they are this large.
@@ -47,6 +51,8 @@ pub(crate) struct Versions {
     flushed: bool,
     recent: Recent,
     spilled: Spilled,
+    pruned: Option<Micros>,
+    save: Prepared,
     pub recent_limit: usize,
 }
 
@@ -57,6 +63,8 @@ impl Versions {
             flushed: false,
             recent: Recent::open(conn)?,
             spilled: Spilled::open(conn)?,
+            pruned: read_pruned(conn)?,
+            save: Prepared::new(conn, file::PUT_META)?,
             recent_limit: RECENT_BYTES,
         })
     }
@@ -68,10 +76,10 @@ impl Versions {
         Ok(())
     }
 
-    /// Enough of a key's versions to merge a change at `stamp`. The default stamp gives them all.
-    pub fn get(&mut self, key: &[u8], stamp: Stamp) -> Result<Option<RowVersions>> {
+    /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
+    pub fn get(&mut self, key: &[u8], stamp: Stamp, op: Op) -> Result<Option<RowVersions>> {
         let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;
-        Ok(join(recent, self.spilled.get(key, stamp.time)?))
+        Ok(join(recent, self.spilled.get(key, stamp.time, op)?))
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
@@ -137,6 +145,22 @@ impl Versions {
         self.recent.markers() + self.spilled.markers()
     }
 
+    /// Versions up to this time may have been forgotten. It is kept in the file, so that it stays
+    /// true of a snapshot.
+    pub fn pruned(&self) -> Micros {
+        self.pruned.unwrap_or(0)
+    }
+
+    pub fn knows_pruned(&self) -> bool {
+        self.pruned.is_some()
+    }
+
+    pub fn set_pruned(&mut self, point: Micros) -> Result<()> {
+        (self.flushed, self.pruned) = (true, Some(point));
+        let (key, value) = (ValueRef::Text(PRUNED.as_bytes()), point.to_le_bytes());
+        self.save.execute([key, ValueRef::Blob(&value)]).map(drop)
+    }
+
     pub fn needs_pruning(&self, point: Micros) -> bool {
         self.recent.oldest().is_some_and(|time| time <= point) || self.spilled.needs_pruning(point)
     }
@@ -144,6 +168,9 @@ impl Versions {
     /// Drops about `budget` of the entries that have nothing newer than `point`.
     pub fn prune(&mut self, point: Micros, mut budget: usize) -> Result<()> {
         self.flushed = true;
+        if point > self.pruned() {
+            self.set_pruned(point)?;
+        }
         // First, or a spilled entry would show again when the recent one over it goes.
         self.spilled.expire(point)?;
         while budget > 0 && self.recent.oldest().is_some_and(|time| time <= point) {
@@ -151,6 +178,12 @@ impl Versions {
         }
         self.spilled.sweep(budget)
     }
+}
+
+/// How far a file's versions may have been forgotten, if it says so.
+pub(crate) fn read_pruned(conn: &Connection) -> Result<Option<Micros>> {
+    let bytes = file::read_meta(conn, PRUNED)?.map(|bytes| bytes.try_into());
+    Ok(bytes.transpose().map_err(|_| damaged())?.map(Micros::from_le_bytes))
 }
 
 fn join(newer: Option<RowVersions>, older: Option<RowVersions>) -> Option<RowVersions> {

@@ -40,7 +40,7 @@ impl Open {
 
     pub fn put(&mut self, key: &[u8], versions: &RowVersions) {
         let Self { bytes, offsets, hasher, encoded, newest } = self;
-        *newest = versions.newest().time.max(*newest);
+        *newest = versions.newest().max(*newest);
         encoded.clear();
         versions.encode(encoded);
         let slot = offsets.entry(

@@ -4,7 +4,7 @@
 //! of about one size are joined a step at a time. A newer run's entry lies over an older run's.
 
 use meshrow_core::ids::Micros;
-use meshrow_core::rows::{RowVersions, ValueRef};
+use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ pub(super) struct Run {
     expired: Micros,
     /// Set until it has taken in the runs just before it.
     joining: Option<Joining>,
+    /// It is known to hold only bare inserts, as after a bulk load.
+    #[serde(skip)]
+    is_bare: bool,
     #[serde(skip)]
     cursor: Option<Cursor>,
     #[serde(skip)]
@@ -60,6 +63,7 @@ impl Run {
     ) -> Result<()> {
         self.bytes += builder.add(blocks, self.id, key, versions)? as u64;
         self.entries += 1;
+        self.is_bare &= RowVersions::encodes_bare_insert(versions);
         self.markers += u64::from(RowVersions::encodes_marker(versions));
         Ok(())
     }
@@ -115,7 +119,7 @@ impl Spilled {
     fn new_run(&self) -> Run {
         let ids = self.runs.iter().flat_map(|run| run.joining.iter().flat_map(|it| &it.sources));
         let last = ids.chain(self.runs.iter().map(|run| &run.id)).max();
-        Run { id: last.map_or(1, |id| id + 1), ..Run::default() }
+        Run { id: last.map_or(1, |id| id + 1), is_bare: true, ..Run::default() }
     }
 
     /// A marker counts in each run that has it, until they are joined or gone.
@@ -123,12 +127,15 @@ impl Spilled {
         self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.markers).sum()
     }
 
-    /// Enough of a key's versions to merge a change at `time`.
-    pub fn get(&mut self, key: &[u8], time: Micros) -> Result<Option<RowVersions>> {
+    /// Enough of a key's versions to merge an `op` at `time`.
+    pub fn get(&mut self, key: &[u8], time: Micros, op: Op) -> Result<Option<RowVersions>> {
         let older = self.runs.iter().take_while(|run| run.newest < time).count();
         let mut versions = None;
-        for run in self.runs[older..].iter_mut().rev().filter(|run| !run.is_gone()) {
-            versions = join(versions, run.get(&mut self.blocks, key)?);
+        for (at, run) in self.runs.iter_mut().enumerate().rev() {
+            let is_beaten = at < older && (op == Op::Update || run.is_bare);
+            if !is_beaten && !run.is_gone() {
+                versions = join(versions, run.get(&mut self.blocks, key)?);
+            }
         }
         Ok(versions)
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use meshrow_core::ids::OriginId;
-use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_core::rows::{Effect, Life, Op, Value};
 
 use super::*;
 use crate::file;
@@ -25,11 +25,11 @@ fn scanned(conn: &Connection) -> Vec<(Vec<u8>, RowVersions)> {
 
 /// What matters to changes later than `point`.
 fn since(point: Micros, versions: Option<RowVersions>) -> Option<RowVersions> {
-    let mut versions = versions.filter(|versions| versions.newest().time > point)?;
+    let mut versions = versions.filter(|versions| versions.newest() > point)?;
     versions.assigned.retain(|(_, stamp)| stamp.time > point);
     versions.hidden.clear();
     if versions.life.since.time <= point {
-        versions.life.since = Stamp::default();
+        versions.life = Life { live: versions.life.live, ..Life::default() };
     }
     Some(versions)
 }
@@ -38,10 +38,10 @@ fn change(rng: &mut Rng, stamp: Stamp, key: &[u8], versions: &mut Versions, mode
     let op = [Op::Insert, Op::Update, Op::Update, Op::Delete][rng.usize(..4)];
     let effect = Effect { op, cells: vec![(rng.u32(..3), Value::Null)], ..Effect::default() };
     let whole = model.entry(key.to_vec()).or_insert(RowVersions::forgotten(true));
-    let known = versions.get(key, stamp).unwrap();
+    let known = versions.get(key, stamp, op).unwrap();
     let mut known = known.unwrap_or(RowVersions::forgotten(whole.life.live));
     for merged in [whole, &mut known] {
-        merged.merge(stamp, &effect, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
+        merged.merge(stamp, &effect, 0, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
     }
     versions.put(key, known).unwrap();
 }
@@ -69,7 +69,7 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
                 _ => {}
             }
             let key = random_key(rng);
-            let found = versions.get(&key, Stamp::default()).unwrap();
+            let found = versions.get(&key, Stamp::default(), Op::Update).unwrap();
             assert_eq!(since(point, found), since(point, model.get(&key).cloned()), "seed {seed}");
             joined |= spilled::read_runs(&conn).unwrap().len() > 8;
             assert!(spilled::read_runs(&conn).unwrap().len() < 40);
@@ -88,9 +88,9 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
 }
 
 fn marker(time: Micros) -> RowVersions {
-    let mut marker = RowVersions::forgotten(false);
-    marker.life.since = Stamp { time, origin: OriginId(1) };
-    marker
+    let since = Stamp { time, origin: OriginId(1) };
+    let life = Life { since, era: since, deleted: since, ..Life::default() };
+    RowVersions { life, ..RowVersions::default() }
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! Random SQL on several stores, with any delivery order, duplicates, pruning, restarts, schema
 //! changes and merges of whole files.
 //!
-//! After each step a store must equal plain SQLite replaying the effects that it holds in stamp
-//! order, and each local transaction must do just what plain SQLite does with the same SQL.
+//! After each step a store must equal plain SQLite replaying the effects that it holds by the
+//! manual's rule, and each local transaction must do just what plain SQLite does with the same SQL.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use meshrow_core::ids::Stamp;
-use meshrow_core::rows::{Effect, Op};
+use meshrow_core::rows::{Effect, Op, Value, oracle};
 use meshrow_schema::{Catalog, Table};
 use meshrow_store::{Judge, Limits, Merge, bound};
 use rusqlite::Connection;
@@ -101,11 +101,11 @@ impl Plain {
         Self { conn, catalog }
     }
 
-    fn replay<'a>(&self, txns: impl Iterator<Item = &'a Txn>) {
+    fn replay<'a>(&self, history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone) {
         for (table, ..) in TABLES {
             self.conn.execute(&format!("DELETE FROM {table}"), []).unwrap();
         }
-        for mut effect in txns.flat_map(Txn::effects) {
+        for mut effect in oracle::to_run(history, |effect| row_of(&self.catalog, effect)).cloned() {
             let Some(table) = self.catalog.table_by_id(effect.table) else { continue };
             effect.cells.retain(|cell| table.column_by_id(cell.0).is_some());
             if effect.op == Op::Update && effect.cells.is_empty() {
@@ -137,6 +137,21 @@ impl Plain {
             assert_eq!(node.rows(table), rows(&self.conn, table), "{table} after {what:?}");
         }
     }
+}
+
+/// Equal for effects whose keys SQLite finds equal.
+fn row_of(catalog: &Catalog, effect: &Effect) -> (u32, Vec<Value>) {
+    let parts = catalog.table_by_id(effect.table).into_iter().flat_map(|table| &table.key);
+    let fold = |(part, value): (&meshrow_schema::KeyPart, &Value)| match value {
+        Value::Real(real) if real.fract() == 0.0 => Value::Integer(*real as i64),
+        Value::Text(text) => Value::Text(match part.collation.as_str() {
+            "NOCASE" => text.to_ascii_lowercase(),
+            "RTRIM" => text.trim_ascii_end().to_vec(),
+            _ => text.clone(),
+        }),
+        other => other.clone(),
+    };
+    (effect.table, parts.zip(&effect.key).map(fold).collect())
 }
 
 fn effect_sql(table: &Table, effect: &Effect) -> String {
@@ -171,6 +186,12 @@ struct World {
     schemas: [usize; NODES],
     written_under: BTreeMap<Stamp, usize>,
     txns: BTreeMap<Stamp, Txn>,
+    /// Each one's effects, saying what their node knew by the oracle.
+    truth: BTreeMap<Stamp, Vec<Effect>>,
+    /// What each one's node held.
+    pasts: BTreeMap<Stamp, BTreeSet<Stamp>>,
+    /// Until there are this many, transactions are of format 1.
+    upgrade_at: usize,
     held: [BTreeSet<Stamp>; NODES],
     clocks: [u64; NODES],
     pruned: [u64; NODES],
@@ -188,6 +209,9 @@ impl World {
             written_under: BTreeMap::new(),
             nodes,
             txns: BTreeMap::new(),
+            truth: BTreeMap::new(),
+            pasts: BTreeMap::new(),
+            upgrade_at: [0, 0, 20][rng.usize(..3)],
             held: Default::default(),
             clocks: std::array::from_fn(|_| rng.u64(..20)),
             pruned: [0; NODES],
@@ -210,8 +234,25 @@ impl World {
         "migrated"
     }
 
+    fn history(&self, at: usize) -> impl Iterator<Item = (Stamp, &Effect)> + Clone {
+        self.held[at].iter().flat_map(|stamp| self.truth[stamp].iter().map(|it| (*stamp, it)))
+    }
+
+    /// Works out what a node knew when it made these effects, whatever they say.
+    fn true_effects(&self, at: usize, txn: &Txn, is_causal: bool) -> Vec<Effect> {
+        let (row, mut effects) = (|it: &_| row_of(&self.plain(at).catalog, it), Vec::new());
+        for effect in txn.effects() {
+            let held = self.history(at).chain(effects.iter().map(|it| (txn.stamp, it)));
+            let held = held.filter(|(_, it)| it.table == effect.table && row(it) == row(&effect));
+            let knew =
+                Some(oracle::knew(txn.stamp, held)).filter(|_| is_causal).unwrap_or_default();
+            effects.push(Effect { knew, ..effect });
+        }
+        effects
+    }
+
     fn replay(&self, at: usize) {
-        self.plain(at).replay(self.held[at].iter().map(|stamp| &self.txns[stamp]));
+        self.plain(at).replay(self.history(at));
     }
 
     fn hold(&mut self, at: usize, stamp: Stamp) {
@@ -226,11 +267,16 @@ impl World {
         self.replay(at);
         self.clocks[at] += self.rng.u64(1..4);
         let stamp = self.nodes[at].stamp(self.clocks[at]);
+        let is_causal = self.txns.len() >= self.upgrade_at;
+        self.nodes[at].db.set_causal_deletes(is_causal);
         let local = self.nodes[at].run(stamp.time, &statements(&sql), Limits::default());
         assert_eq!(local.is_ok(), self.plain(at).run(&sql), "{sql:?}: {local:?}");
         self.plain(at).assert_equals(&self.nodes[at], &sql);
         let Ok(local) = local else { return "refused" };
-        self.txns.insert(stamp, Txn { stamp, rows: local.rows, deps: local.deps });
+        let txn = Txn { stamp, rows: local.rows, deps: local.deps };
+        self.truth.insert(stamp, self.true_effects(at, &txn, is_causal));
+        self.pasts.insert(stamp, self.held[at].clone());
+        self.txns.insert(stamp, txn);
         self.written_under.insert(stamp, self.schemas[at]);
         self.hold(at, stamp);
         "written"
@@ -268,14 +314,18 @@ impl World {
         if txns.len() > 1 { "together" } else { "idle" }
     }
 
-    /// Prunes as far as every node holds everything and will write nothing more.
+    /// Prunes as far as every node holds everything and will write nothing more, and this one holds
+    /// all that was written before its node held as much.
     fn prune(&mut self, at: usize) -> &'static str {
         let unspread = self.txns.keys().find(|s| !self.held.iter().all(|held| held.contains(s)));
         let point = self.clocks.into_iter().chain(unspread.map(|stamp| stamp.time - 1)).min();
+        let lacked = self.pasts.iter().filter(|(stamp, _)| !self.held[at].contains(stamp));
+        let unseen = lacked.filter_map(|(_, past)| self.txns.keys().find(|it| !past.contains(it)));
+        let point = unseen.map(|stamp| stamp.time - 1).chain(point).min();
         let (point, budget) = (point.unwrap(), self.rng.usize(1..30));
         let before = self.nodes[at].db.markers();
         self.nodes[at].batch(|db| db.prune_step(point, budget)).unwrap();
-        self.pruned[at] = point;
+        self.pruned[at] = point.max(self.pruned[at]);
         if self.nodes[at].db.markers() < before { "pruned markers" } else { "pruned" }
     }
 
@@ -360,6 +410,9 @@ fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) 
             world.replay(at);
             world.plain(at).assert_equals(&world.nodes[at], what);
             *reached.entry(what).or_insert(0) += 1;
+            if world.nodes[at].db.take_lost_inserts() > 0 {
+                *reached.entry("lost an insert").or_insert(0) += 1;
+            }
         }
         for at in 0..NODES {
             while world.schemas[at] + 1 < world.plains.len() {
@@ -367,7 +420,7 @@ fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) 
             }
         }
         let plain = world.plains.last().unwrap();
-        plain.replay(world.txns.values());
+        plain.replay(world.truth.iter().flat_map(|(at, all)| all.iter().map(|it| (*at, it))));
         for (node, held) in world.nodes.iter_mut().zip(&world.held) {
             let missing = world.txns.values().filter(|txn| !held.contains(&txn.stamp));
             node.apply(&missing.collect::<Vec<_>>());
@@ -377,13 +430,13 @@ fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) 
         }
     }
     println!("{reached:?}");
-    for path in paths {
+    for path in paths.iter().chain(&["lost an insert"]) {
         assert!(reached.contains_key(path), "no step was {path}");
     }
 }
 
 #[test]
-fn every_store_equals_plain_sqlite_replaying_its_effects_in_stamp_order() {
+fn every_store_equals_plain_sqlite_replaying_its_effects_by_the_rule() {
     let paths = ["written", "refused", "repeated", "pruned markers", "absorbed", "restarted"];
     check_histories(World::step, &paths);
 }

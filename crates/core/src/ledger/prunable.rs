@@ -1,0 +1,31 @@
+//! How far a node may forget versions and markers, which can be less far than history is sealed.
+
+use super::Ledger;
+use crate::ids::Micros;
+
+/// From this format on, inserts and deletes say which delete of their key their node knew of.
+const CAUSAL_DELETES: u32 = 3;
+
+impl Ledger {
+    /// Whether new inserts and deletes say what their node knew.
+    pub fn has_causal_deletes(&self) -> bool {
+        self.format() >= CAUSAL_DELETES
+    }
+
+    /// Versions and markers up to this time may be dropped. It can fall, but what it once allowed
+    /// stays allowed.
+    ///
+    /// A seal says that every member holds all deletes up to its point. But a member may have
+    /// inserted a key before it got that key's delete, and the insert must still meet the marker.
+    /// Its report of being settled comes after all such inserts, so this node waits for that.
+    pub fn prunable(&self) -> Micros {
+        if !self.has_causal_deletes() {
+            return self.prune_point();
+        }
+        // Retired members count until a seal closes them, which fixes what they wrote.
+        let reports = self.members.values().map(|member| member.report());
+        let settled =
+            reports.map(|it| if it.decree >= self.decreed.epoch { it.settled } else { 0 });
+        settled.fold(self.prune_point(), Micros::min)
+    }
+}

@@ -1,0 +1,151 @@
+//! The bytes in which a key's versions are kept on disk, laid out in `docs/formats.md`.
+
+use super::codec::{put_value, take_value};
+use super::{ColumnId, Life, RowVersions, Value, put_varint, take_varint};
+use crate::ids::{Micros, OriginId, Stamp};
+
+// These flags say how to read the rest of a life. With none of them, its era and its newest delete
+// are both its own stamp, which is what versions of file format 3 mean.
+
+/// Alone, it means that there is neither an era nor a delete.
+const APART: u32 = 1;
+const ERA_FOLLOWS: u32 = 2;
+/// Without this or the next, the newest delete is the era.
+const DELETED_IS_SINCE: u32 = 4;
+const DELETED_FOLLOWS: u32 = 8;
+const DISPLACED_FOLLOWS: u32 = 16;
+
+impl RowVersions {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut previous = Stamp::default();
+        put_varint(out, (self.assigned.len() as u64) << 1 | u64::from(self.life.live));
+        put_life(out, &self.life, &mut previous);
+        for (column, stamp) in &self.assigned {
+            put_stamped(out, *column, *stamp, &mut previous);
+        }
+        for (column, value) in &self.hidden {
+            put_varint(out, u64::from(*column));
+            put_value(out, value);
+        }
+    }
+
+    /// Whether `encode` wrote these bytes for a dead row.
+    pub fn encodes_marker(bytes: &[u8]) -> bool {
+        bytes.first().is_some_and(|head| head & 1 == 0)
+    }
+
+    /// Whether `encode` wrote these bytes for a live row with no update and no delete. Any newer
+    /// insert or delete replaces such versions whole, so it need not read them.
+    pub fn encodes_bare_insert(bytes: &[u8]) -> bool {
+        bytes.starts_with(&[1, (APART << 1 | 1) as u8])
+    }
+
+    /// [`newest`](Self::newest), from what `encode` wrote.
+    pub fn newest_encoded(mut input: &[u8]) -> Option<Micros> {
+        let (input, mut previous) = (&mut input, Stamp::default());
+        let assigned = take_varint(input)? >> 1;
+        (0..assigned).try_fold(take_life(input, &mut previous)?.newest(), |newest, _| {
+            Some(take_stamped(input, &mut previous)?.1.time.max(newest))
+        })
+    }
+
+    /// Reads all of `input`, or gives `None` if `encode` did not write it.
+    pub fn decode(mut input: &[u8]) -> Option<Self> {
+        let (input, mut previous) = (&mut input, Stamp::default());
+        let head = take_varint(input)?;
+        let life = Life { live: head & 1 == 1, ..take_life(input, &mut previous)? };
+        let assigned =
+            (0..head >> 1).map(|_| take_stamped(input, &mut previous)).collect::<Option<_>>()?;
+        let mut hidden = Vec::new();
+        while !input.is_empty() {
+            let mut cell = (take_varint(input)?.try_into().ok()?, Value::Null);
+            take_value(input, &mut cell.1)?;
+            hidden.push(cell);
+        }
+        Some(Self { life, assigned, hidden })
+    }
+}
+
+fn put_life(out: &mut Vec<u8>, life: &Life, previous: &mut Stamp) {
+    let Life { since, era, deleted, displaced, .. } = *life;
+    if (era, deleted, displaced) == (since, since, 0) {
+        return put_stamped(out, 0, since, previous);
+    }
+    let flag = |flag, is_set: bool| if is_set { flag } else { 0 };
+    let flags = APART
+        | flag(ERA_FOLLOWS, era != Stamp::default())
+        | flag(DELETED_IS_SINCE, deleted == since)
+        | flag(DELETED_FOLLOWS, deleted != since && deleted != era)
+        | flag(DISPLACED_FOLLOWS, displaced != 0);
+    put_stamped(out, flags, since, previous);
+    if flags & ERA_FOLLOWS != 0 {
+        // Most deletes' eras are just after a prune point, where the origin is zero.
+        put_varint(out, (since.time - era.time) << 1 | u64::from(era.origin.0 != 0));
+        if era.origin.0 != 0 {
+            put_word(out, era.origin.0);
+        }
+    }
+    if flags & DELETED_FOLLOWS != 0 {
+        put_stamp(out, deleted);
+    }
+    if flags & DISPLACED_FOLLOWS != 0 {
+        put_word(out, displaced);
+    }
+}
+
+fn take_life(input: &mut &[u8], previous: &mut Stamp) -> Option<Life> {
+    let (flags, since) = take_stamped(input, previous)?;
+    let mut life = Life { since, ..Life::default() };
+    if flags == 0 {
+        return Some(Life { era: since, deleted: since, ..life });
+    }
+    if flags & ERA_FOLLOWS != 0 {
+        let head = take_varint(input)?;
+        let origin = OriginId(if head & 1 == 1 { take_word(input)? } else { 0 });
+        life.era = Stamp { time: since.time.checked_sub(head >> 1)?, origin };
+    }
+    life.deleted = match flags & (DELETED_IS_SINCE | DELETED_FOLLOWS) {
+        0 => life.era,
+        DELETED_IS_SINCE => since,
+        _ => take_stamp(input)?,
+    };
+    if flags & DISPLACED_FOLLOWS != 0 {
+        life.displaced = take_word(input)?;
+    }
+    Some(life)
+}
+
+/// Columns are mostly assigned together, so a stamp is written only when it differs from the last.
+fn put_stamped(out: &mut Vec<u8>, column: ColumnId, stamp: Stamp, previous: &mut Stamp) {
+    let differs = stamp != *previous;
+    put_varint(out, u64::from(column) << 1 | u64::from(differs));
+    if differs {
+        put_stamp(out, stamp);
+    }
+    *previous = stamp;
+}
+
+fn take_stamped(input: &mut &[u8], previous: &mut Stamp) -> Option<(ColumnId, Stamp)> {
+    let head = take_varint(input)?;
+    if head & 1 == 1 {
+        *previous = take_stamp(input)?;
+    }
+    Some(((head >> 1).try_into().ok()?, *previous))
+}
+
+pub(super) fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
+    put_word(out, stamp.time);
+    put_word(out, stamp.origin.0);
+}
+
+pub(super) fn take_stamp(input: &mut &[u8]) -> Option<Stamp> {
+    Some(Stamp { time: take_word(input)?, origin: OriginId(take_word(input)?) })
+}
+
+fn put_word(out: &mut Vec<u8>, word: u64) {
+    out.extend_from_slice(&word.to_le_bytes());
+}
+
+fn take_word(input: &mut &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
+}

@@ -1,0 +1,76 @@
+//! Versions and delete markers: how many are kept, and forgetting them.
+
+use meshrow_core::ids::Micros;
+
+use super::Database;
+use crate::{Error, Result};
+
+impl Database {
+    /// Sets whether this node's inserts and deletes say which delete of their key it knew of, as
+    /// they do at first.
+    pub fn set_causal_deletes(&mut self, on: bool) {
+        self.replica.has_causal_deletes = on;
+    }
+
+    /// Versions and markers up to this time may have been forgotten.
+    pub fn pruned(&self) -> Micros {
+        self.replica.versions.pruned()
+    }
+
+    /// A file of format 3 does not say how far it was pruned. This makes it say `point`, between
+    /// batches, and does nothing to a file that says so already.
+    pub fn assume_pruned(&mut self, point: Micros) -> Result<()> {
+        if self.replica.versions.knows_pruned() {
+            return Ok(());
+        }
+        self.begin()?;
+        self.replica.versions.set_pruned(point).map_err(Error::blame_storage)?;
+        self.commit()
+    }
+
+    /// Whether [`prune_step`](Self::prune_step) has work to do.
+    pub fn needs_pruning(&self, point: Micros) -> bool {
+        self.replica.versions.needs_pruning(point)
+    }
+
+    /// Forgets some of the versions and markers that have nothing newer than `point`, looking at
+    /// about `budget` of them. Says whether there is more to do.
+    ///
+    /// `point` must be one that the ledger has found prunable.
+    pub fn prune_step(&mut self, point: Micros, budget: usize) -> Result<bool> {
+        if self.needs_pruning(point) {
+            self.replica.versions.prune(point, budget).map_err(Error::blame_storage)?;
+        }
+        Ok(self.needs_pruning(point))
+    }
+
+    /// Forgets all versions and markers between batches, so that the file can start a new history.
+    pub fn forget_versions(&mut self) -> Result<()> {
+        /// How many go in one commit.
+        const STEP: usize = 100_000;
+        loop {
+            self.begin()?;
+            let more = self.prune_step(Micros::MAX, STEP)?;
+            self.replica.versions.set_pruned(0).map_err(Error::blame_storage)?;
+            self.commit()?;
+            if !more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sets how many bytes of recent versions are kept in memory. Older ones cost more to keep.
+    pub fn set_recent_versions_limit(&mut self, bytes: usize) {
+        self.replica.versions.recent_limit = bytes;
+    }
+
+    /// The delete markers kept, as of the last commit.
+    pub fn markers(&self) -> u64 {
+        self.replica.versions.markers()
+    }
+
+    /// How many inserts have lost to a delete that was stamped before them, since the last call.
+    pub fn take_lost_inserts(&mut self) -> u64 {
+        std::mem::take(&mut self.lost_inserts)
+    }
+}

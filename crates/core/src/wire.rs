@@ -1,6 +1,8 @@
 //! What peers say to each other. A later version may add messages, but sends them only once the
 //! fleet has decreed a [format](crate::ledger::FORMAT) that has them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +43,7 @@ pub enum Message {
         echo: Option<u32>,
     },
     Pull(Pull),
-    Pulled {
-        request: u64,
-        pieces: Vec<Piece>,
-        rest: Rest,
-    },
+    Pulled(Pulled),
     /// Asks a sponsor to record the sender as a member.
     Join(Card),
     /// Asks for `Holding` once the receiver has synced this transaction.
@@ -137,11 +135,23 @@ impl Summary {
 pub struct Pull {
     pub request: u64,
     pub wants: Vec<Want>,
-    /// Large transactions that are partly here, each with its first missing piece.
-    pub resume: Vec<(TxnId, u32)>,
+    /// Large transactions that are partly here, each with the pieces that it lacks.
+    pub resume: Vec<(TxnId, Vec<Range<u32>>)>,
     pub budget_bytes: u32,
     /// Whether the sender answers clients, whose writes a snapshot's install would hold up.
     pub serving: bool,
+}
+
+/// One part of the answer to a pull. A long answer comes in many, so that its receiver can tell a
+/// slow link from a silent peer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Pulled {
+    pub request: u64,
+    pub pieces: Vec<Piece>,
+    /// The whole answer is more than the writer takes in one batch.
+    pub is_long: bool,
+    /// Present in the last part only.
+    pub rest: Option<Rest>,
 }
 
 /// What follows the pieces that answer a pull.

@@ -214,7 +214,7 @@ fn payload(frame: &[u8]) -> u64 {
     let message = Envelope::decode(frame).map(|envelope| envelope.message);
     let pieces = match &message {
         Ok(Message::Overlay(message)) => message.pieces(),
-        Ok(Message::Pulled { pieces, .. }) => pieces,
+        Ok(Message::Pulled(part)) => &part.pieces,
         _ => &[],
     };
     pieces.iter().map(|piece| piece.data.len() as u64).sum()

@@ -1,14 +1,18 @@
 //! Which pieces of each large transaction are staged. The host keeps the bytes.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
 
-use super::Action;
+use super::inbox::Way;
 use super::outbox::Outbox;
-use crate::ids::{MILLI, Micros, SECOND, TxnId};
+use super::{Action, Want};
+use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::{MAX_TXN_BYTES, Piece};
 
-const MAX_PARTIAL: usize = 256;
+/// Pushed transactions may take half of each, so that pulled ones always find room.
+const MAX_PARTIAL: usize = 512;
 const MAX_STAGED_BYTES: usize = 4 * MAX_TXN_BYTES;
 /// A transaction whose origin died halfway is dropped after this long without a new piece.
 const ABANDONED: Micros = 60 * SECOND;
@@ -27,14 +31,45 @@ struct Partial {
     missing: usize,
     grew_at: Micros,
     pushed_at: Option<Micros>,
+    /// Who sent the latest piece.
+    source: SocketAddr,
+    way: Way,
+}
+
+impl Partial {
+    fn is_coming(&self, now: Micros) -> bool {
+        self.missing == 0 || self.pushed_at.is_some_and(|at| now < at + FLOWING)
+    }
+
+    fn missing_pieces(&self) -> Vec<Range<u32>> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for run in self.staged.chunk_by(|a, b| a == b) {
+            let end = start + run.len() as u32;
+            ranges.extend((!run[0]).then_some(start..end));
+            start = end;
+        }
+        ranges
+    }
 }
 
 impl Assembly {
+    pub fn has(&self, id: TxnId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     /// Stages a piece, and says whether it was new.
-    pub fn add(&mut self, now: Micros, piece: &Piece, pushed: bool, out: &mut Outbox) -> bool {
-        if !self.0.contains_key(&piece.id) && !self.has_room(piece) {
-            self.drop_where(out, |_, partial| partial.grew_at + STALLED < now);
-            if !self.has_room(piece) {
+    pub fn add(
+        &mut self,
+        now: Micros,
+        source: SocketAddr,
+        piece: &Piece,
+        way: Way,
+        out: &mut Outbox,
+    ) -> bool {
+        if !self.has(piece.id) && !self.has_room(piece, way) {
+            let may_displace = |partial: &Partial| way != Way::Pushed || partial.way == Way::Pushed;
+            self.drop_where(out, |_, it| may_displace(it) && it.grew_at + STALLED < now);
+            if !self.has_room(piece, way) {
                 return false;
             }
         }
@@ -45,14 +80,16 @@ impl Assembly {
             missing: count,
             grew_at: now,
             pushed_at: None,
+            source,
+            way,
         });
         if partial.total != piece.total || partial.staged[piece.index as usize] {
             return false;
         }
         partial.staged[piece.index as usize] = true;
         partial.missing -= 1;
-        partial.grew_at = now;
-        partial.pushed_at = pushed.then_some(now).or(partial.pushed_at);
+        (partial.grew_at, partial.source, partial.way) = (now, source, way.max(partial.way));
+        partial.pushed_at = (way == Way::Pushed).then_some(now).or(partial.pushed_at);
         out.act(Action::Stage(piece.clone()));
         if partial.missing == 0 {
             out.act(Action::Assemble(piece.id));
@@ -60,31 +97,43 @@ impl Assembly {
         true
     }
 
-    fn has_room(&self, piece: &Piece) -> bool {
+    fn has_room(&self, piece: &Piece, way: Way) -> bool {
+        let share = if way == Way::Pushed { 2 } else { 1 };
         let staged: usize = self.0.values().map(|partial| partial.total as usize).sum();
-        self.0.len() < MAX_PARTIAL && staged + piece.total as usize <= MAX_STAGED_BYTES
+        self.0.len() < MAX_PARTIAL / share
+            && staged + piece.total as usize <= MAX_STAGED_BYTES / share
     }
 
-    /// The host has answered [`Action::Assemble`].
-    pub fn finish(&mut self, id: TxnId) {
-        self.0.remove(&id);
+    /// The host has answered [`Action::Assemble`]. Returns who sent the transaction, and how.
+    pub fn finish(&mut self, id: TxnId) -> Option<(SocketAddr, Way)> {
+        self.0.remove(&id).map(|partial| (partial.source, partial.way))
     }
 
     /// Whether the transaction is about to be whole without any pull.
     pub fn is_coming(&self, now: Micros, id: TxnId) -> bool {
-        self.0.get(&id).is_some_and(|partial| {
-            partial.missing == 0 || partial.pushed_at.is_some_and(|at| now < at + FLOWING)
-        })
+        self.0.get(&id).is_some_and(|partial| partial.is_coming(now))
     }
 
-    /// The first piece that a partly staged transaction lacks.
-    pub fn first_missing(&self, id: TxnId) -> Option<u32> {
-        self.0.get(&id)?.staged.iter().position(|staged| !staged).map(|index| index as u32)
+    /// The versions of `origin` that are about to be whole without any pull.
+    pub fn coming(&self, now: Micros, origin: OriginId) -> impl Iterator<Item = u64> {
+        let all = self.within(Want { origin, after: 0, until: u64::MAX });
+        all.filter(move |(_, partial)| partial.is_coming(now)).map(|(id, _)| id.version)
     }
 
-    pub fn expire(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
+    /// The partly staged transactions in a range, each with the pieces that it lacks.
+    pub fn missing_pieces(&self, want: &Want) -> impl Iterator<Item = (TxnId, Vec<Range<u32>>)> {
+        self.within(*want).map(|(id, partial)| (*id, partial.missing_pieces()))
+    }
+
+    fn within(&self, want: Want) -> impl Iterator<Item = (&TxnId, &Partial)> {
+        let id = |version| TxnId { origin: want.origin, version };
+        self.0.range(id(want.after + 1)..=id(want.until))
+    }
+
+    /// While `is_gaining`, pulls are still working their way towards what is staged.
+    pub fn expire(&mut self, now: Micros, is_gaining: bool, ledger: &Ledger, out: &mut Outbox) {
         self.drop_where(out, |id, partial| {
-            ledger.contains(id) || partial.grew_at + ABANDONED < now
+            ledger.contains(id) || !is_gaining && partial.grew_at + ABANDONED < now
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::inbox::MAX_ARREARS_BYTES;
+use super::inbox::Way;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
 use crate::ids::{FleetId, MemberId, Micros, TxnId};
@@ -71,15 +71,12 @@ impl Engine {
             Message::Withheld(withheld) => self.on_withheld(steady, from, &withheld),
             Message::Vouch { term, held } => self.inbox.on_vouch(term, &held),
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
-            Message::Pulled { request, pieces, rest } => {
-                let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
-                for piece in pieces.iter().filter(|_| self.state != State::Outcast) {
-                    self.inbox.offer(steady, from, piece, false, &mut self.out);
-                    if self.state == State::Ready && bytes > MAX_ARREARS_BYTES {
-                        self.inbox.count_as_arrears(piece.id);
-                    }
+            Message::Pulled(part) => {
+                let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
+                for piece in part.pieces.iter().filter(|_| self.state != State::Outcast) {
+                    self.inbox.offer(steady, from, piece, way, &mut self.out);
                 }
-                if self.repair.on_pulled(steady, from, request, rest) {
+                if self.repair.on_pulled(steady, from, &part) {
                     self.look_for_donors(steady, from);
                 }
             }

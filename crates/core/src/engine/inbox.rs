@@ -3,25 +3,38 @@
 //! A transaction waits for its origin's previous one and for its dependencies. One of an ended
 //! origin also waits until a running origin depends on it. Otherwise a retired node, or a frame
 //! that was long on its way, could add to an origin after every member had reported on it.
+//!
+//! Each origin has a queue, and only its head can go. A head that must wait is filed under what it
+//! waits for, so the work for a transaction does not grow with the number of origins that wait.
 
 mod backlog;
+mod missing;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use self::backlog::{Pace, is_old, is_paced};
+pub use self::missing::Needs;
+use self::queue::{Queue, weight};
+use self::waits::{Class, Wait, Waits};
+use super::Action;
 use super::assembly::Assembly;
 use super::outbox::Outbox;
 use super::restraint::Restraint;
-use super::{Action, Want};
 use crate::control::{Control, Decree};
 use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
 
-/// Pushed transactions wait here up to this many bytes. Repair fetches the ones that are dropped.
+pub use self::queue::OVERHEAD_BYTES;
+
+/// A pushed transaction may wait only while less than this does. Repair fetches the others.
 const MAX_PUSHED_BYTES: usize = 12 << 20;
-/// Pulled ones have more room, because they are what the others wait for.
+/// Past this the newest transactions are dropped, since nothing older can depend on them.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The most that the writer is given before it commits.
 const MAX_WRITER_BYTES: usize = 4 << 20;
@@ -31,9 +44,13 @@ pub const MAX_ARREARS_BYTES: usize = 96 << 10;
 /// An origin's queue is dropped after this long without progress.
 const STUCK: Micros = 30 * SECOND;
 
-/// About how much memory a transaction takes. A large one's effects are in a file.
-fn weight(txn: &Txn) -> usize {
-    256 + txn.encoded_len().min(MAX_WRITER_BYTES)
+/// How a transaction came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    Pushed,
+    Pulled,
+    /// In a long pull, to a node that answers clients. Live transactions may overtake it.
+    Arrears,
 }
 
 #[derive(Debug)]
@@ -41,50 +58,41 @@ pub struct Inbox {
     /// The writer's ledger as it will be once it has applied all that it was given.
     admitted: Ledger,
     queues: BTreeMap<OriginId, Queue>,
+    waits: Waits,
     waiting_bytes: usize,
+    /// The part of that which was pulled.
+    pulled_bytes: usize,
+    /// How many queues hold a backlog.
+    backlogs: usize,
     /// Each with its weight, and whether it is arrears.
     with_writer: VecDeque<(TxnId, usize, bool)>,
     writer_bytes: usize,
     arrears_bytes: usize,
     assembly: Assembly,
     pace: Pace,
-    awaits_pace: bool,
-    /// Something changed that may let a waiting transaction go.
-    stirred: bool,
     restraint: Restraint,
+    /// How many times a queue's head has been looked at.
+    #[cfg(test)]
+    looks: u64,
 }
-
-#[derive(Debug, Default)]
-struct Queue {
-    txns: BTreeMap<u64, Txn>,
-    /// Versions up to this one came in a long pull.
-    arrears_to: u64,
-    /// The weight of those, if the pull brought old ones. Then all count as arrears until the queue
-    /// is empty, or the pushed ones behind them would reach the writer in one lump.
-    backlog_bytes: Option<usize>,
-    moved_at: Micros,
-    /// Who sent the latest of them, and so is likely to hold what they wait for.
-    source: Option<SocketAddr>,
-}
-
-/// What waiting transactions of running origins depend on, directly or not: the latest time for
-/// each origin, and who may hold it.
-pub type Needs = BTreeMap<OriginId, (Micros, Option<SocketAddr>)>;
 
 impl Inbox {
     pub fn new(ledger: Ledger, restraint: Restraint) -> Self {
         Self {
             admitted: ledger,
             queues: BTreeMap::new(),
+            waits: Waits::default(),
             waiting_bytes: 0,
+            pulled_bytes: 0,
+            backlogs: 0,
             with_writer: VecDeque::new(),
             writer_bytes: 0,
             arrears_bytes: 0,
             assembly: Assembly::default(),
             pace: Pace::default(),
-            awaits_pace: false,
-            stirred: false,
             restraint,
+            #[cfg(test)]
+            looks: 0,
         }
     }
 
@@ -99,7 +107,7 @@ impl Inbox {
 
     pub fn on_vouch(&mut self, term: u64, held: &[(OriginId, u64)]) {
         self.restraint.on_vouch(term, held, &self.admitted);
-        self.stirred = true;
+        self.waits.note_change();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -108,8 +116,8 @@ impl Inbox {
 
     /// Whether an origin is over, even if only its waiting first transaction shows that.
     pub fn is_ended(&self, origin: OriginId) -> bool {
-        self.admitted.is_ended(origin)
-            || self.queues.get(&origin).is_some_and(|queue| queue.is_ended(&self.admitted))
+        let head = self.queues.get(&origin).and_then(Queue::head);
+        self.admitted.is_ended(origin) || head.is_some_and(|txn| is_ended(txn, &self.admitted))
     }
 
     /// Bytes that wait for other transactions or for the writer.
@@ -132,42 +140,28 @@ impl Inbox {
         self.waiting_bytes >= MAX_PUSHED_BYTES
     }
 
-    /// Lets live transactions overtake this one, and its origin's earlier ones.
-    pub fn count_as_arrears(&mut self, id: TxnId) {
-        let queue = self.queues.get_mut(&id.origin).filter(|queue| queue.arrears_to < id.version);
-        let Some(queue) = queue else { return };
-        for (_, txn) in queue.txns.range(queue.arrears_to + 1..=id.version) {
-            if queue.backlog_bytes.is_some() || is_old(txn, &self.admitted) {
-                *queue.backlog_bytes.get_or_insert(0) += weight(txn);
-            }
-        }
-        queue.arrears_to = id.version;
-    }
-
     /// Takes a piece, and says whether it was new and is kept.
     pub fn offer(
         &mut self,
         now: Micros,
         from: SocketAddr,
         piece: &Piece,
-        pushed: bool,
+        way: Way,
         out: &mut Outbox,
     ) -> bool {
-        let queued = |queue: &Queue| queue.txns.contains_key(&piece.id.version);
-        if self.admitted.contains(piece.id) || self.queues.get(&piece.id.origin).is_some_and(queued)
-        {
+        let id = piece.id;
+        if self.admitted.contains(id) || self.queues.get(&id.origin).is_some_and(|q| q.has(id)) {
+            return false;
+        }
+        let is_next = || id.version == self.admitted.version(id.origin) + 1;
+        if way == Way::Pushed && self.is_full() && !is_next() && !self.assembly.has(id) {
             return false;
         }
         if piece.count() > 1 {
-            return self.assembly.add(now, piece, pushed, out);
-        }
-        let is_next = piece.id.version == self.admitted.version(piece.id.origin) + 1;
-        let room = if pushed { MAX_PUSHED_BYTES } else { MAX_WAITING_BYTES };
-        if !is_next && self.waiting_bytes >= room {
-            return false;
+            return self.assembly.add(now, from, piece, way, out);
         }
         match Txn::decode(piece.data.clone()) {
-            Ok(txn) if txn.id() == piece.id => self.enqueue(now, Some(from), txn),
+            Ok(txn) if txn.id() == id => self.enqueue(now, from, txn, way, out),
             _ => {
                 out.act(Action::Rejected { from, reason: "it sent a malformed transaction" });
                 return false;
@@ -176,28 +170,59 @@ impl Inbox {
         true
     }
 
-    pub fn on_assembled(&mut self, now: Micros, id: TxnId, txn: Option<Txn>) {
-        self.assembly.finish(id);
-        if let Some(txn) = txn.filter(|txn| txn.id() == id) {
-            self.enqueue(now, None, txn);
+    pub fn on_assembled(&mut self, now: Micros, id: TxnId, txn: Option<Txn>, out: &mut Outbox) {
+        if let Some((from, way)) = self.assembly.finish(id)
+            && let Some(txn) = txn.filter(|txn| txn.id() == id)
+        {
+            self.enqueue(now, from, txn, way, out);
         }
     }
 
-    fn enqueue(&mut self, now: Micros, source: Option<SocketAddr>, txn: Txn) {
+    fn enqueue(&mut self, now: Micros, source: SocketAddr, txn: Txn, way: Way, out: &mut Outbox) {
         let id = txn.id();
-        let fresh = || Queue { moved_at: now, source, ..Queue::default() };
-        let queue = self.queues.entry(id.origin).or_insert_with(fresh);
-        queue.source = source.or(queue.source);
+        let queue = self.queues.entry(id.origin).or_insert_with(|| Queue::new(now, source));
+        if queue.has(id) {
+            return;
+        }
+        if way == Way::Arrears && !queue.is_backlog && is_old(&txn, &self.admitted) {
+            queue.is_backlog = true;
+            self.backlogs += 1;
+        }
         self.waiting_bytes += weight(&txn);
-        self.waiting_bytes -= queue.txns.insert(id.version, txn).as_ref().map_or(0, weight);
-        self.stirred |= id.version <= self.admitted.version(id.origin) + 1;
+        self.pulled_bytes += if way == Way::Pushed { 0 } else { weight(&txn) };
+        queue.source = source;
+        if queue.insert(txn, way) {
+            self.advance(now, id.origin, None, out);
+        }
+        if self.waiting_bytes > MAX_WAITING_BYTES {
+            self.shed();
+        }
+    }
+
+    /// Drops the newest transactions that are not heads, until there is some room.
+    fn shed(&mut self) {
+        let mut newest: BinaryHeap<_> = self.queues.values().filter_map(Queue::tail).collect();
+        while self.waiting_bytes > MAX_WAITING_BYTES / 8 * 7
+            && let Some(Stamp { origin, .. }) = newest.pop()
+        {
+            let queue = self.queues.get_mut(&origin).expect("a tail has a queue");
+            let (txn, way) = queue.pop_tail().expect("the queue had a tail");
+            newest.extend(queue.tail());
+            self.forget(&txn, way);
+        }
+    }
+
+    fn forget(&mut self, txn: &Txn, way: Way) {
+        self.waiting_bytes -= weight(txn);
+        self.pulled_bytes -= if way == Way::Pushed { 0 } else { weight(txn) };
     }
 
     /// The writer committed these, and `durable` is its ledger after them.
     pub fn on_committed(&mut self, txns: &[Txn], durable: &Ledger) {
         for txn in txns {
             if self.admitted.check(txn) == Verdict::Ready {
-                self.admitted.apply(txn);
+                self.admit(txn);
+                self.waits.wake(txn.id().origin);
             }
         }
         let over = |id: TxnId| durable.contains(id) || durable.is_closed(id.origin);
@@ -205,7 +230,7 @@ impl Inbox {
             self.arrears_bytes -= if late { bytes } else { 0 };
             self.writer_bytes -= bytes;
         }
-        self.stirred = true;
+        self.waits.note_change();
     }
 
     /// Starts again from the writer's ledger. The writer skips whatever it is given twice.
@@ -213,148 +238,136 @@ impl Inbox {
         self.admitted = durable.clone();
         self.with_writer.clear();
         (self.writer_bytes, self.arrears_bytes) = (0, 0);
-        self.stirred = true;
+        self.waits.wake_all();
+    }
+
+    fn admit(&mut self, txn: &Txn) {
+        if self.admitted.apply(txn).is_some() {
+            self.waits.wake_all();
+        }
+        self.waits.on_admitted(txn.stamp());
     }
 
     /// Gives the writer all that is ready, as far as it has room.
     pub fn release(&mut self, now: Micros, out: &mut Outbox) {
-        self.stirred |= self.awaits_pace && self.pace.is_due(now);
-        while std::mem::take(&mut self.stirred) && !self.queues.is_empty() {
-            let any_ended = self.queues.values().any(|queue| queue.is_ended(&self.admitted));
-            let needs = if any_ended { self.needs() } else { Needs::new() };
-            let mut queues = std::mem::take(&mut self.queues);
-            queues.retain(|_, queue| {
-                self.release_from(now, queue, &needs, None, out);
-                !queue.txns.is_empty()
-            });
-            self.queues = queues;
-            self.release_backlog(now, &needs, out);
-        }
-    }
-
-    fn release_from(
-        &mut self,
-        now: Micros,
-        queue: &mut Queue,
-        needs: &Needs,
-        turn: Option<TxnId>,
-        out: &mut Outbox,
-    ) {
-        while let Some(head) = queue.txns.first_entry() {
-            let txn = head.get();
-            let verdict = self.admitted.check(txn);
-            let needed = || needs.get(&txn.id().origin).is_some_and(|n| n.0 >= txn.stamp().time);
-            let pulled = txn.id().version <= queue.arrears_to;
-            let late = pulled || queue.backlog_bytes.is_some();
-            let paced = queue.backlog_bytes.is_some() && is_paced(txn, &self.admitted);
-            let waits = match verdict {
-                Verdict::Early => true,
-                Verdict::Ready => {
-                    self.is_writer_busy()
-                        || late && self.is_in_arrears()
-                        || paced && turn != Some(txn.id())
-                        || is_ended(txn, &self.admitted) && !needed()
-                        || self.restraint.withholds(now, txn, &self.admitted)
-                }
-                Verdict::Held | Verdict::Refused => false,
-            };
-            if waits {
+        loop {
+            if let Some(origin) = self.waits.next_woken() {
+                self.advance(now, origin, None, out);
+            } else if let Some((class, origin)) = self.next_turn(now) {
+                self.advance(now, origin, Some(class), out);
+            } else {
                 return;
             }
-            let txn = head.remove();
-            self.waiting_bytes -= weight(&txn);
-            if let Some(bytes) = queue.backlog_bytes.as_mut().filter(|_| pulled) {
-                *bytes = bytes.saturating_sub(weight(&txn));
+        }
+    }
+
+    /// The oldest head that waits only for room, of the first class that has room now.
+    fn next_turn(&self, now: Micros) -> Option<(Class, OriginId)> {
+        let has_room = |class, head| match class {
+            Class::Live => true,
+            Class::Arrears => !self.is_in_arrears(),
+            Class::Backlog => self.may_take_backlog(now, head),
+        };
+        let mut heads = self.waits.oldest_ready().filter(|_| !self.is_writer_busy());
+        heads.find(|(class, head)| has_room(*class, *head)).map(|(class, at)| (class, at.origin))
+    }
+
+    /// Gives the writer what it can of one queue, and files the head that is left under what it waits
+    /// for. `turn` lets one transaction of that class go.
+    fn advance(
+        &mut self,
+        now: Micros,
+        origin: OriginId,
+        mut turn: Option<Class>,
+        out: &mut Outbox,
+    ) {
+        while let Some(queue) = self.queues.get(&origin) {
+            let Some(head) = queue.head() else { return self.remove_queue(origin) };
+            #[cfg(test)]
+            {
+                self.looks += 1;
             }
-            queue.moved_at = now;
-            self.stirred = true;
-            if verdict == Verdict::Ready {
-                if paced {
-                    self.pace.on_taken(now, &txn);
-                } else if !late && txn.control().is_none() {
-                    self.pace.on_live(now);
+            let class = match self.admitted.check(head) {
+                Verdict::Held | Verdict::Refused => None,
+                Verdict::Early => {
+                    let wait = self.early(head, queue);
+                    return self.waits.file(origin, wait);
                 }
-                self.admitted.apply(&txn);
-                self.writer_bytes += weight(&txn);
-                self.arrears_bytes += if late { weight(&txn) } else { 0 };
-                self.with_writer.push_back((txn.id(), weight(&txn), late));
-                out.act(Action::Apply(txn));
+                Verdict::Ready => {
+                    let is_unneeded = is_ended(head, &self.admitted)
+                        && self.needed_until(origin) < head.stamp().time;
+                    if is_unneeded || self.restraint.withholds(now, head, &self.admitted) {
+                        return self.waits.file(origin, Wait::news());
+                    }
+                    let class = match queue.is_backlog {
+                        true if is_paced(head, &self.admitted) => Class::Backlog,
+                        false if head.id().version > queue.arrears_to => Class::Live,
+                        _ => Class::Arrears,
+                    };
+                    let is_free = class == Class::Live && !self.is_writer_busy();
+                    if !(turn.take() == Some(class) || is_free) {
+                        return self.waits.file(origin, Wait::Room(class, head.stamp()));
+                    }
+                    Some(class)
+                }
+            };
+            let queue = self.queues.get_mut(&origin).expect("it was there a moment ago");
+            let (txn, way) = queue.pop_head(now).expect("the queue had a head");
+            self.forget(&txn, way);
+            if let Some(class) = class {
+                self.hand_over(now, txn, class, out);
             }
         }
     }
 
-    pub fn needs(&self) -> Needs {
-        let mut needs = Needs::new();
-        let mut waiting: Vec<_> =
-            self.queues.values().filter(|queue| !queue.is_ended(&self.admitted)).collect();
-        while let Some(queue) = waiting.pop() {
-            let Some(head) = queue.txns.values().next() else { continue };
-            for dep in self.unmet(head) {
-                if !needs.contains_key(&dep.origin) {
-                    waiting.extend(self.queues.get(&dep.origin));
-                }
-                let need = needs.entry(dep.origin).or_insert((0, queue.source));
-                need.0 = need.0.max(dep.time);
-            }
-        }
-        needs
-    }
-
-    fn unmet(&self, txn: &Txn) -> Vec<Stamp> {
-        let mut unmet = txn.deps().to_vec();
-        unmet.retain(|dep| !self.admitted.satisfies(*dep));
-        if let Some(Control::Decree { number, decree: Decree::Seal(seal) }) = txn.control()
+    /// What a head that is not ready waits for.
+    fn early(&self, head: &Txn, queue: &Queue) -> Wait {
+        let mut deps = head.deps().to_vec();
+        deps.retain(|dep| !self.admitted.satisfies(*dep));
+        if let Some(Control::Decree { number, decree: Decree::Seal(seal) }) = head.control()
             && *number == self.admitted.decree_number() + 1
         {
             // The seal does not say when these origins next wrote after its point.
             let short = self.admitted.short_of(seal);
-            unmet.extend(short.map(|origin| Stamp { time: Micros::MAX, origin }));
+            deps.extend(short.map(|origin| Stamp { time: Micros::MAX, origin }));
         }
-        unmet
+        // Only the ledger can tell what a start or a decree still lacks.
+        let on_news = !matches!(head.control(), None | Some(Control::Report(_)));
+        Wait::Early { deps, is_live: !queue.is_backlog, on_news }
     }
 
-    /// The origins that hold something up, each with a peer that may have what is missing.
-    pub fn obstacles(&self, needs: &Needs) -> BTreeMap<OriginId, Option<SocketAddr>> {
-        let needed = needs.iter().map(|(origin, need)| (*origin, need.1));
-        needed.chain(self.queues.iter().map(|(origin, queue)| (*origin, queue.source))).collect()
+    fn hand_over(&mut self, now: Micros, txn: Txn, class: Class, out: &mut Outbox) {
+        match class {
+            Class::Backlog => self.pace.on_taken(now, &txn),
+            Class::Live if txn.control().is_none() => self.pace.on_live(now),
+            _ => {}
+        }
+        self.admit(&txn);
+        let late = class != Class::Live;
+        self.writer_bytes += weight(&txn);
+        self.arrears_bytes += if late { weight(&txn) } else { 0 };
+        self.with_writer.push_back((txn.id(), weight(&txn), late));
+        out.act(Action::Apply(txn));
     }
 
-    /// What is worth pulling of an origin, up to version `until`.
-    pub fn want(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Option<Want> {
-        self.want_after(now, Want { origin, after: self.admitted.version(origin), until }, needs)
+    fn remove_queue(&mut self, origin: OriginId) {
+        self.waits.remove(origin);
+        if let Some(queue) = self.queues.remove(&origin) {
+            self.backlogs -= usize::from(queue.is_backlog);
+            queue.into_txns().for_each(|(txn, way)| self.forget(&txn, way));
+        }
     }
 
-    fn want_after(&self, now: Micros, range: Want, needs: &Needs) -> Option<Want> {
-        let (Want { origin, after, until }, queue) = (range, self.queues.get(&range.origin));
-        let waiting = queue.and_then(|queue| queue.txns.range(after + 1..).next());
-        let until = waiting.map_or(until, |(first, _)| until.min(first - 1));
-        let wanted = after < until
-            && !self.admitted.is_closed(origin)
-            && (needs.contains_key(&origin) || !self.admitted.is_ended(origin))
-            && !self.assembly.is_coming(now, TxnId { origin, version: after + 1 });
-        wanted.then_some(Want { origin, after, until })
-    }
-
-    /// Where to resume the first wanted transaction, if some of it is staged.
-    pub fn resume(&self, want: &Want) -> Option<(TxnId, u32)> {
-        let id = TxnId { origin: want.origin, version: want.after + 1 };
-        Some((id, self.assembly.first_missing(id)?))
-    }
-
-    pub fn expire(&mut self, now: Micros, out: &mut Outbox) {
-        self.assembly.expire(now, &self.admitted, out);
-        if self.is_writer_busy() || self.is_in_arrears() {
+    /// Drops what has long waited in vain. `is_gaining` says that a long pull is still bringing more.
+    pub fn expire(&mut self, now: Micros, is_gaining: bool, out: &mut Outbox) {
+        self.assembly.expire(now, is_gaining, &self.admitted, out);
+        if is_gaining || self.is_writer_busy() || self.waits.oldest_ready().next().is_some() {
             return;
         }
-        for (_, queue) in self.queues.extract_if(.., |_, queue| queue.moved_at + STUCK < now) {
-            self.waiting_bytes -= queue.txns.values().map(weight).sum::<usize>();
+        let stuck = self.queues.iter().filter(|(_, queue)| queue.moved_at + STUCK < now);
+        for origin in stuck.map(|(origin, _)| *origin).collect::<Vec<_>>() {
+            self.remove_queue(origin);
         }
-    }
-}
-
-impl Queue {
-    fn is_ended(&self, ledger: &Ledger) -> bool {
-        self.txns.values().next().is_some_and(|txn| is_ended(txn, ledger))
     }
 }
 

@@ -57,7 +57,7 @@ impl Engine {
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {
-            self.inbox.expire(steady, &mut self.out);
+            self.inbox.expire(steady, self.repair.is_gaining(steady), &mut self.out);
             self.review_state(now);
             self.ask_to_reopen(steady);
             if self.is_ready() {

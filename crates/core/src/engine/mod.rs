@@ -11,6 +11,7 @@ mod inbox;
 mod io;
 mod lifecycle;
 mod outbox;
+mod pulls;
 mod reopen;
 mod repair;
 mod restraint;
@@ -24,7 +25,7 @@ use std::net::SocketAddr;
 
 pub use self::frames::{FOREIGN, FORKED};
 use self::gate::Gate;
-use self::inbox::Inbox;
+use self::inbox::{Inbox, Way};
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
@@ -196,7 +197,7 @@ impl Engine {
             Event::Served { request, found } => {
                 self.server.on_served(request, found, &mut self.out)
             }
-            Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn),
+            Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn, &mut self.out),
             Event::VoteSaved => self.council.on_vote_saved(),
             Event::Confirm { request, txn, other_region, timeout } => {
                 self.strict.confirm(request, txn, other_region, steady.saturating_add(timeout));
@@ -373,7 +374,7 @@ impl Engine {
         }
         for (from, piece) in self.overlay.take_arrivals() {
             let wanted = piece.id.origin != self.origin && self.state != State::Outcast;
-            let kept = wanted && self.inbox.offer(now, from, &piece, true, &mut self.out);
+            let kept = wanted && self.inbox.offer(now, from, &piece, Way::Pushed, &mut self.out);
             if kept {
                 self.strain.watch(now, piece.id);
             }

@@ -4,16 +4,16 @@
 //! moment later, or a transaction in the inbox keeps waiting for another. Each origin is in at
 //! most one pull at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::Want;
 use super::inbox::{Inbox, Needs};
 use super::outbox::Outbox;
-use super::serve::MAX_PULL_BYTES;
+use super::pulls::Pulls;
 use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
-use crate::wire::{Message, Pull, Rest, Standing, Summary};
+use crate::wire::{Message, Pull, Pulled, Rest, Standing, Summary};
 
 /// What a summary shows may still be on its way by push for this long.
 const SUMMARY_GRACE: Micros = 250 * MILLI;
@@ -24,9 +24,6 @@ const MAX_GAP_BACKOFF: Micros = 2 * SECOND;
 const SCAN: Micros = 25 * MILLI;
 const MAX_VIEWS: usize = 16;
 const VIEW_LIFE: Micros = 5 * SECOND;
-const FIRST_BUDGET: u32 = 256 << 10;
-/// A pull is given up after this long, plus a microsecond for each byte of its budget.
-const PULL_PATIENCE: Micros = 600 * MILLI;
 /// When one log lacks something, other peers have this long to supply it before a snapshot.
 const GONE_GRACE: Micros = SECOND;
 /// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
@@ -36,6 +33,8 @@ const TRAILING_PATIENCE: Micros = 3 * SECOND;
 const SNAPSHOT_RETRY: Micros = SECOND;
 /// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
 const SHORT_GAP: u64 = 64;
+/// The most ranges that one pull asks for, besides the first of each origin.
+const MAX_LATER_WANTS: usize = 2048;
 
 /// What repair must know of the rest of the engine.
 pub struct Surroundings<'a> {
@@ -53,8 +52,7 @@ pub struct Repair {
     gaps: BTreeMap<OriginId, Gap>,
     /// Transactions that a strict write waits on, each with its origin's node.
     urgent: Vec<(TxnId, SocketAddr)>,
-    pulls: BTreeMap<u64, Outstanding>,
-    budget: u32,
+    pulls: Pulls,
     snapshot: Snapshot,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
@@ -76,16 +74,10 @@ struct View {
 
 #[derive(Debug)]
 struct Gap {
-    after: u64,
+    /// The first version that it lacks, or `None` while answers keep bringing more.
+    next: Option<u64>,
     pull_at: Micros,
     tries: u32,
-}
-
-#[derive(Debug)]
-struct Outstanding {
-    peer: SocketAddr,
-    wants: Vec<Want>,
-    expires: Micros,
 }
 
 #[derive(Debug)]
@@ -107,8 +99,7 @@ impl Repair {
             views: BTreeMap::new(),
             gaps: BTreeMap::new(),
             urgent: Vec::new(),
-            pulls: BTreeMap::new(),
-            budget: FIRST_BUDGET,
+            pulls: Pulls::default(),
             snapshot: Snapshot::Unneeded(0),
             donors: None,
             trailing: None,
@@ -133,6 +124,11 @@ impl Repair {
     /// The most transactions that any peer lately showed and this node still lacks.
     pub fn behind(&self, inbox: &Inbox) -> u64 {
         self.views.values().map(|view| view.summary.lacked_by(inbox.admitted())).max().unwrap_or(0)
+    }
+
+    /// Whether a long pull has lately brought something.
+    pub fn is_gaining(&self, now: Micros) -> bool {
+        self.pulls.is_gaining(now)
     }
 
     fn scan_by(&mut self, at: Micros) {
@@ -204,24 +200,21 @@ impl Repair {
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
-    pub fn on_pulled(&mut self, now: Micros, from: SocketAddr, request: u64, rest: Rest) -> bool {
-        let Some(pull) = self.pulls.remove(&request).filter(|pull| pull.peer == from) else {
-            return false;
-        };
+    pub fn on_pulled(&mut self, now: Micros, from: SocketAddr, part: &Pulled) -> bool {
+        let Some((wants, rest)) = self.pulls.on_part(now, from, part) else { return false };
         self.scan_by(now);
         self.views.entry(from).and_modify(|view| view.feeding = rest == Rest::More);
         match rest {
             Rest::Nothing => false,
-            Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, pull.wants),
+            Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, wants),
             Rest::More | Rest::TooMuch => {
-                self.budget = MAX_PULL_BYTES.min(self.budget * 4);
                 if let Some(view) = self.views.get_mut(&from) {
                     (view.seen_at, view.pull_at) = (now, Some(now));
                 }
-                for want in &pull.wants {
+                for want in &wants {
                     self.gaps
                         .entry(want.origin)
-                        .and_modify(|gap| (gap.pull_at, gap.tries) = (now, 0));
+                        .and_modify(|gap| *gap = Gap { next: None, pull_at: now, tries: 0 });
                 }
                 rest == Rest::TooMuch && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
             }
@@ -235,13 +228,12 @@ impl Repair {
 
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
         self.views.remove(&peer);
-        self.pulls.retain(|_, pull| pull.peer != peer);
+        self.pulls.on_unreachable(peer);
     }
 
     pub fn on_snapshot_ended(&mut self, now: Micros) {
         self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
-        self.budget = FIRST_BUDGET;
-        self.pulls.clear();
+        self.pulls = Pulls::default();
         self.gaps.clear();
         self.trailing = None;
         self.scan_by(now);
@@ -270,9 +262,8 @@ impl Repair {
     pub fn tick(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
         self.scan_at = None;
         self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
-        for (_, lost) in self.pulls.extract_if(.., |_, pull| pull.expires <= now) {
-            self.views.entry(lost.peer).and_modify(|view| view.feeding = false);
-            self.budget = FIRST_BUDGET;
+        for silent in self.pulls.expire(now) {
+            self.views.entry(silent).and_modify(|view| view.feeding = false);
         }
         self.start_snapshot(now, around);
 
@@ -282,20 +273,17 @@ impl Repair {
         } else if !around.inbox.is_writer_busy() {
             let needs = around.inbox.needs();
             for (id, holder) in std::mem::take(&mut self.urgent) {
-                let want = around.inbox.want(now, id.origin, id.version, &needs);
-                self.pull(now, holder, want, around, out);
+                let wants = around.inbox.wants(now, id.origin, id.version, &needs);
+                self.pull(now, holder, [wants], around, out);
             }
-            if !around.inbox.is_in_arrears() {
-                self.pull_from_views(now, around, &needs, out);
-            }
+            self.pull_from_views(now, around, &needs, out);
             self.pull_gaps(now, around, &needs, out);
         }
         self.urgent.clear();
 
         let snapshot = if let Snapshot::Due { at, .. } = self.snapshot { Some(at) } else { None };
         let views = self.views.values().filter_map(|view| view.pull_at);
-        let pulls = self.pulls.values().map(|pull| pull.expires);
-        let next = views.chain(pulls).chain(snapshot).min();
+        let next = views.chain(self.pulls.deadline()).chain(snapshot).min();
         self.scan_at = next.map(|at| if at <= now { now + SCAN } else { at });
     }
 
@@ -309,43 +297,47 @@ impl Repair {
         let due = self.views.iter().filter(|(_, view)| view.pull_at.is_some_and(|at| at <= now));
         let mut due = by_distance(due.map(|(peer, _)| *peer).collect(), around.nearest);
         due.sort_by_key(|peer| !self.views[peer].feeding);
-        let stocked = !due.is_empty() && around.inbox.is_stocked();
+        let inbox = around.inbox;
         for peer in due {
-            let Some(view) = self.views.get_mut(&peer) else { continue };
             // One pull for all of a backlog's origins brings them in step, in the log's order.
-            if view.feeding && stocked {
+            if self.views[&peer].feeding && inbox.is_stocked() && inbox.is_flowing() {
                 continue;
             }
-            view.pull_at = None;
-            let want = |(origin, until): &(_, _)| {
-                around.inbox.want_ahead(now, *origin, *until, needs, stocked)
+            let is_due = |(origin, until): &&(OriginId, u64)| {
+                *until > inbox.admitted().version(*origin)
+                    && !self.pulls.asks_for(*origin)
+                    && (!inbox.is_stocked() || inbox.next_missing(now, *origin, needs).is_some())
             };
-            let wants: Vec<_> = view.summary.held.iter().filter_map(want).collect();
-            self.pull(now, peer, wants, around, out);
+            let held = self.views[&peer].summary.held.iter().filter(is_due);
+            let wants = held.map(|(origin, until)| inbox.wants(now, *origin, *until, needs));
+            self.pull(now, peer, wants.collect::<Vec<_>>(), around, out);
+            self.views.entry(peer).and_modify(|view| view.pull_at = None);
         }
     }
 
     fn pull_gaps(&mut self, now: Micros, around: &Surroundings, needs: &Needs, out: &mut Outbox) {
-        let obstacles = around.inbox.obstacles(needs);
+        let inbox = around.inbox;
+        let obstacles = inbox.obstacles(needs);
         self.gaps.retain(|origin, _| obstacles.contains_key(origin));
         // The few nearest peers, in turn with the one that sent the waiting transaction.
         let near = self.rng.choice(around.nearest.iter().take(8)).copied();
-        let mut asks = BTreeMap::<SocketAddr, Vec<Want>>::new();
+        let mut asks = BTreeMap::<SocketAddr, Vec<_>>::new();
         for (origin, source) in obstacles {
-            let Some(want) = around.inbox.want(now, origin, u64::MAX, needs) else { continue };
-            if around.inbox.is_backlog(origin) && self.is_on_its_way(&want) {
+            let Some(next) = inbox.next_missing(now, origin, needs) else { continue };
+            if inbox.is_backlog(origin) && self.is_on_its_way(origin, next) {
                 continue;
             }
-            let fresh = || Gap { after: want.after, pull_at: now + GAP_GRACE, tries: 0 };
+            let fresh = || Gap { next: Some(next), pull_at: now + GAP_GRACE, tries: 0 };
             let gap = self.gaps.entry(origin).or_insert_with(fresh);
-            if gap.after != want.after {
+            if *gap.next.get_or_insert(next) != next {
                 *gap = fresh();
             }
-            let peer = if gap.tries.is_multiple_of(2) { source.or(near) } else { near.or(source) };
-            if let Some(peer) = peer.filter(|_| gap.pull_at <= now) {
+            if gap.pull_at <= now && !self.pulls.asks_for(origin) {
+                let peer = near.filter(|_| !gap.tries.is_multiple_of(2)).unwrap_or(source);
                 gap.tries += 1;
                 gap.pull_at = now + MAX_GAP_BACKOFF.min(GAP_GRACE << (gap.tries / 2).min(8));
-                asks.entry(peer).or_default().push(want);
+                let until = inbox.newest_waiting(origin).unwrap_or(u64::MAX);
+                asks.entry(peer).or_default().push(inbox.wants(now, origin, until, needs));
             }
         }
         for (peer, wants) in asks {
@@ -353,40 +345,40 @@ impl Repair {
         }
     }
 
-    /// Whether a peer that has it is in the middle of a long run of pulls.
-    fn is_on_its_way(&self, want: &Want) -> bool {
+    /// Whether a peer that has this version is in the middle of a long run of pulls.
+    fn is_on_its_way(&self, origin: OriginId, version: u64) -> bool {
         self.views.iter().any(|(peer, view)| {
-            let goes_on = view.pull_at.is_some() || self.pulls.values().any(|it| it.peer == *peer);
-            view.feeding && goes_on && view.summary.version(want.origin) > want.after
+            let goes_on = view.pull_at.is_some() || self.pulls.awaits(*peer);
+            view.feeding && goes_on && view.summary.version(origin) >= version
         })
     }
 
+    /// Asks for the ranges of each origin that is in no other pull.
     fn pull(
         &mut self,
         now: Micros,
         peer: SocketAddr,
-        wants: impl IntoIterator<Item = Want>,
+        by_origin: impl IntoIterator<Item = Vec<Want>>,
         around: &Surroundings,
         out: &mut Outbox,
     ) {
-        let asked: BTreeSet<_> =
-            self.pulls.values().flat_map(|pull| &pull.wants).map(|want| want.origin).collect();
         let longest = if self.is_snapshot_running() { SHORT_GAP } else { u64::MAX };
-        let free =
-            |want: &Want| !asked.contains(&want.origin) && want.until - want.after <= longest;
-        let wants: Vec<_> = wants.into_iter().filter(free).collect();
+        let is_free =
+            |want: &Want| !self.pulls.asks_for(want.origin) && want.until - want.after <= longest;
+        let (mut wants, mut later) = (Vec::new(), MAX_LATER_WANTS);
+        for ranges in by_origin {
+            let before = wants.len();
+            wants.extend(ranges.into_iter().take_while(is_free).take(1 + later));
+            later -= (wants.len() - before).saturating_sub(1);
+        }
         if wants.is_empty() {
             return;
         }
-        // Only one pull at a time is large, so that the answers fit in the inbox.
-        let budget_bytes = if self.pulls.is_empty() { self.budget } else { FIRST_BUDGET };
-        let resume = wants.iter().filter_map(|want| around.inbox.resume(want)).collect();
+        let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
-        let pull =
-            Pull { request, wants: wants.clone(), resume, budget_bytes, serving: around.ready };
+        let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
+        let pull = Pull { request, wants, resume, budget_bytes, serving: around.ready };
         out.send(peer, Message::Pull(pull));
-        let expires = now + PULL_PATIENCE + Micros::from(budget_bytes);
-        self.pulls.insert(request, Outstanding { peer, wants, expires });
     }
 
     fn start_snapshot(&mut self, now: Micros, around: &Surroundings) {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 
+use super::inbox::MAX_ARREARS_BYTES;
 use super::outbox::Outbox;
 use super::{Action, Found, Lane, Want};
 use crate::ledger::Ledger;
-use crate::txn::PIECE_BYTES;
-use crate::wire::{Message, Pull, Rest};
+use crate::txn::{PIECE_BYTES, Piece, Txn};
+use crate::wire::{Message, Pull, Pulled, Rest};
 
 /// The most that one answer carries.
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
@@ -33,8 +35,7 @@ impl Server {
         let wants: Vec<_> =
             pull.wants.drain(..).map(clip).filter(|want| want.after < want.until).collect();
         if wants.is_empty() || self.serving.len() >= MAX_SERVING {
-            let (request, pieces) = (pull.request, Vec::new());
-            return out.send(from, Message::Pulled { request, pieces, rest: Rest::Nothing });
+            return answer(from, pull.request, Vec::new(), Rest::Nothing, out);
         }
         self.requests += 1;
         pull.budget_bytes = pull.budget_bytes.clamp(1, MAX_PULL_BYTES);
@@ -47,10 +48,10 @@ impl Server {
         let Some((to, pull)) = self.serving.remove(&request) else { return };
         let request = pull.request;
         let Found::Txns { txns, remaining_bytes, snapshot_bytes } = found else {
-            return out.send(to, Message::Pulled { request, pieces: Vec::new(), rest: Rest::Gone });
+            return answer(to, request, Vec::new(), Rest::Gone, out);
         };
-        let first = |id| pull.resume.iter().find(|resume| resume.0 == id).map_or(0, |r| r.1);
-        let mut all = txns.iter().flat_map(|txn| txn.pieces(first(txn.id())));
+        let resume: BTreeMap<_, _> = pull.resume.into_iter().collect();
+        let mut all = txns.iter().flat_map(|txn| lacked_pieces(txn, resume.get(&txn.id())));
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         while bytes < pull.budget_bytes as usize
             && let Some(piece) = all.next()
@@ -66,7 +67,32 @@ impl Server {
         } else {
             Rest::Nothing
         };
-        let lane = if bytes > PIECE_BYTES { Lane::Bulk } else { Lane::Live };
-        out.send_on(lane, to, Message::Pulled { request, pieces, rest });
+        answer(to, request, pieces, rest, out);
     }
+}
+
+/// All of a transaction's pieces, or those in `lacked`.
+fn lacked_pieces(txn: &Txn, lacked: Option<&Vec<Range<u32>>>) -> impl Iterator<Item = Piece> {
+    let all = lacked.is_none().then_some(0..u32::MAX);
+    let ranges = all.into_iter().chain(lacked.into_iter().flatten().cloned());
+    ranges.flat_map(|range| txn.pieces(range.start).take(range.len()))
+}
+
+fn answer(to: SocketAddr, request: u64, pieces: Vec<Piece>, rest: Rest, out: &mut Outbox) {
+    let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
+    let lane = if bytes > PIECE_BYTES { Lane::Bulk } else { Lane::Live };
+    let is_long = bytes > MAX_ARREARS_BYTES;
+    let mut send = |pieces, rest| {
+        out.send_on(lane, to, Message::Pulled(Pulled { request, pieces, is_long, rest }));
+    };
+    let (mut part, mut part_bytes) = (Vec::new(), 0);
+    for piece in pieces {
+        if part_bytes + piece.data.len() > PIECE_BYTES {
+            send(std::mem::take(&mut part), None);
+            part_bytes = 0;
+        }
+        part_bytes += piece.data.len();
+        part.push(piece);
+    }
+    send(part, Some(rest));
 }

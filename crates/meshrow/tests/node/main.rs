@@ -5,6 +5,7 @@ mod catch_up;
 mod disks;
 mod file;
 mod harness;
+mod jams;
 mod limits;
 mod live;
 mod members;

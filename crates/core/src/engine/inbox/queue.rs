@@ -1,0 +1,76 @@
+//! One origin's transactions that are here and not yet with the writer.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::{MAX_WRITER_BYTES, Way};
+use crate::ids::{Micros, Stamp, TxnId};
+use crate::txn::Txn;
+
+/// About how much memory a waiting transaction takes besides its bytes.
+pub const OVERHEAD_BYTES: usize = 256;
+
+/// About how much memory a transaction takes. A large one's effects are in a file.
+pub fn weight(txn: &Txn) -> usize {
+    OVERHEAD_BYTES + txn.encoded_len().min(MAX_WRITER_BYTES)
+}
+
+#[derive(Debug)]
+pub struct Queue {
+    txns: BTreeMap<u64, (Txn, Way)>,
+    /// Versions up to this one are arrears.
+    pub arrears_to: u64,
+    /// Its arrears included old transactions. Then all count as arrears until the queue is empty, or
+    /// the pushed ones behind them would reach the writer in one lump.
+    pub is_backlog: bool,
+    pub moved_at: Micros,
+    /// Who sent the latest of them, and so is likely to hold what they wait for.
+    pub source: SocketAddr,
+}
+
+impl Queue {
+    pub fn new(now: Micros, source: SocketAddr) -> Self {
+        Self { txns: BTreeMap::new(), arrears_to: 0, is_backlog: false, moved_at: now, source }
+    }
+
+    pub fn has(&self, id: TxnId) -> bool {
+        self.txns.contains_key(&id.version)
+    }
+
+    pub fn head(&self) -> Option<&Txn> {
+        self.txns.values().next().map(|(txn, _)| txn)
+    }
+
+    /// The newest transaction, unless it is the head.
+    pub fn tail(&self) -> Option<Stamp> {
+        self.txns.values().skip(1).next_back().map(|(txn, _)| txn.stamp())
+    }
+
+    /// The versions that it has above `after`, in order.
+    pub fn versions(&self, after: u64) -> impl DoubleEndedIterator<Item = u64> {
+        self.txns.range(after + 1..).map(|(version, _)| *version)
+    }
+
+    /// Says whether the transaction is the new head.
+    pub fn insert(&mut self, txn: Txn, way: Way) -> bool {
+        let version = txn.id().version;
+        if way == Way::Arrears {
+            self.arrears_to = self.arrears_to.max(version);
+        }
+        self.txns.insert(version, (txn, way));
+        self.txns.keys().next() == Some(&version)
+    }
+
+    pub fn pop_head(&mut self, now: Micros) -> Option<(Txn, Way)> {
+        self.moved_at = now;
+        self.txns.pop_first().map(|(_, head)| head)
+    }
+
+    pub fn pop_tail(&mut self) -> Option<(Txn, Way)> {
+        self.txns.pop_last().map(|(_, tail)| tail)
+    }
+
+    pub fn into_txns(self) -> impl Iterator<Item = (Txn, Way)> {
+        self.txns.into_values()
+    }
+}

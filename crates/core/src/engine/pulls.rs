@@ -1,0 +1,168 @@
+//! The pulls that await their answers, and what those answers show of the link.
+//!
+//! A pull is given up when its answer falls silent, and never for being slow. Both the size of a
+//! pull and the silence that is allowed follow what the link has lately delivered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use super::Want;
+use super::inbox::OVERHEAD_BYTES;
+use super::serve::MAX_PULL_BYTES;
+use crate::ids::{MILLI, Micros, OriginId, SECOND};
+use crate::wire::{Pulled, Rest};
+
+const FIRST_BUDGET: u32 = 256 << 10;
+/// Enough that an answer which fills it is a long one.
+const LEAST_BUDGET: u32 = 128 << 10;
+/// An answer should take about this long, so that the round trip before it costs little.
+const ANSWER_TIME: Micros = 2 * SECOND;
+/// An answer should take no more than this of the inbox's memory.
+const ANSWER_WEIGHT: u64 = 8 << 20;
+const LEAST_PATIENCE: Micros = 800 * MILLI;
+const MOST_PATIENCE: Micros = 30 * SECOND;
+
+#[derive(Debug)]
+pub struct Pulls {
+    by_request: BTreeMap<u64, Outstanding>,
+    /// The origins of those that are not given up.
+    asked: BTreeSet<OriginId>,
+    budget: u32,
+    /// How long an answer may be silent.
+    patience: Micros,
+    /// When a part of a long answer last came.
+    gained_at: Option<Micros>,
+}
+
+#[derive(Debug)]
+struct Outstanding {
+    peer: SocketAddr,
+    wants: Vec<Want>,
+    /// It has the full budget. Only one at a time does, so that the answers fit in the inbox.
+    is_main: bool,
+    asked_at: Micros,
+    heard_at: Micros,
+    patience: Micros,
+    /// It is remembered for a while, since a late answer shows that the link is slow.
+    is_given_up: bool,
+    bytes: u64,
+    pieces: u64,
+}
+
+impl Outstanding {
+    fn expires(&self) -> Micros {
+        self.heard_at + if self.is_given_up { MOST_PATIENCE } else { self.patience }
+    }
+}
+
+impl Default for Pulls {
+    fn default() -> Self {
+        Self {
+            by_request: BTreeMap::new(),
+            asked: BTreeSet::new(),
+            budget: FIRST_BUDGET,
+            patience: LEAST_PATIENCE,
+            gained_at: None,
+        }
+    }
+}
+
+impl Pulls {
+    fn awaited(&self) -> impl Iterator<Item = &Outstanding> {
+        self.by_request.values().filter(|pull| !pull.is_given_up)
+    }
+
+    pub fn asks_for(&self, origin: OriginId) -> bool {
+        self.asked.contains(&origin)
+    }
+
+    pub fn awaits(&self, peer: SocketAddr) -> bool {
+        self.awaited().any(|pull| pull.peer == peer)
+    }
+
+    pub fn is_gaining(&self, now: Micros) -> bool {
+        self.gained_at.is_some_and(|at| now < at + ANSWER_TIME + self.patience)
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.awaited().map(Outstanding::expires).min()
+    }
+
+    /// Records a pull, and returns its budget in bytes.
+    pub fn begin(&mut self, now: Micros, request: u64, peer: SocketAddr, wants: Vec<Want>) -> u32 {
+        let is_main = !self.awaited().any(|pull| pull.is_main);
+        self.asked.extend(wants.iter().map(|want| want.origin));
+        let pull = Outstanding {
+            peer,
+            wants,
+            is_main,
+            asked_at: now,
+            heard_at: now,
+            patience: self.patience,
+            is_given_up: false,
+            bytes: 0,
+            pieces: 0,
+        };
+        if self.by_request.insert(request, pull).is_some() {
+            self.list_asked();
+        }
+        if is_main { self.budget } else { self.budget.min(FIRST_BUDGET) }
+    }
+
+    /// After the last part of an answer, returns what was asked for and what follows.
+    pub fn on_part(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        part: &Pulled,
+    ) -> Option<(Vec<Want>, Rest)> {
+        let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
+        let enough = (4 * (now - pull.heard_at)).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        // A link that has become faster earns its trust back gradually.
+        self.patience = enough.max(self.patience - self.patience / 8);
+        (pull.heard_at, pull.patience) = (now, pull.patience.max(enough));
+        pull.bytes += part.pieces.iter().map(|piece| piece.data.len() as u64).sum::<u64>();
+        pull.pieces += part.pieces.len() as u64;
+        self.gained_at = part.is_long.then_some(now).or(self.gained_at);
+        let Some(rest) = part.rest else {
+            if std::mem::take(&mut pull.is_given_up) {
+                self.list_asked();
+            }
+            return None;
+        };
+        let pull = self.by_request.remove(&part.request)?;
+        self.list_asked();
+        if matches!(rest, Rest::More | Rest::TooMuch) && pull.bytes > 0 {
+            let in_time = pull.bytes * ANSWER_TIME / (now - pull.asked_at).max(1);
+            let weight = pull.bytes + pull.pieces * OVERHEAD_BYTES as u64;
+            let fitting = in_time.min(pull.bytes * ANSWER_WEIGHT / weight);
+            let most = MAX_PULL_BYTES.min(4 * self.budget);
+            self.budget = fitting.clamp(LEAST_BUDGET.into(), most.into()) as u32;
+        }
+        Some((pull.wants, rest))
+    }
+
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        self.by_request.retain(|_, pull| pull.peer != peer);
+        self.list_asked();
+    }
+
+    /// Gives up the pulls whose answers have fallen silent, and returns their peers.
+    pub fn expire(&mut self, now: Micros) -> Vec<SocketAddr> {
+        self.by_request.retain(|_, pull| !pull.is_given_up || now < pull.expires());
+        let mut silent = Vec::new();
+        for pull in self.by_request.values_mut().filter(|pull| pull.expires() <= now) {
+            pull.is_given_up = true;
+            silent.push(pull.peer);
+        }
+        if !silent.is_empty() {
+            self.budget = self.budget.min(FIRST_BUDGET);
+            self.list_asked();
+        }
+        silent
+    }
+
+    fn list_asked(&mut self) {
+        self.asked = self.awaited().flat_map(|pull| &pull.wants).map(|want| want.origin).collect();
+    }
+}

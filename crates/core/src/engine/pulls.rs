@@ -1,7 +1,7 @@
 //! The pulls that await their answers, and what those answers show of the link.
 //!
-//! A pull is given up when its answer falls silent, and never for being slow. Both the size of a
-//! pull and the silence that is allowed follow what the link has lately delivered.
+//! A pull is given up when its answer falls silent, and never for being slow. Its size follows what
+//! the link delivered in the pull before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -19,8 +19,11 @@ const LEAST_BUDGET: u32 = 128 << 10;
 const ANSWER_TIME: Micros = 2 * SECOND;
 /// An answer should take no more than this of the inbox's memory.
 const ANSWER_WEIGHT: u64 = 8 << 20;
-const LEAST_PATIENCE: Micros = 800 * MILLI;
-const MOST_PATIENCE: Micros = 30 * SECOND;
+/// The first part of an answer is small, so a peer that is up sends it within this time.
+const FIRST_PATIENCE: Micros = 800 * MILLI;
+/// A later part gets four times the longest wait for one so far, within these bounds. The upper one
+/// is also how long a pull is remembered after it is given up.
+const PATIENCE: (Micros, Micros) = (3 * SECOND, 12 * SECOND);
 
 #[derive(Debug)]
 pub struct Pulls {
@@ -28,8 +31,6 @@ pub struct Pulls {
     /// The origins of those that are not given up.
     asked: BTreeSet<OriginId>,
     budget: u32,
-    /// How long an answer may be silent.
-    patience: Micros,
     /// When a part of a long answer last came.
     gained_at: Option<Micros>,
 }
@@ -43,7 +44,7 @@ struct Outstanding {
     asked_at: Micros,
     heard_at: Micros,
     patience: Micros,
-    /// It is remembered for a while, since a late answer shows that the link is slow.
+    /// It is remembered for a while, since its answer may only be late.
     is_given_up: bool,
     bytes: u64,
     pieces: u64,
@@ -51,7 +52,7 @@ struct Outstanding {
 
 impl Outstanding {
     fn expires(&self) -> Micros {
-        self.heard_at + if self.is_given_up { MOST_PATIENCE } else { self.patience }
+        self.heard_at + if self.is_given_up { PATIENCE.1 } else { self.patience }
     }
 }
 
@@ -61,7 +62,6 @@ impl Default for Pulls {
             by_request: BTreeMap::new(),
             asked: BTreeSet::new(),
             budget: FIRST_BUDGET,
-            patience: LEAST_PATIENCE,
             gained_at: None,
         }
     }
@@ -81,7 +81,7 @@ impl Pulls {
     }
 
     pub fn is_gaining(&self, now: Micros) -> bool {
-        self.gained_at.is_some_and(|at| now < at + ANSWER_TIME + self.patience)
+        self.gained_at.is_some_and(|at| now < at + PATIENCE.1)
     }
 
     pub fn deadline(&self) -> Option<Micros> {
@@ -98,7 +98,7 @@ impl Pulls {
             is_main,
             asked_at: now,
             heard_at: now,
-            patience: self.patience,
+            patience: FIRST_PATIENCE,
             is_given_up: false,
             bytes: 0,
             pieces: 0,
@@ -117,9 +117,7 @@ impl Pulls {
         part: &Pulled,
     ) -> Option<(Vec<Want>, Rest)> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
-        let enough = (4 * (now - pull.heard_at)).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        // A link that has become faster earns its trust back gradually.
-        self.patience = enough.max(self.patience - self.patience / 8);
+        let enough = (4 * (now - pull.heard_at)).clamp(PATIENCE.0, PATIENCE.1);
         (pull.heard_at, pull.patience) = (now, pull.patience.max(enough));
         pull.bytes += part.pieces.iter().map(|piece| piece.data.len() as u64).sum::<u64>();
         pull.pieces += part.pieces.len() as u64;

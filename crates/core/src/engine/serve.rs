@@ -13,6 +13,8 @@ use crate::wire::{Message, Pull, Pulled, Rest};
 
 /// The most that one answer carries.
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
+/// A longer answer begins with an empty part, which tells the asker at once that the rest is coming.
+const PROMPT_BYTES: usize = 4 << 10;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
 /// How much dearer a byte of log is than a byte of snapshot.
@@ -82,17 +84,20 @@ fn answer(to: SocketAddr, request: u64, pieces: Vec<Piece>, rest: Rest, out: &mu
     let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
     let lane = if bytes > PIECE_BYTES { Lane::Bulk } else { Lane::Live };
     let is_long = bytes > MAX_ARREARS_BYTES;
-    let mut send = |pieces, rest| {
+    let mut send = |lane, pieces, rest| {
         out.send_on(lane, to, Message::Pulled(Pulled { request, pieces, is_long, rest }));
     };
+    if bytes > PROMPT_BYTES {
+        send(Lane::Live, Vec::new(), None);
+    }
     let (mut part, mut part_bytes) = (Vec::new(), 0);
     for piece in pieces {
         if part_bytes + piece.data.len() > PIECE_BYTES {
-            send(std::mem::take(&mut part), None);
+            send(lane, std::mem::take(&mut part), None);
             part_bytes = 0;
         }
         part_bytes += piece.data.len();
         part.push(piece);
     }
-    send(part, Some(rest));
+    send(lane, part, Some(rest));
 }

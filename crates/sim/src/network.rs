@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use meshrow_core::ids::Micros;
+use meshrow_core::engine::Lane;
+use meshrow_core::ids::{Micros, SECOND};
+
+/// A thin link drops a frame that would wait for longer than this.
+const LONGEST_QUEUE: Micros = 8 * SECOND;
 
 /// A machine's index.
 pub type Host = usize;
@@ -40,12 +44,21 @@ struct Cut {
     both_ways: bool,
 }
 
+/// A host's link for what it receives. Live frames wait only for live ones.
+#[derive(Debug)]
+struct ThinLink {
+    bytes_per_second: u64,
+    live_until: Micros,
+    busy_until: Micros,
+}
+
 #[derive(Debug)]
 pub struct Network {
     pub weather: Weather,
     rng: fastrand::Rng,
     cuts: BTreeMap<CutId, Cut>,
     cuts_made: u64,
+    thin: BTreeMap<Host, ThinLink>,
     /// The last arrival on each connection. Never iterated, so its order cannot leak into a run.
     last_arrival: HashMap<(Host, Host, u8), Micros>,
 }
@@ -57,6 +70,7 @@ impl Network {
             rng: fastrand::Rng::with_seed(seed),
             cuts: BTreeMap::new(),
             cuts_made: 0,
+            thin: BTreeMap::new(),
             last_arrival: HashMap::new(),
         }
     }
@@ -72,8 +86,34 @@ impl Network {
         self.cuts.remove(&cut);
     }
 
-    /// Ends every cut and clears the weather.
+    /// Limits what a host receives.
+    pub fn narrow(&mut self, host: Host, bytes_per_second: u64) {
+        self.thin.insert(host, ThinLink { bytes_per_second, live_until: 0, busy_until: 0 });
+    }
+
+    pub fn widen(&mut self, host: Host) {
+        self.thin.remove(&host);
+    }
+
+    /// When a frame that reaches the link of `to` at `due` has passed it. Gives `None` if so much
+    /// waits that the sender's transport would drop the frame.
+    pub fn queue(&mut self, to: Host, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
+        let Some(link) = self.thin.get_mut(&to) else { return Some(due) };
+        let time = bytes as u64 * SECOND / link.bytes_per_second;
+        let ahead = if lane == Lane::Live { link.live_until } else { link.busy_until };
+        if ahead > due + LONGEST_QUEUE {
+            return None;
+        }
+        link.busy_until = link.busy_until.max(due) + time;
+        if lane == Lane::Live {
+            link.live_until = link.live_until.max(due) + time;
+        }
+        Some(ahead.max(due) + time)
+    }
+
+    /// Ends every cut, widens every link and clears the weather.
     pub fn heal_all(&mut self) {
+        self.thin.clear();
         self.cuts.clear();
         self.weather = Weather::default();
     }

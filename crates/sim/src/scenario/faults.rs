@@ -25,6 +25,8 @@ pub enum Fault {
     OneWayPartition,
     BrokenLinks,
     BadWeather,
+    ThinLink,
+    MixedBurst,
     SkewHour,
     SkewYear,
     Join,
@@ -43,7 +45,7 @@ pub enum Fault {
 }
 
 /// Each fault with its name in the counts and its weight.
-const FAULTS: [(Fault, &str, usize); 22] = [
+const FAULTS: [(Fault, &str, usize); 24] = [
     (Fault::Crash, "fault: crash", 6),
     (Fault::CrashAtAMoment, "fault: crash at a chosen moment", 4),
     (Fault::FailedSync, "fault: failed sync", 2),
@@ -53,6 +55,8 @@ const FAULTS: [(Fault, &str, usize); 22] = [
     (Fault::OneWayPartition, "fault: one-way partition", 3),
     (Fault::BrokenLinks, "fault: broken links", 3),
     (Fault::BadWeather, "fault: loss, duplication and reordering", 3),
+    (Fault::ThinLink, "fault: thin link", 3),
+    (Fault::MixedBurst, "fault: burst of large and small transactions", 1),
     (Fault::SkewHour, "fault: clock off by an hour", 1),
     (Fault::SkewYear, "fault: clock off by a year", 1),
     (Fault::Join, "fault: join", 2),
@@ -109,6 +113,7 @@ pub enum Undo {
     Resume(Host),
     Heal(CutId),
     ClearWeather,
+    Widen(Host),
     SetClock(Host),
 }
 
@@ -127,6 +132,7 @@ impl Scenario {
                 self.world.network.heal(cut);
             }
             Undo::ClearWeather => self.world.network.weather = Weather::default(),
+            Undo::Widen(host) => self.world.network.widen(host),
             Undo::SetClock(host) => self.world.machines[host].skew = 0,
         }
     }
@@ -160,6 +166,18 @@ impl Scenario {
                 self.world.network.weather = Weather { loss, duplication, reordering, lateness };
                 trace!(self.world, 1, host, "and others see {:?}", self.world.network.weather);
                 self.afterwards(Undo::ClearWeather);
+            }
+            Fault::ThinLink => {
+                let bytes_per_second = pick(&mut self.rng, &[30_000, 250_000, 2_000_000]);
+                trace!(self.world, 1, host, "receives only {bytes_per_second} bytes a second");
+                self.world.network.narrow(host, bytes_per_second);
+                self.afterwards(Undo::Widen(host));
+            }
+            Fault::MixedBurst => {
+                for _ in 0..self.rng.usize(4..40) {
+                    let pad = Statement::Pad(pick(&mut self.rng, &[0, 0, 20_000, 70_000]));
+                    self.world.write(host, vec![Statement::Upsert(1, 0), pad], Mode::Local);
+                }
             }
             Fault::SkewHour | Fault::SkewYear => {
                 let skew = pick(&mut self.rng, &[-1, 1])

@@ -263,6 +263,10 @@ impl World {
         // About 300 Mbit/s.
         let due =
             self.now() + self.delay(from, target) + self.rng.u64(..MILLI) + frame.len() as u64 / 40;
+        let is_cut = self.network.is_cut(from, target);
+        let due =
+            if is_cut { Some(due) } else { self.network.queue(target, lane, frame.len(), due) };
+        let Some(due) = due else { return self.count("frame: dropped at a thin link") };
         let deliver = |world: &mut Self, at| {
             world.queue.at(at, (target, Happening::Frame { from, frame: frame.clone() }));
         };

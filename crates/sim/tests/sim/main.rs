@@ -3,6 +3,7 @@
 mod decoders;
 mod forks;
 mod histories;
+mod jams;
 mod latecomers;
 mod promises;
 mod seeds;

@@ -43,4 +43,7 @@ pub type MigrationReply = WriteReply;
 pub struct SchemaReply {
     /// `CREATE` statements that make the live schema, in an order that runs.
     pub statements: Vec<String>,
+    /// Counts the changes that made it.
+    #[serde(default)]
+    pub version: u64,
 }

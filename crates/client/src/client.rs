@@ -41,8 +41,21 @@ pub struct WriteOptions {
     pub strict: Option<bool>,
     /// In strict mode, one of those peers must be in another region.
     pub other_region: bool,
+    /// Wait until the node holds this token's write. No node then shows this write before that one.
+    pub after: Option<String>,
     /// A repeat with the same key on the same node gets the first reply, and writes nothing.
     pub idempotency_key: Option<String>,
+    /// In place of the node's time limit.
+    pub timeout: Option<Duration>,
+}
+
+/// How a schema change runs.
+#[derive(Clone, Debug, Default)]
+pub struct MigrationOptions {
+    /// A repeat with the same key, on any node, gets the first reply and changes nothing.
+    pub idempotency_key: Option<String>,
+    /// Refuse the change unless the agreed schema has this version.
+    pub if_version: Option<u64>,
     /// In place of the node's time limit.
     pub timeout: Option<Duration>,
 }
@@ -132,24 +145,53 @@ impl Client {
         let settings = [
             ("strict", options.strict.map(|strict| strict.to_string())),
             flag("other_region", options.other_region),
+            ("after", options.after.clone()),
             timeout_setting(options.timeout),
         ];
-        let mut request = self.http.post(self.url(&["transactions"], &settings)).json(statements);
-        if let Some(key) = &options.idempotency_key {
-            request = request.header(IDEMPOTENCY_KEY_HEADER, key);
-        }
-        self.call(request, patience(options.timeout)).await
+        let request = self.http.post(self.url(&["transactions"], &settings)).json(statements);
+        self.call(keyed(request, options.idempotency_key.as_deref()), patience(options.timeout))
+            .await
     }
 
     /// Applies DDL to the whole fleet, as one change.
     pub async fn migrate(&self, ddl: &[impl AsRef<str>]) -> Result<MigrationReply, Error> {
-        let ddl: Vec<&str> = ddl.iter().map(AsRef::as_ref).collect();
-        self.call(self.http.post(self.url(&["migrations"], &[])).json(&ddl), SLOW).await
+        self.migrate_with(ddl, &MigrationOptions::default()).await
     }
 
-    /// The live schema.
+    /// [`migrate`](Self::migrate), but refused with a conflict unless the agreed schema has this version.
+    pub async fn migrate_from(
+        &self,
+        version: u64,
+        ddl: &[impl AsRef<str>],
+    ) -> Result<MigrationReply, Error> {
+        self.migrate_with(
+            ddl,
+            &MigrationOptions { if_version: Some(version), ..Default::default() },
+        )
+        .await
+    }
+
+    /// [`migrate`](Self::migrate), with an idempotency key, a condition or a time limit.
+    pub async fn migrate_with(
+        &self,
+        ddl: &[impl AsRef<str>],
+        options: &MigrationOptions,
+    ) -> Result<MigrationReply, Error> {
+        let ddl: Vec<&str> = ddl.iter().map(AsRef::as_ref).collect();
+        let version = options.if_version.map(|version| version.to_string());
+        let settings = [("if_version", version), timeout_setting(options.timeout)];
+        let request = self.http.post(self.url(&["migrations"], &settings)).json(&ddl);
+        self.call(keyed(request, options.idempotency_key.as_deref()), SLOW).await
+    }
+
+    /// The node's schema, which may be behind the fleet's.
     pub async fn schema(&self) -> Result<SchemaReply, Error> {
         self.get("schema", PROMPT).await
+    }
+
+    /// The schema that the voters have agreed. It takes a majority of them.
+    pub async fn agreed_schema(&self) -> Result<SchemaReply, Error> {
+        self.call(self.http.get(self.url(&["schema"], &[flag("agreed", true)])), SLOW).await
     }
 
     /// Succeeds once the node answers queries.
@@ -253,6 +295,10 @@ impl Client {
         let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
         tokio::time::timeout(patience, exchange).await.unwrap_or_else(|_| Err(silence()))
     }
+}
+
+fn keyed(request: RequestBuilder, key: Option<&str>) -> RequestBuilder {
+    key.into_iter().fold(request, |request, key| request.header(IDEMPOTENCY_KEY_HEADER, key))
 }
 
 fn flag(name: &str, set: bool) -> (&str, Option<String>) {

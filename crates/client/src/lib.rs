@@ -1,7 +1,7 @@
 //! An async client for a Meshrow node.
 //!
 //! ```no_run
-//! use meshrow_client::{Client, QueryOptions, Statement};
+//! use meshrow_client::{Client, MigrationOptions, QueryOptions, Statement};
 //!
 //! # async fn example() -> Result<(), meshrow_client::Error> {
 //! let (here, there) = (Client::new("127.0.0.1:7480")?, Client::new("127.0.0.1:7483")?);

@@ -56,10 +56,11 @@ impl Author {
     }
 
     /// Wraps row effects that were made under `stamp`, the latest from [`Author::next_stamp`].
-    /// `inserts` are the stamps of the inserts of the rows that they update.
-    pub fn rows(&mut self, ledger: &Ledger, stamp: Stamp, inserts: &[Stamp], rows: Bytes) -> Txn {
+    /// `causes` are the writes that every node must apply first: the inserts of the rows that they
+    /// update, and those that their client named.
+    pub fn rows(&mut self, ledger: &Ledger, stamp: Stamp, causes: &[Stamp], rows: Bytes) -> Txn {
         // Every member holds what is sealed.
-        let unsealed = inserts.iter().copied().filter(|dep| dep.time > ledger.prune_point());
+        let unsealed = causes.iter().copied().filter(|dep| dep.time > ledger.prune_point());
         let deps = self.declare(ledger, unsealed.chain([ledger.schema_stamp()]));
         Txn::of_rows(self.next_id(ledger), stamp.time, deps, rows)
     }
@@ -85,6 +86,9 @@ impl Author {
             }
             Control::Decree { decree, .. } => {
                 deps.push(ledger.decree_stamp());
+                if let Some((_, Some(rows))) = decree.schema_change() {
+                    deps.extend(rows.deps.iter().filter(|dep| ledger.holds(**dep)));
+                }
                 if let Decree::Seal(seal) = decree {
                     deps.extend(seal.born.iter().chain(&seal.ends));
                 }

@@ -19,6 +19,13 @@ pub struct Card {
     pub http: String,
 }
 
+impl Card {
+    /// A node that has no region may be anywhere, so it is in another region than nobody.
+    pub fn is_in_other_region(&self, other: &Self) -> bool {
+        !self.region.is_empty() && !other.region.is_empty() && self.region != other.region
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Control {
     /// How version 0.1.0 stored [`Control::Found`]. `Txn::decode` turns it into that.
@@ -106,9 +113,52 @@ pub enum Decree {
     },
     /// Lets members write this format, which all of them have said that they understand.
     Format(u32),
+    /// A schema change that has an idempotency key, or rows that must appear with it.
+    Migration(Box<Migration>),
+}
+
+/// The most bytes of row effects that a [`Migration`] may carry. A vote must fit in one frame.
+pub const MAX_MIGRATION_ROWS_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The number of the decree that left the schema that it was planned against.
+    pub base: u64,
+    /// Empty if the decree only records its key.
+    pub change: Bytes,
+    pub key: Option<MigrationKey>,
+    pub rows: Option<MigrationRows>,
+}
+
+/// Hashes of an idempotency key, and of the statements that it was sent with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationKey {
+    pub name: u64,
+    pub statements: u64,
+}
+
+/// Row effects that every node applies in the same commit as a schema change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationRows {
+    /// Several nodes may publish one decree, so the rows have an origin that nothing else uses.
+    pub stamp: Stamp,
+    /// Their author held all transactions up to this time. No seal may have passed it.
+    pub settled: Micros,
+    /// The writes that their author had applied.
+    pub deps: Vec<Stamp>,
+    pub effects: Bytes,
 }
 
 impl Decree {
+    /// The encoded change that it makes to the schema, and any rows that go with that.
+    pub fn schema_change(&self) -> Option<(&Bytes, Option<&MigrationRows>)> {
+        match self {
+            Self::Schema { change, .. } => Some((change, None)),
+            Self::Migration(it) if !it.change.is_empty() => Some((&it.change, it.rows.as_ref())),
+            _ => None,
+        }
+    }
+
     /// Names the sequence of decrees that this one ends, given the digest of those before it. It
     /// is FNV-1a, so it is the same on every node.
     pub fn digest_after(&self, before: u64) -> u64 {

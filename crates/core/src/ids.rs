@@ -6,6 +6,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::token::BadToken;
+
 /// Microseconds: since the Unix epoch in stamps, since any fixed moment in timers.
 pub type Micros = u64;
 
@@ -77,12 +79,7 @@ pub struct TxnId {
     pub version: u64,
 }
 
-/// Text that is not a token.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:?} is not a token: pass the `token` of a write's reply as it is")]
-pub struct BadToken(String);
-
-/// A stamp prints as the token that clients get for a write.
+/// A stamp prints as the first part of a write's token.
 impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:x}", self.origin, self.time)
@@ -97,6 +94,6 @@ impl FromStr for Stamp {
             let (origin, time) = text.split_once('-').filter(|(origin, _)| origin.len() == 16)?;
             Some(Self { time: u64::from_str_radix(time, 16).ok()?, origin: origin.parse().ok()? })
         };
-        parse().ok_or_else(|| BadToken(text.to_owned()))
+        parse().ok_or_else(|| BadToken::new(text))
     }
 }

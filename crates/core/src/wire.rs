@@ -10,6 +10,7 @@ use crate::control::Card;
 use crate::engine::{Channel, Want};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
+use crate::token::Position;
 use crate::txn::Piece;
 use crate::{council, overlay};
 
@@ -46,9 +47,10 @@ pub enum Message {
     Pulled(Pulled),
     /// Asks a sponsor to record the sender as a member.
     Join(Card),
-    /// Asks for `Holding` once the receiver has synced this transaction.
-    Hold(TxnId),
-    Holding(TxnId),
+    /// Asks for `Holding` once the receiver has synced all of this.
+    Hold(Hold),
+    /// The ticket of a `Hold`.
+    Holding(u64),
     Council(council::Message),
     Host(Channel, Bytes),
     /// Answers a summary from `member`, which the sender knows to be retired, or else to have
@@ -79,6 +81,16 @@ pub struct Withheld {
     pub known: Option<Vec<(OriginId, u64)>>,
     /// Nobody has vouched for them either, so a peer that cannot must start again.
     pub is_final: bool,
+}
+
+/// What a peer is asked to have synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    /// Names the request, among those of all the sender's runs.
+    #[serde(with = "postcard::fixint::le")]
+    pub ticket: u64,
+    pub txn: Option<TxnId>,
+    pub found: Option<Position>,
 }
 
 /// How far a summary's sender can be relied on.

@@ -1,9 +1,11 @@
 //! One batch: many transactions, one sync of the log and one SQLite commit.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
+use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Verdict;
@@ -11,9 +13,9 @@ use meshrow_core::txn::Txn;
 use meshrow_store::{Limits, Local};
 
 use crate::aside::{self, Aside};
-use crate::queue::{BRIEF_ROWS, Job, Reply, Work, Write};
+use crate::queue::{BRIEF_ROWS, Job, Reply, Terms, Work, Write};
 use crate::replica::Replica;
-use crate::replies::{self, Key};
+use crate::replies;
 use crate::shared::Shared;
 use crate::{Error, Written};
 
@@ -106,6 +108,7 @@ impl<'a> Batch<'a> {
         match job {
             Job::Apply(txn) => self.apply(txn),
             Job::Together(txns) => self.apply_together(txns),
+            Job::Author(Control::Report(_)) if self.shared.drafts.load(Relaxed) > 0 => Ok(()),
             Job::Author(draft) => {
                 let txn = self.author.control(&self.replica.ledger, self.shared.wall(), draft);
                 txn.map_or(Ok(()), |txn| self.apply(txn))
@@ -117,15 +120,15 @@ impl<'a> Batch<'a> {
     }
 
     fn answer(&mut self, write: Write, is_trial: bool) -> Result<(), Error> {
-        let Write { work, key, reply, since } = write;
-        match self.write(work, key.as_ref(), is_trial) {
+        let Write { work, terms, reply, since } = write;
+        match self.write(work, &terms, is_trial) {
             Ok(Done::Replied(outcome)) => self.replies.push((reply, outcome)),
             Ok(Done::Aside(aside)) => {
                 let work = Work::Aside(aside);
-                self.shared.queue.lock().put_back(Write { work, key, reply, since });
+                self.shared.queue.lock().put_back(Write { work, terms, reply, since });
             }
             Ok(Done::Heavy(work)) => {
-                self.shared.queue.lock().put_back_heavy(Write { work, key, reply, since });
+                self.shared.queue.lock().put_back_heavy(Write { work, terms, reply, since });
             }
             Err(error) => {
                 self.replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
@@ -175,11 +178,18 @@ impl<'a> Batch<'a> {
         txns.try_for_each(|txn| self.apply(txn))
     }
 
-    fn write(&mut self, work: Work, key: Option<&Key>, is_trial: bool) -> Result<Done, Error> {
+    fn write(&mut self, work: Work, terms: &Terms, is_trial: bool) -> Result<Done, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
-        if let Some(earlier) = key.map(|key| key.earlier_reply(db)).transpose()?.flatten() {
+        let key = terms.key.as_ref();
+        if let Some(earlier) = key.map(|key| key.earlier_reply(db, ledger)).transpose()?.flatten() {
             return Ok(Done::Replied(earlier));
         }
+        let causes: Option<Vec<_>> = terms.after.iter().map(|token| ledger.causes(token)).collect();
+        let Some(causes) = causes else {
+            let error =
+                "this node started again, and lacks what `after` names; nothing was written";
+            return Ok(Done::Replied(Err(ApiError::new(Code::NotReady, error))));
+        };
         let stamp = match self.author.next_stamp(ledger, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Replied(Err(ApiError::new(Code::NotReady, error)))),
@@ -214,9 +224,16 @@ impl<'a> Batch<'a> {
             Err(meshrow_store::Error::Client(error)) => return Ok(Done::Replied(Err(error))),
             other => other?,
         };
+        let changed = !local.rows.is_empty();
+        let found = match changed {
+            true if terms.is_blind => None,
+            true => Some(ledger.position_without(self.origin)).filter(|it| !it.is_sealed()),
+            false => Some(ledger.position()),
+        };
+        let results = local.results;
         let mut written =
-            Written { results: local.results, txn: None, token: stamp, repeated: false };
-        if local.rows.is_empty() && key.is_none() {
+            Written { results, txn: None, token: stamp, changed, found, repeated: false };
+        if !changed && key.is_none() {
             let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
             return Ok(Done::Replied(Ok(Written {
                 token: Stamp { time, origin: self.origin },
@@ -224,6 +241,7 @@ impl<'a> Batch<'a> {
             })));
         }
         local.deps.extend(self.author.seal_for(ledger, db.pruned()));
+        local.deps.extend(causes.into_iter().flatten());
         let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
         written.txn = Some(txn.id());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();

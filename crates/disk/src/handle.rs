@@ -7,16 +7,19 @@ use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
 use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{Awaited, Ledger};
+use meshrow_core::token::Token;
 use meshrow_store::{Rehearsals, Request, Script};
 use parking_lot::Mutex;
 
 use crate::audit::undo;
-use crate::queue::{Status, Work};
+use crate::queue::{Status, Terms, Work};
 use crate::replies::Key;
 use crate::shared::Shared;
 use crate::stranded::Stranded;
-use crate::{Directory, Error, Notice, Options, Stats, Written, recovery, supervisor};
+use crate::{
+    Directory, Drafting, Error, Notice, Options, Stats, Written, blind, recovery, supervisor,
+};
 
 /// A running data directory. Clones share it.
 #[derive(Clone)]
@@ -67,18 +70,20 @@ impl Disk {
         statements: Vec<Statement>,
         idempotency_key: Option<String>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        self.write_within(statements, idempotency_key, Duration::MAX)
+        self.write_within(statements, idempotency_key, Duration::MAX, Vec::new())
     }
 
-    /// Like [`Disk::write`], with a shorter limit on how long the statements may run.
+    /// Like [`Disk::write`], with a shorter limit on how long the statements may run. No node
+    /// shows the transaction before the writes of `after`, which this one must hold.
     pub fn write_within(
         &self,
         statements: Vec<Statement>,
         idempotency_key: Option<String>,
         run_time: Duration,
+        after: Vec<Token>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
-        self.submit(Request::Statements(statements), run_time, key)
+        self.submit(Request::Statements(statements), run_time, after, key)
     }
 
     /// Like [`Disk::write_within`], for a transaction that a client sends a statement at a time.
@@ -86,19 +91,27 @@ impl Disk {
         &self,
         script: Script,
         run_time: Duration,
+        after: Vec<Token>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        self.submit(Request::Script(script), run_time, Ok(None))
+        self.submit(Request::Script(script), run_time, after, Ok(None))
+    }
+
+    /// For making rows that go with a schema change. Keep it until their decree is decided.
+    pub fn drafting(&self) -> Drafting {
+        Drafting::begin(self.shared.clone())
     }
 
     fn submit(
         &self,
         request: Request,
         run_time: Duration,
+        after: Vec<Token>,
         key: Result<Option<Key>, ApiError>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let request = Arc::new(request);
         let work = Work::Client(request.clone(), run_time);
-        let queued = key.and_then(|key| self.shared.submit(work, key));
+        let is_blind = blind::is_blind(&request);
+        let queued = key.and_then(|key| self.shared.submit(work, Terms { key, after, is_blind }));
         async move {
             let (answer, _request) = (queued?, request);
             let lost = "the writer failed during this write, which may or may not take effect";
@@ -111,9 +124,9 @@ impl Disk {
         self.with_ledger(|ledger| ledger.holds(stamp))
     }
 
-    /// Resolves once [`Disk::holds`] is true.
-    pub async fn wait_for(&self, stamp: Stamp) {
-        let waiting = self.shared.committed.lock().wait_for(stamp);
+    /// Resolves once a read that begins then sees all that the token covers.
+    pub async fn wait_for(&self, token: impl Into<Token>) {
+        let waiting = self.shared.committed.lock().wait_for(Awaited::new(token.into()));
         if let Some(waiting) = waiting {
             // The sender lives in `shared`, which outlives this borrow.
             let _ = waiting.await;

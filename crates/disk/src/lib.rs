@@ -10,12 +10,14 @@ mod aside;
 mod audit;
 mod backup;
 mod batch;
+mod blind;
 mod directory;
 mod error;
 mod founding;
 mod full;
 mod handle;
 mod identity;
+mod migration;
 mod queue;
 mod recovery;
 mod replica;
@@ -39,13 +41,15 @@ use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::token::{Position, Token};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
 
 pub use directory::Directory;
 pub use error::Error;
 pub use handle::Disk;
-pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT};
+pub use migration::{Draft, Drafting};
+pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
 pub use snapshot::CatchUp;
 
@@ -117,8 +121,19 @@ pub struct Written {
     pub txn: Option<TxnId>,
     /// Its stamp, or else that of this node's last transaction.
     pub token: Stamp,
+    /// Whether it changed any row.
+    pub changed: bool,
+    /// What else this node had applied, unless the statements cannot have found any of it.
+    pub found: Option<Position>,
     /// Whether this is the saved reply to an earlier request with the same key.
     pub repeated: bool,
+}
+
+impl Written {
+    /// The token that its client gets.
+    pub fn client_token(&self) -> Token {
+        Token { write: self.changed.then_some(self.token), found: self.found.clone() }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

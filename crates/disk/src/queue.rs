@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
-use meshrow_core::control::{Control, Decree};
+use meshrow_core::control::Control;
 use meshrow_core::ids::OriginId;
+use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_store::Request;
 use tokio::sync::oneshot;
@@ -53,10 +54,20 @@ pub enum Work {
     Rows(Bytes),
 }
 
+/// What a client asks of its transaction, besides its statements.
+#[derive(Default)]
+pub struct Terms {
+    pub key: Option<Key>,
+    /// No node may show it before these tokens' writes.
+    pub after: Vec<Token>,
+    /// Its outcome says nothing about other writes.
+    pub is_blind: bool,
+}
+
 /// A client's transaction.
 pub struct Write {
     pub work: Work,
-    pub key: Option<Key>,
+    pub terms: Terms,
     pub reply: Reply,
     /// When it came.
     pub since: Instant,
@@ -83,9 +94,7 @@ pub enum Job {
 impl Job {
     /// Whether it is a peer's, and may take many times as long as a commit.
     fn is_long(&self) -> bool {
-        let is_schema = |control: Option<&Control>| {
-            matches!(control, Some(Control::Decree { decree: Decree::Schema { .. }, .. }))
-        };
+        let is_schema = |control: Option<&Control>| matches!(control, Some(Control::Decree { decree, .. }) if decree.schema_change().is_some());
         match self {
             Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
             Self::Author(control) => is_schema(Some(control)),
@@ -303,7 +312,7 @@ mod tests {
     pub fn write(sql: &str) -> Write {
         Write {
             work: Work::Client(Request::Statements(vec![sql.into()]).into(), Duration::MAX),
-            key: None,
+            terms: Terms::default(),
             reply: oneshot::channel().0,
             since: Instant::now(),
         }

@@ -100,10 +100,8 @@ impl Replica {
     pub fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
         match txn.control() {
             None => self.db.apply_rows(txn.stamp(), txn.rows()),
-            Some(Control::Decree { number, decree: Decree::Schema { change, .. } })
-                if *number > self.ledger.decree_number() =>
-            {
-                self.db.apply_schema(change).map(|_| 0)
+            Some(Control::Decree { number, decree }) if *number > self.ledger.decree_number() => {
+                carry_out_decree(&mut self.db, decree)
             }
             Some(_) => Ok(0),
         }
@@ -204,4 +202,17 @@ impl Replica {
         self.save_ledger()?;
         Ok(self.db.make_durable()?)
     }
+}
+
+/// Makes a decree's schema change and its row changes, both or neither, and counts the rows. It
+/// does nothing unless the change is the next to this file's schema.
+pub fn carry_out_decree(db: &mut Database, decree: &Decree) -> Result<u64, meshrow_store::Error> {
+    let Some((change, rows)) = decree.schema_change() else { return Ok(0) };
+    let is_next = db.apply_schema(change)?;
+    let Some(rows) = rows.filter(|_| is_next) else { return Ok(0) };
+    let applied = db.apply_rows(rows.stamp, &rows.effects);
+    if matches!(applied, Err(meshrow_store::Error::Unappliable(_))) {
+        db.retract(1)?;
+    }
+    applied
 }

@@ -6,13 +6,16 @@
 use std::io;
 
 use meshrow_api::{ApiError, Code, Statement};
+use meshrow_core::control::MigrationKey;
 use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_store::Database;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use crate::stranded::is_kept_by;
 use crate::{Error, Written};
 
 /// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
@@ -37,22 +40,25 @@ struct Note<K> {
 
 impl Key {
     pub fn new(text: String, statements: &[Statement]) -> Result<Self, ApiError> {
-        if !(1..=MAX_KEY_BYTES).contains(&text.len()) {
-            let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
-            return Err(ApiError::new(Code::BadRequest, error));
-        }
+        check_length(&text)?;
         let json = serde_json::to_vec(statements)
             .map_err(|error| ApiError::new(Code::BadRequest, error))?;
         Ok(Self { text, fingerprint: xxh3_128(&json) })
     }
 
     /// The answer for a request with this key, if the key was used before.
-    pub fn earlier_reply(&self, db: &Database) -> Result<Option<Result<Written, ApiError>>, Error> {
+    pub fn earlier_reply(
+        &self,
+        db: &Database,
+        ledger: &Ledger,
+    ) -> Result<Option<Result<Written, ApiError>>, Error> {
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         let Some(bytes) = found else { return Ok(None) };
-        let Note::<Self> { key, txn, token, results } = postcard::from_bytes(&bytes)?;
+        let (Note::<Self> { key, txn, token, results }, rest) = postcard::take_from_bytes(&bytes)?;
+        let (changed, found) =
+            if rest.is_empty() { (true, None) } else { postcard::from_bytes(rest)? };
         if key.fingerprint != self.fingerprint {
             let error = format!(
                 "the Idempotency-Key {:?} was already used for different statements; \
@@ -62,19 +68,43 @@ impl Key {
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
         }
         let results = serde_json::from_str(&results).map_err(io::Error::from)?;
-        Ok(Some(Ok(Written { results, txn, token, repeated: true })))
+        let written = Written { results, txn, token, changed, found, repeated: true };
+        if changed && !is_kept_by(ledger, token)
+            || !changed && !ledger.covers(&written.client_token())
+        {
+            let error = format!(
+                "the write with the Idempotency-Key {:?} is not part of the fleet's history, \
+                 because this node started again as a new member: see `meshrow stranded list`, \
+                 or send it with a new key",
+                self.text
+            );
+            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+        }
+        Ok(Some(Ok(written)))
     }
 
     /// The note that goes into the log with the transaction.
     pub fn note(&self, written: &Written) -> Result<Vec<u8>, Error> {
         let results = serde_json::to_string(&written.results).map_err(io::Error::from)?;
-        Ok(postcard::to_stdvec(&Note {
-            key: self,
-            txn: written.txn,
-            token: written.token,
-            results,
-        })?)
+        let note = Note { key: self, txn: written.txn, token: written.token, results };
+        // Notes of version 0.1.0 end before the last two.
+        Ok(postcard::to_stdvec(&(note, written.changed, &written.found))?)
     }
+}
+
+/// What the fleet remembers of a migration's idempotency key.
+pub fn migration_key(text: &str, ddl: &[String]) -> Result<MigrationKey, ApiError> {
+    check_length(text)?;
+    let statements = postcard::to_stdvec(ddl).map_err(Error::from)?;
+    Ok(MigrationKey { name: xxh3_64(text.as_bytes()), statements: xxh3_64(&statements) })
+}
+
+fn check_length(key: &str) -> Result<(), ApiError> {
+    if (1..=MAX_KEY_BYTES).contains(&key.len()) {
+        return Ok(());
+    }
+    let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
+    Err(ApiError::new(Code::BadRequest, error))
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {

@@ -1,18 +1,17 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{Awaited, Ledger};
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
-use crate::queue::{Queue, Status, Work, Write};
-use crate::replies::Key;
+use crate::queue::{Queue, Status, Terms, Work, Write};
 use crate::{Error, Notice, Options, Stats, Written};
 
 pub struct Shared {
@@ -29,6 +28,8 @@ pub struct Shared {
     pub clock_correction: AtomicI64,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
+    /// How many migrations' rows are being made or voted on.
+    pub drafts: AtomicUsize,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
@@ -46,7 +47,7 @@ struct Host {
 #[derive(Default)]
 pub struct Committed {
     pub ledger: Ledger,
-    waiters: Vec<(Stamp, oneshot::Sender<()>)>,
+    waiters: Vec<(Awaited, oneshot::Sender<()>)>,
     /// The last peer's transaction that could not be applied, and why.
     unappliable: Option<(Stamp, String)>,
 }
@@ -64,6 +65,7 @@ impl Shared {
             busy_since: Mutex::default(),
             clock_correction: AtomicI64::new(0),
             is_ready: AtomicBool::new(false),
+            drafts: AtomicUsize::new(0),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
             host: Mutex::new(Host { notify, origin: None }),
@@ -74,10 +76,10 @@ impl Shared {
     pub fn submit(
         &self,
         work: Work,
-        key: Option<Key>,
+        terms: Terms,
     ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        self.queue.lock().push_write(Write { work, key, reply, since: Instant::now() })?;
+        self.queue.lock().push_write(Write { work, terms, reply, since: Instant::now() })?;
         self.wake.notify_one();
         Ok(answer)
     }
@@ -120,7 +122,7 @@ impl Shared {
     pub fn advance(&self, change: impl FnOnce(&mut Ledger)) {
         let Committed { ledger, waiters, .. } = &mut *self.committed.lock();
         change(ledger);
-        let done = waiters.extract_if(.., |(stamp, tx)| tx.is_closed() || ledger.holds(*stamp));
+        let done = waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(ledger));
         for (_, waiter) in done {
             let _ = waiter.send(());
         }
@@ -142,16 +144,16 @@ impl Committed {
         missing.map(|(_, complaint)| complaint.clone())
     }
 
-    /// Gives a receiver that fires once the stamp is held, or `None` if it is held already.
-    pub fn wait_for(&mut self, stamp: Stamp) -> Option<oneshot::Receiver<()>> {
-        if self.ledger.holds(stamp) {
+    /// Gives a receiver that fires once the token is held, or `None` if it is held already.
+    pub fn wait_for(&mut self, mut token: Awaited) -> Option<oneshot::Receiver<()>> {
+        if token.is_held_by(&self.ledger) {
             return None;
         }
         if self.waiters.len() == self.waiters.capacity() {
             self.waiters.retain(|(_, waiter)| !waiter.is_closed());
         }
         let (waiter, receiver) = oneshot::channel();
-        self.waiters.push((stamp, waiter));
+        self.waiters.push((token, waiter));
         Some(receiver)
     }
 }

@@ -48,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!("parameters need exactly one statement, and a schema change takes none");
     }
     let options = WriteOptions {
+        after: None,
         strict: (args.strict || args.other_region).then_some(true),
         other_region: args.other_region,
         idempotency_key: args.idempotency_key.clone(),

@@ -26,7 +26,8 @@ enum Verb {
     Retire {
         /// Its name or id
         member: String,
-        /// Go ahead without a majority; only when most voters are gone for good
+        /// Go ahead even if that may lose writes: it is running, it may hold the last copy of a
+        /// strict write, or most voters are gone for good
         #[arg(long)]
         force: bool,
     },

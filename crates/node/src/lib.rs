@@ -22,6 +22,6 @@ mod usage;
 
 pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
-pub use node::{Node, ReadOptions, WriteOptions};
+pub use node::{MigrationOptions, Node, ReadOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meshrow_core::control::Card;
@@ -17,11 +16,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
+use crate::node::NOT_HANDED_OVER;
 use crate::threads::ClientThreads;
 use crate::{Config, Node, http, listen, prompt, secret, seeds};
-
-/// How long a stopping node keeps its peer links, so that its last writes leave it.
-const FAREWELL_TIME: Duration = Duration::from_millis(250);
 
 /// Founds a fleet in an empty directory, whose node is then its only member.
 pub fn init(config: &Config) -> Result<()> {
@@ -122,7 +119,12 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         if let Some(pg) = pg {
             pg.await?;
         }
-        tokio::time::sleep(FAREWELL_TIME).await;
+        // A second signal is for an operator who will not wait.
+        let is_handed_over = tokio::select! {
+            done = node.hand_over() => done,
+            () = interruption()? => false,
+        };
+        ensure!(is_handed_over, NOT_HANDED_OVER);
         Ok(())
     };
     let outcome = tokio::select! {

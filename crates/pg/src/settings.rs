@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use meshrow_core::ids::Stamp;
+use meshrow_core::token::Token;
 use meshrow_node::Config;
 
 use crate::error::{Error, Result, fail, state};
@@ -72,7 +72,7 @@ pub(crate) struct Settings {
     pub strict: bool,
     pub other_region: bool,
     /// Writes that the session has waited for.
-    pub after: Vec<Stamp>,
+    pub after: Vec<Token>,
     pub timeout: Option<Duration>,
     pub isolation: Isolation,
     pub read_only: bool,

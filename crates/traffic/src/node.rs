@@ -136,7 +136,13 @@ impl Node {
         world.history.record(txn.clone(), index);
         self.engine.handle(clocks(now), Event::Committed(vec![txn]));
         let request = index.filter(|index| world.script.writes[*index].strict)? as u64;
-        let confirm = Event::Confirm { request, txn: id, other_region: false, timeout: 5 * SECOND };
+        let confirm = Event::Confirm {
+            request,
+            txn: Some(id),
+            found: None,
+            other_region: false,
+            timeout: 5 * SECOND,
+        };
         self.engine.handle(clocks(now), confirm);
         Some(())
     }

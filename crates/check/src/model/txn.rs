@@ -22,7 +22,7 @@ pub struct Stamp {
 
 impl Stamp {
     fn parse(token: &str) -> Option<Stamp> {
-        let (origin, time) = token.split_once('-')?;
+        let (origin, time) = token.split('.').next()?.split_once('-')?;
         Some(Stamp {
             time: u64::from_str_radix(time, 16).ok()?,
             origin: u64::from_str_radix(origin, 16).ok()?,

@@ -9,6 +9,7 @@
 //! proposer has its promises confirmed before it relies on them.
 
 mod attempt;
+mod barrier;
 mod canvass;
 mod choose;
 mod message;
@@ -26,6 +27,7 @@ use crate::control::Decree;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 use attempt::{Attempt, Progress};
+use barrier::Barrier;
 use message::{Answer, Ballot};
 use outbox::Outbox;
 use voter::Voter;
@@ -101,6 +103,7 @@ pub struct Council {
     slot: u64,
     voter: Voter,
     requests: VecDeque<Request>,
+    barriers: Vec<Barrier>,
     attempt: Option<Attempt>,
     /// The highest ballot that we know of in this slot.
     highest: Ballot,
@@ -126,6 +129,7 @@ impl Council {
             slot: ledger.decree_number() + 1,
             voter: Voter::new(saved),
             requests: VecDeque::new(),
+            barriers: Vec::new(),
             attempt: None,
             highest: Ballot::default(),
             failures: 0,
@@ -155,9 +159,23 @@ impl Council {
         self.requests.is_empty()
     }
 
+    /// Whether some request still awaits its [`Output::Done`].
+    pub fn owes_answers(&self) -> bool {
+        !self.is_idle() || !self.barriers.is_empty()
+    }
+
     /// Asks for a decree. Exactly one [`Output::Done`] follows, within `timeout`.
     pub fn propose(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
         self.enqueue(request, decree, now, timeout, false);
+    }
+
+    /// Waits until this node holds every decree that has been agreed by now. Exactly one
+    /// [`Output::Done`] follows within `timeout`, with the number of the latest.
+    pub fn catch_up(&mut self, now: Micros, request: u64, timeout: Micros) {
+        if self.barriers.len() >= MAX_REQUESTS {
+            return self.out.push(Output::Done { request, result: Err(Refusal::Busy) });
+        }
+        self.barriers.push(Barrier::new(request, now.saturating_add(timeout)));
     }
 
     /// Passes a decree with the voters that are left, when most are gone for good. The decree
@@ -189,6 +207,7 @@ impl Council {
             self.voter.recover(now, ledger, &mut self.out);
             self.begin(now, &voters, ledger);
             self.advance(now, ledger);
+            self.barriers.retain_mut(|it| it.step(now, self.slot, &voters, &mut self.out));
             let Some(message) = self.out.to_self.pop_front() else { break };
             self.receive(now, self.out.me, message);
         }
@@ -204,7 +223,8 @@ impl Council {
             None => self.next_attempt(),
         };
         let expiries = self.requests.iter().map(|request| request.expires);
-        expiries.chain(work).chain(self.voter.deadline()).min()
+        let barriers = self.barriers.iter().map(Barrier::deadline);
+        expiries.chain(barriers).chain(work).chain(self.voter.deadline()).min()
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -308,6 +328,7 @@ impl Council {
     fn on_answer(&mut self, now: Micros, from: MemberId, answer: &Answer) {
         self.heard.insert(from, (now, answer.recovered));
         self.voter.on_answer(from, answer);
+        self.barriers.iter_mut().for_each(|barrier| barrier.on_answer(from, answer));
         if let Some(attempt) = &mut self.attempt {
             attempt.canvass.record(from, answer);
         }

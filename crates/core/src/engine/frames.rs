@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::inbox::Way;
 use super::{Action, Engine, Now, State, surroundings};
 use crate::control::Control;
-use crate::ids::{FleetId, MemberId, Micros, TxnId};
+use crate::ids::{FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
 use crate::wire::{Envelope, Message, Standing, Summary};
 
@@ -85,14 +85,8 @@ impl Engine {
                     self.out.act(Action::Author(Control::Join { member, card }));
                 }
             }
-            Message::Hold(id) => self.on_hold(steady, from, id),
-            Message::Holding(id) => {
-                if let Some(holder) = self.durable.member(member).filter(|_| member != self.member)
-                {
-                    let elsewhere = holder.card.region != self.card.region;
-                    self.strict.on_holding(id, holder.card.address, elsewhere, &mut self.out);
-                }
-            }
+            Message::Hold(hold) => self.on_hold(steady, from, hold),
+            Message::Holding(ticket) => self.on_holding(from, member, ticket),
             Message::Council(message) if self.is_stranger(member) => {
                 self.early.truncate(MAX_EARLY - 1);
                 self.early.push_front((member, message));
@@ -170,6 +164,7 @@ impl Engine {
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return;
         }
+        self.unshared.on_summary(&summary);
         self.alone &= summary.standing == Standing::Outsider;
         if let Some(gate) = self.gate.as_mut().filter(|_| fresh) {
             gate.on_summary(now.steady, from, &summary, &self.durable);
@@ -188,17 +183,6 @@ impl Engine {
             self.look_for_donors(now.steady, from);
         }
         self.review_state(now);
-    }
-
-    fn on_hold(&mut self, now: Micros, from: SocketAddr, id: TxnId) {
-        if !self.is_ready() {
-            return;
-        }
-        if self.durable.contains(id) {
-            return self.out.send(from, Message::Holding(id));
-        }
-        self.strict.watch(now, id, from);
-        self.repair.hurry(now, id, from);
     }
 
     fn look_for_donors(&mut self, now: Micros, ahead: SocketAddr) {

@@ -10,6 +10,7 @@ use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
+use crate::token::Position;
 use crate::txn::{Piece, Txn};
 
 /// What an engine starts from.
@@ -139,10 +140,12 @@ pub enum Event {
     },
     /// The vote of an [`Action::SaveVote`] is synced.
     VoteSaved,
-    /// Find two other members that have synced a transaction; answered by [`Action::Confirmed`].
+    /// Find two other members that have synced a transaction and all that it found; answered by
+    /// [`Action::Confirmed`].
     Confirm {
         request: u64,
-        txn: TxnId,
+        txn: Option<TxnId>,
+        found: Option<Position>,
         other_region: bool,
         timeout: Micros,
     },
@@ -150,6 +153,11 @@ pub enum Event {
     Propose {
         request: u64,
         decree: Decree,
+        timeout: Micros,
+    },
+    /// Wait until this node holds every decree agreed so far; answered by [`Action::Decided`].
+    Barrier {
+        request: u64,
         timeout: Micros,
     },
     /// Like `Propose`, but without a majority: see `Council::force`.

@@ -16,6 +16,7 @@ mod reopen;
 mod repair;
 mod restraint;
 mod serve;
+mod shared_writes;
 mod strain;
 mod strict;
 mod upkeep;
@@ -31,6 +32,7 @@ use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
 use self::restraint::Restraint;
 use self::serve::Server;
+use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
@@ -42,7 +44,7 @@ use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
 use crate::overlay::{Health, Overlay};
 use crate::txn::Txn;
-use crate::wire::Message;
+use crate::wire::{Hold, Message};
 
 /// A longer transaction would overflow the transport's queues, so it is not pushed. Each node that
 /// gets it tells its neighbours, who pull it.
@@ -72,6 +74,7 @@ pub struct Engine {
     server: Server,
     strain: Strain,
     strict: Strict,
+    unshared: Unshared,
     council: Council,
     /// Council messages that overtook the news of their sender's joining, newest first.
     early: VecDeque<(MemberId, council::Message)>,
@@ -107,6 +110,7 @@ impl Engine {
             server: Server::default(),
             strain: Strain::default(),
             strict: Strict::default(),
+            unshared: Unshared::new(member, &ledger),
             council: Council::new(member, vote, rng.u64(..), &ledger),
             early: VecDeque::new(),
             upkeep: Upkeep::new(member, retire_after, rng.fork()),
@@ -199,16 +203,27 @@ impl Engine {
             }
             Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn, &mut self.out),
             Event::VoteSaved => self.council.on_vote_saved(),
-            Event::Confirm { request, txn, other_region, timeout } => {
-                self.strict.confirm(request, txn, other_region, steady.saturating_add(timeout));
+            Event::Confirm { request, txn, found, other_region, timeout } => {
+                let ticket = self.origin.0.wrapping_add(request);
+                self.strict.confirm(
+                    request,
+                    Hold { ticket, txn, found },
+                    other_region,
+                    steady.saturating_add(timeout),
+                );
                 self.tick_strict(steady);
             }
-            Event::Propose { request, .. } | Event::Force { request, .. } if !self.is_ready() => {
+            Event::Propose { request, .. }
+            | Event::Force { request, .. }
+            | Event::Barrier { request, .. }
+                if !self.is_ready() =>
+            {
                 self.out.act(Action::Decided { request, result: Err(Refusal::Busy) });
             }
             Event::Propose { request, decree, timeout } => {
                 self.council.propose(steady, request, decree, timeout);
             }
+            Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
             Event::Force { request, decree, timeout } => {
                 self.council.force(steady, request, decree, timeout);
             }
@@ -268,7 +283,7 @@ impl Engine {
 
     /// A node that has not started takes no part in decrees, but its earlier requests must still end.
     fn council_deadline(&self) -> Option<Micros> {
-        self.council.deadline().filter(|_| self.has_voice() || !self.council.is_idle())
+        self.council.deadline().filter(|_| self.has_voice() || self.council.owes_answers())
     }
 
     fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
@@ -300,7 +315,7 @@ impl Engine {
         self.nearest_until = if self.nearest.len() < 8 { now } else { now + NEAREST_LIFE };
         let cards = self.durable.members().map(|(_, member)| &member.card);
         let elsewhere: BTreeMap<_, _> =
-            cards.map(|card| (card.address, card.region != self.card.region)).collect();
+            cards.map(|card| (card.address, self.card.is_in_other_region(card))).collect();
         let member = |peer: &SocketAddr| Some((*peer, *elsewhere.get(peer)?));
         self.circle = self.nearest.iter().filter_map(member).collect();
     }
@@ -320,6 +335,9 @@ impl Engine {
                     members_changed = true;
                 }
                 _ => {}
+            }
+            if own {
+                self.unshared.on_own(txn);
             }
             if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));

@@ -1,15 +1,17 @@
 //! Strict writes: finding two other members that have synced a transaction, and being one.
 //!
-//! A member applies a transaction only after all that it depends on, so holding it is enough.
+//! A member applies a transaction only after all that it depends on, so holding it is enough for
+//! that. What its statements found comes beside it, as a position.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use super::Action;
 use super::outbox::Outbox;
-use crate::ids::{MILLI, Micros, SECOND, TxnId};
-use crate::ledger::Ledger;
-use crate::wire::Message;
+use super::{Action, Engine};
+use crate::ids::{MILLI, MemberId, Micros, SECOND, TxnId};
+use crate::ledger::{Awaited, Ledger};
+use crate::token::Token;
+use crate::wire::{Hold, Message};
 
 /// How many other members must hold a strict write.
 pub const STRICT_COPIES: usize = 2;
@@ -27,30 +29,106 @@ pub type Circle<'a> = &'a [(SocketAddr, bool)];
 
 #[derive(Debug, Default)]
 pub struct Strict {
-    confirming: BTreeMap<(TxnId, u64), Confirmation>,
-    watched: BTreeMap<(TxnId, SocketAddr), Micros>,
+    /// By ticket.
+    confirming: BTreeMap<u64, Confirmation>,
+    watched: BTreeMap<(u64, SocketAddr), Watch>,
+    /// When an asker may next be asked for its summary.
+    summary_at: Micros,
 }
 
 #[derive(Debug)]
 struct Confirmation {
-    /// By address: a machine that comes back as a new member is still one copy.
-    holders: BTreeSet<SocketAddr>,
+    request: u64,
+    hold: Hold,
+    holders: Vec<Holder>,
     needs_other_region: bool,
     rounds: u32,
     ask_at: Micros,
     expires: Micros,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    member: MemberId,
+    address: SocketAddr,
+    elsewhere: bool,
+}
+
+/// A peer's question that this node cannot answer yet.
+#[derive(Debug)]
+struct Watch {
+    txn: Option<TxnId>,
+    found: Awaited,
+    expires: Micros,
+}
+
+impl Watch {
+    fn is_held_by(&mut self, durable: &Ledger) -> bool {
+        self.txn.is_none_or(|id| durable.contains(id)) && self.found.is_held_by(durable)
+    }
+}
+
+impl Engine {
+    pub(super) fn on_hold(&mut self, now: Micros, from: SocketAddr, hold: Hold) {
+        if !self.is_ready() {
+            return;
+        }
+        let Hold { ticket, txn, found } = hold;
+        let has_position = found.is_some();
+        let found = Awaited::new(Token { write: None, found });
+        let mut watch = Watch { txn, found, expires: now + WATCH_LIFE };
+        if watch.is_held_by(&self.durable) {
+            return self.out.send(from, Message::Holding(ticket));
+        }
+        if let Some(id) = txn.filter(|id| !self.durable.contains(*id)) {
+            self.repair.hurry(now, id, from);
+        }
+        let is_repeated = self.strict.watched.contains_key(&(ticket, from));
+        if is_repeated && has_position && self.strict.may_ask_for_summary(now) {
+            // Pushes have not brought the rest. The asker's summary says what to pull from it.
+            self.send_summary(from, true, None);
+        }
+        if is_repeated || self.strict.watched.len() < MAX_WATCHED {
+            self.strict.watched.insert((ticket, from), watch);
+        }
+    }
+
+    pub(super) fn on_holding(&mut self, from: SocketAddr, member: MemberId, ticket: u64) {
+        let Some(record) = self.durable.member(member).filter(|_| member != self.member) else {
+            return;
+        };
+        let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
+        // A member that has moved, or a machine that has come back as a new member, is one copy.
+        // A member that has been retired since it answered is none.
+        waiting.holders.retain(|earlier| {
+            earlier.member != member
+                && earlier.address != from
+                && self.durable.member(earlier.member).is_some()
+        });
+        let elsewhere = self.card.is_in_other_region(&record.card);
+        waiting.holders.push(Holder { member, address: from, elsewhere });
+        let (request, holders) = (waiting.request, waiting.holders.len());
+        let is_spread =
+            !waiting.needs_other_region || waiting.holders.iter().any(|it| it.elsewhere);
+        if holders >= STRICT_COPIES && is_spread {
+            self.strict.confirming.remove(&ticket);
+            self.out.act(Action::Confirmed { request, confirmed: true, holders });
+        }
+    }
+}
+
 impl Strict {
-    pub fn confirm(&mut self, request: u64, id: TxnId, other_region: bool, expires: Micros) {
+    pub fn confirm(&mut self, request: u64, hold: Hold, other_region: bool, expires: Micros) {
         let confirmation = Confirmation {
-            holders: BTreeSet::new(),
+            request,
+            hold,
+            holders: Vec::new(),
             needs_other_region: other_region,
             rounds: 0,
             ask_at: 0,
             expires,
         };
-        self.confirming.insert((id, request), confirmation);
+        self.confirming.insert(confirmation.hold.ticket, confirmation);
     }
 
     pub fn deadline(&self) -> Option<Micros> {
@@ -58,58 +136,49 @@ impl Strict {
     }
 
     pub fn tick(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
-        self.confirming.retain(|&(id, request), waiting| {
+        self.confirming.retain(|_, waiting| {
             if waiting.expires <= now {
-                let holders = waiting.holders.len();
+                let (request, holders) = (waiting.request, waiting.holders.len());
                 out.act(Action::Confirmed { request, confirmed: false, holders });
                 return false;
             }
             if waiting.ask_at <= now {
-                waiting.ask(now, id, circle, out);
+                waiting.ask(now, circle, out);
             }
             true
         });
     }
 
-    pub fn on_holding(&mut self, id: TxnId, holder: SocketAddr, elsewhere: bool, out: &mut Outbox) {
-        let confirmed = self.confirming.extract_if((id, 0)..=(id, u64::MAX), |_, waiting| {
-            waiting.holders.insert(holder);
-            waiting.needs_other_region &= !elsewhere;
-            waiting.holders.len() >= STRICT_COPIES && !waiting.needs_other_region
-        });
-        for ((_, request), waiting) in confirmed {
-            out.act(Action::Confirmed { request, confirmed: true, holders: waiting.holders.len() });
-        }
-    }
-
-    /// Remembers to tell `asker` once the transaction is synced here.
-    pub fn watch(&mut self, now: Micros, id: TxnId, asker: SocketAddr) {
-        if self.watched.len() < MAX_WATCHED {
-            self.watched.insert((id, asker), now + WATCH_LIFE);
-        }
-    }
-
     /// Tells the askers whose transactions are now synced.
     pub fn tell(&mut self, now: Micros, durable: &Ledger, out: &mut Outbox) {
-        self.watched.retain(|&(id, asker), expires| {
-            let held = durable.contains(id);
+        self.watched.retain(|&(ticket, asker), watch| {
+            let held = watch.is_held_by(durable);
             if held {
-                out.send(asker, Message::Holding(id));
+                out.send(asker, Message::Holding(ticket));
             }
-            !held && now < *expires
+            !held && now < watch.expires
         });
+    }
+
+    /// Many strict writes may wait at once, and one summary serves them all.
+    fn may_ask_for_summary(&mut self, now: Micros) -> bool {
+        let may = self.summary_at <= now;
+        if may {
+            self.summary_at = now + FIRST_RETRY;
+        }
+        may
     }
 }
 
 impl Confirmation {
-    fn ask(&mut self, now: Micros, id: TxnId, circle: Circle, out: &mut Outbox) {
+    fn ask(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
         let width = MAX_ASKED.min(FIRST_ASKED << self.rounds.min(4));
         // Later rounds also try other regions, in case this one is failing as a whole.
         let far = if self.needs_other_region || self.rounds > 1 { width - 1 } else { 0 };
         let far = circle.iter().filter(|peer| peer.1).take(far);
         let asked: BTreeSet<_> = circle.iter().take(width).chain(far).map(|peer| peer.0).collect();
         for peer in asked {
-            out.send(peer, Message::Hold(id));
+            out.send(peer, Message::Hold(self.hold.clone()));
         }
         self.ask_at = now + SECOND.min(FIRST_RETRY << self.rounds.min(4));
         self.rounds += 1;

@@ -110,6 +110,7 @@ impl Ledger {
         {
             let both = merged.origins.entry(origin).or_insert(*held);
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
+            both.wrote = both.wrote.max(held.wrote);
             both.claimed = both.claimed.max(held.claimed);
             both.understands = both.understands.max(held.understands);
         }

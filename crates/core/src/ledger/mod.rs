@@ -7,6 +7,8 @@ mod base;
 mod format;
 mod horizon;
 mod install;
+mod migration;
+mod position;
 mod promise;
 mod prunable;
 mod released;
@@ -20,8 +22,10 @@ use serde::{Deserialize, Serialize};
 pub use self::base::Base;
 pub use self::format::FORMAT;
 pub use self::install::Install;
+pub use self::migration::MIGRATION_KEYS;
+pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
-use crate::control::{Card, Control, Decree, Report};
+use crate::control::{Card, Control, Decree, MigrationKey, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
 
@@ -37,6 +41,7 @@ pub struct Origin {
     pub version: u64,
     /// The time of `version`.
     pub time: Micros,
+    pub wrote: LastWrite,
     /// The latest time of this origin that a start or a report depends on.
     claimed: Micros,
     /// The newest format that its program has said that it understands; zero until it has.
@@ -89,6 +94,8 @@ struct Decreed {
     closed: BTreeMap<OriginId, End>,
     /// No origin that has left `closed` wrote later than this.
     forgotten: Micros,
+    /// The latest migrations' idempotency keys, oldest first, each with the schema number it left.
+    migration_keys: VecDeque<(MigrationKey, u64)>,
     format: u32,
 }
 
@@ -202,6 +209,11 @@ impl Ledger {
         self.decreed.retired.contains_key(&id)
     }
 
+    /// How many members have been retired since the last seal.
+    pub fn unsealed_retirements(&self) -> usize {
+        self.decreed.retired.values().filter(|number| **number > self.decreed.seal_number).count()
+    }
+
     /// Whether this node holds transactions that a seal left out of the fleet's history.
     pub fn is_closed_out(&self) -> bool {
         self.closed_out
@@ -290,6 +302,7 @@ impl Ledger {
         number <= self.decree_number()
             || number == self.decree_number() + 1
                 && !matches!(decree, Decree::Seal(seal) if !self.has_reached(seal))
+                && !matches!(decree, Decree::Migration(it) if !self.has_causes_of(it))
     }
 
     /// Whether this node may be the one to publish a decree. It may not publish a seal that would
@@ -315,6 +328,9 @@ impl Ledger {
             _ => {}
         }
         let origin = self.origins.get_mut(&stamp.origin)?;
+        if !txn.rows().is_empty() {
+            origin.wrote = LastWrite { time: stamp.time, before: origin.time };
+        }
         (origin.version, origin.time) = (txn.id().version, stamp.time);
         let author = origin.member;
         match txn.control() {
@@ -354,6 +370,7 @@ impl Ledger {
             started: stamp.time,
             version: 0,
             time: 0,
+            wrote: LastWrite::default(),
             claimed: 0,
             understands: 0,
         };
@@ -384,6 +401,7 @@ impl Ledger {
             Decree::Schema { .. } => {
                 (decreed.schema_number, decreed.schema_stamp) = (number, stamp)
             }
+            Decree::Migration(migration) => self.migrate(number, migration, stamp),
             Decree::Voters(voters) => decreed.voters.clone_from(voters),
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
@@ -404,6 +422,7 @@ impl Ledger {
     pub fn allows(&self, decree: &Decree) -> bool {
         match decree {
             Decree::Schema { base, .. } => *base == self.schema_number(),
+            Decree::Migration(migration) => self.allows_migration(migration),
             Decree::Voters(voters) => {
                 !voters.is_empty() && voters.iter().all(|voter| self.member(*voter).is_some())
             }

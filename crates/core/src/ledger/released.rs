@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::Deserialize;
 
-use super::{Decreed, End, Ledger, Member, Origin};
+use super::{Decreed, End, LastWrite, Ledger, Member, Origin};
 use crate::control::{Card, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp};
 
@@ -59,7 +59,11 @@ impl From<ReleasedLedger> for Ledger {
         let format = u32::from(old.fleet != FleetId::default());
         Self {
             fleet: old.fleet,
-            origins: old.origins.into_iter().map(|(id, origin)| (id, origin.into())).collect(),
+            origins: old
+                .origins
+                .into_iter()
+                .map(|(id, origin)| (id, origin.upgrade(old.last_rows)))
+                .collect(),
             members: old.members.into_iter().map(|(id, member)| (id, member.into())).collect(),
             decreed: Decreed { format, ..old.decreed.into() },
             clock: old.clock,
@@ -69,10 +73,12 @@ impl From<ReleasedLedger> for Ledger {
     }
 }
 
-impl From<ReleasedOrigin> for Origin {
-    fn from(old: ReleasedOrigin) -> Self {
-        let ReleasedOrigin { member, started, version, time, claimed } = old;
-        Self { member, started, version, time, claimed, understands: 0 }
+impl ReleasedOrigin {
+    /// `last_rows` is the time of the newest transaction with rows, of any origin.
+    fn upgrade(self, last_rows: Micros) -> Origin {
+        let Self { member, started, version, time, claimed } = self;
+        let wrote = LastWrite::by(if started < last_rows { time.min(last_rows) } else { 0 });
+        Origin { member, started, version, time, wrote, claimed, understands: 0 }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use meshrow_core::control::{Control, Decree};
+use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::{Install, Ledger};
@@ -25,6 +25,7 @@ use super::moment::{self, Moment};
 use super::receive::Received;
 use super::{Context, ScratchFile, memory, shelf};
 use crate::identity::Identity;
+use crate::replica::carry_out_decree;
 use crate::writer::Writer;
 use crate::{Error, random_id, replies, stranded};
 
@@ -186,10 +187,7 @@ impl Staged {
                 None if !self.donor.contains(txn.id()) => {
                     self.db.apply_rows(txn.stamp(), txn.rows())?;
                 }
-                // It does nothing unless it is the next change to this file's schema.
-                Some(Control::Decree { decree: Decree::Schema { change, .. }, .. }) => {
-                    self.db.apply_schema(change)?;
-                }
+                Some(Control::Decree { decree, .. }) => _ = carry_out_decree(&mut self.db, decree)?,
                 _ => {}
             }
             replies::save(&mut self.db, &record.note)?;

@@ -23,7 +23,7 @@ use meshrow_store::Spool;
 use rusqlite::{Connection, OpenFlags, Row};
 
 use crate::directory::remove_if_there;
-use crate::queue::Work;
+use crate::queue::{Terms, Work};
 use crate::replies::Key;
 use crate::shared::Shared;
 use crate::snapshot::Context;
@@ -101,7 +101,7 @@ fn keep(
 
 /// Whether the fleet surely has the transaction. `holds` alone also vouches for origins that
 /// were closed too long ago to be remembered.
-fn is_kept_by(fleet: &Ledger, stamp: Stamp) -> bool {
+pub fn is_kept_by(fleet: &Ledger, stamp: Stamp) -> bool {
     fleet.holds(stamp) && fleet.version(stamp.origin) > 0
 }
 
@@ -272,7 +272,10 @@ impl<'a> Stranded<'a> {
                 let rows = self.rows(stamp)?;
                 bytes += rows.len();
                 let key = Key::new(format!("meshrow-stranded-{stamp}"), &[])?;
-                answers.push(self.shared.submit(Work::Rows(rows), Some(key))?);
+                answers.push(
+                    self.shared
+                        .submit(Work::Rows(rows), Terms { key: Some(key), ..Terms::default() })?,
+                );
                 if bytes > 4 << 20 {
                     break;
                 }

@@ -1,6 +1,7 @@
 //! Real `meshrow node` processes, used over HTTP as a client would.
 
 mod access;
+mod acknowledgements;
 mod catch_up;
 mod disks;
 mod file;

@@ -8,6 +8,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Lane};
 use meshrow_core::ids::{Micros, TxnId};
+use meshrow_core::token::Position;
 use meshrow_disk::Notice;
 use tokio::sync::{mpsc, oneshot};
 
@@ -54,17 +55,18 @@ impl Link {
         self.ask(|running, reply| drop(reply.send(look(running)))).await
     }
 
-    /// Whether enough other members synced the transaction in time, and how many did.
+    /// Whether enough other members synced the transaction and the position in time, and how many did.
     pub async fn confirm(
         &self,
-        txn: TxnId,
+        txn: Option<TxnId>,
+        found: Option<Position>,
         other_region: bool,
         timeout: Duration,
     ) -> Option<(bool, usize)> {
         let timeout = timeout.as_micros() as Micros;
         self.ask(move |running, reply| {
             let request = running.confirming.add(reply);
-            running.handle(Event::Confirm { request, txn, other_region, timeout });
+            running.handle(Event::Confirm { request, txn, found, other_region, timeout });
         })
         .await
     }
@@ -75,6 +77,12 @@ impl Link {
 
     pub async fn force(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
         self.decide(timeout, |request, timeout| Event::Force { request, decree, timeout }).await
+    }
+
+    /// Waits until this node holds every decree that has been agreed by now.
+    pub async fn barrier(&self, timeout: Duration) -> Result<u64, Refusal> {
+        let outcome = self.decide(timeout, |request, timeout| Event::Barrier { request, timeout });
+        outcome.await.map_err(|it| if it == Refusal::Undecided { Refusal::Busy } else { it })
     }
 
     async fn decide(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::http::Uri;
 use meshrow_api::{ApiError, Code};
-use meshrow_core::ids::Stamp;
+use meshrow_core::token::Token;
 
 pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
 
@@ -63,9 +63,9 @@ impl<'a> Params<'a> {
     }
 
     /// Every token given as `after`, repeated or separated by commas.
-    pub fn after(&self) -> Result<Vec<Stamp>, ApiError> {
+    pub fn after(&self) -> Result<Vec<Token>, ApiError> {
         let tokens = self.all("after").flat_map(|tokens| tokens.split(','));
-        tokens.map(|token| Stamp::from_str(token).map_err(|error| bad(error.to_string()))).collect()
+        tokens.map(|token| Token::from_str(token).map_err(|error| bad(error.to_string()))).collect()
     }
 }
 

@@ -16,7 +16,7 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
-use crate::{Node, ReadOptions, WriteOptions};
+use crate::{MigrationOptions, Node, ReadOptions, WriteOptions};
 
 #[derive(Clone)]
 pub(super) struct App {
@@ -76,12 +76,17 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _share): (Vec<Statement>, _) =
         app.bodies.json(body, MAX_OTHER_BYTES, "an array of DDL statements").await?;
-    let timeout = Params::of(&head.uri, &["timeout"])?.timeout()?;
+    let params = Params::of(&head.uri, &["timeout", "if_version"])?;
+    let options = MigrationOptions {
+        timeout: params.timeout()?,
+        idempotency_key: idempotency_key(&head.headers)?,
+        if_version: params.number("if_version")?,
+    };
     if let Some(index) = statements.iter().position(|statement| !statement.params.is_empty()) {
         let error = ApiError::new(Code::BadRequest, "DDL cannot have parameters");
         return Err(ApiError { statement: Some(index), ..error });
     }
-    app.node.migrate(statements.into_iter().map(|statement| statement.sql).collect(), timeout).await
+    app.node.migrate(statements.into_iter().map(|statement| statement.sql).collect(), options).await
 }
 
 async fn query(State(app): State<App>, request: Request) -> Reply {
@@ -93,9 +98,14 @@ async fn query(State(app): State<App>, request: Request) -> Reply {
     Ok(reply::with_type(reply::NDJSON, lines.finish()?))
 }
 
-async fn schema(State(app): State<App>) -> Reply {
-    let catalog = app.node.catalog().await?;
-    Ok(json(&SchemaReply { statements: catalog.statements().map(str::to_owned).collect() }))
+async fn schema(State(app): State<App>, uri: Uri) -> Reply {
+    let params = Params::of(&uri, &["agreed", "timeout"])?;
+    let catalog = match params.flag("agreed")? {
+        Some(true) => app.node.agreed_catalog(params.timeout()?).await?,
+        _ => app.node.catalog().await?,
+    };
+    let statements = catalog.statements().map(str::to_owned).collect();
+    Ok(json(&SchemaReply { statements, version: catalog.version }))
 }
 
 async fn health(State(app): State<App>) -> Reply {

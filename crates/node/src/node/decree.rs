@@ -1,76 +1,27 @@
-//! Changes that the voters must agree on: the schema, retirements and the voters themselves.
+//! Asking the voters for a decree, and retiring members.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, MigrationReply, Retired, StatementResult};
+use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::control::Decree;
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
+use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::Ledger;
-use meshrow_schema::{Catalog, Change};
 
-use super::{Node, allowed, internal, unblock};
+use super::Node;
 use crate::gate::Gate;
+use crate::host::Running;
 
-const DECREE_TIME: Duration = Duration::from_secs(10);
+pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
+/// Long enough to notice that a member has just stopped, or been cut off.
+const SILENCE_TIME: Duration = Duration::from_secs(6);
 
 impl Node {
-    /// The live schema.
-    pub async fn catalog(&self) -> Result<Catalog, ApiError> {
-        let readers = self.readers()?;
-        unblock(move || readers.with(|conn| Ok(Catalog::load(conn)))?.map_err(internal)).await
-    }
-
-    /// A number that changes whenever the schema has.
-    pub fn schema_number(&self) -> u64 {
-        self.0.disk.with_ledger(Ledger::schema_number)
-    }
-
-    /// Applies DDL statements as one change, on this node before it returns.
-    pub async fn migrate(
-        &self,
-        ddl: Vec<String>,
-        timeout: Option<Duration>,
-    ) -> Result<MigrationReply, ApiError> {
-        if ddl.is_empty() {
-            return Err(ApiError::new(
-                Code::BadRequest,
-                "a migration needs at least one statement",
-            ));
-        }
-        let started = Instant::now();
-        let deadline = started + allowed(timeout, DECREE_TIME);
-        let ddl: Arc<[String]> = ddl.into();
-        let _turn = self.turn_to_propose(deadline).await?;
-        let change = loop {
-            // Read in this order, a base can only be older than the catalog, which voters refuse.
-            let base = self.with_ledger(Ledger::schema_number).await?;
-            let mut change = plan(self.catalog().await?, ddl.clone()).await?;
-            change.nonce = fastrand::u64(..);
-            if change.is_empty() {
-                break change;
-            }
-            let decree = Decree::Schema { base, change: change.encode().into() };
-            let left = deadline.saturating_duration_since(Instant::now());
-            match self.0.engine.propose(decree, left).await {
-                Err(Refusal::Stale) if Instant::now() < deadline => {}
-                outcome => break self.decided(outcome).map(|()| change)?,
-            }
-        };
-        Ok(MigrationReply {
-            results: vec![StatementResult::default(); ddl.len()],
-            time: started.elapsed().as_secs_f64(),
-            token: self.0.disk.with_ledger(Ledger::schema_stamp).to_string(),
-            notes: change.notes,
-            ..MigrationReply::default()
-        })
-    }
-
-    /// Retires the member with this name or id. With `force`, this node first makes itself the
-    /// only voter if no majority answers.
+    /// Retires the member with this name or id. With `force` it does so even if that may lose
+    /// writes, and first makes this node the only voter if no majority answers.
     pub async fn retire(&self, who: &str, force: bool) -> Result<Retired, ApiError> {
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
         let (id, name) = self.0.disk.with_ledger(|ledger| find_member(ledger, who))?;
@@ -78,11 +29,16 @@ impl Node {
             let message = "a node cannot retire itself: stop it, and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
+        if !force {
+            self.await_silence(id, &name).await?;
+            self.await_seal(&name).await?;
+        }
+        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         if force {
             let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
             match self.0.engine.force(Decree::Voters(vec![me]), timeout).await {
                 Err(Refusal::MajorityAnswers) => {}
-                outcome => self.decided(outcome)?,
+                outcome => _ = self.decided(outcome)?,
             }
         }
         let decree = Decree::Retire { member: id, heir: me };
@@ -92,7 +48,52 @@ impl Node {
         Ok(Retired { id: id.to_string(), name, token })
     }
 
-    async fn turn_to_propose(
+    /// A running member may acknowledge a write at any moment, and a retirement would strand it.
+    async fn await_silence(&self, id: MemberId, name: &str) -> Result<(), ApiError> {
+        let deadline = Instant::now() + SILENCE_TIME;
+        let is_running = move |running: &Running| running.engine.is_running(id);
+        while self.0.engine.inspect(is_running).await == Some(true) {
+            if deadline <= Instant::now() {
+                let message = format!(
+                    "nothing changed: {name} is running, and would lose its last writes. Stop it \
+                     first, or use --force"
+                );
+                return Err(ApiError::new(Code::Conflict, message));
+            }
+            tokio::time::sleep(SILENCE_TIME / 100).await;
+        }
+        Ok(())
+    }
+
+    /// A strict write has three holders. A seal shows that the remaining members have it from
+    /// whichever are left, so it is in danger only if three go between two seals.
+    async fn await_seal(&self, name: &str) -> Result<(), ApiError> {
+        let deadline = Instant::now() + DECREE_TIME;
+        loop {
+            self.catch_up_on_decrees(Instant::now() + DECREE_TIME).await?;
+            let gone = self.0.disk.with_ledger(Ledger::unsealed_retirements);
+            if gone < STRICT_COPIES {
+                return Ok(());
+            }
+            if deadline <= Instant::now() {
+                let message = format!(
+                    "nothing changed: {name} and the {gone} members retired just before it may be \
+                     the only holders of an acknowledged strict write. Start {name} again, or try \
+                     again once pruning has moved on. If its disk is gone for good, use --force"
+                );
+                return Err(ApiError::new(Code::Conflict, message));
+            }
+            tokio::time::sleep(DECREE_TIME / 20).await;
+        }
+    }
+
+    /// Waits until this node holds every decree that has been agreed by now.
+    pub(super) async fn catch_up_on_decrees(&self, deadline: Instant) -> Result<(), ApiError> {
+        let left = deadline.saturating_duration_since(Instant::now());
+        self.decided(self.0.engine.barrier(left).await).map(drop)
+    }
+
+    pub(super) async fn turn_to_propose(
         &self,
         deadline: Instant,
     ) -> Result<tokio::sync::MutexGuard<'_, ()>, ApiError> {
@@ -106,14 +107,20 @@ impl Node {
     }
 
     /// Looks at the engine's ledger, which has only what readers can already see.
-    async fn with_ledger<T: Send + 'static>(&self, look: fn(&Ledger) -> T) -> Result<T, ApiError> {
+    pub(super) async fn with_ledger<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
         let seen = self.0.engine.inspect(move |running| look(running.engine.ledger())).await;
         seen.ok_or_else(|| self.not_ready())
     }
 
-    fn decided(&self, outcome: Result<u64, Refusal>) -> Result<(), ApiError> {
+    pub(super) fn decided(&self, outcome: Result<u64, Refusal>) -> Result<u64, ApiError> {
         *self.0.no_majority.lock() = None;
-        let Err(refusal) = outcome else { return Ok(()) };
+        let refusal = match outcome {
+            Ok(number) => return Ok(number),
+            Err(refusal) => refusal,
+        };
         let code = match &refusal {
             Refusal::NoMajority { silent, recovering } => {
                 let error =
@@ -127,20 +134,6 @@ impl Node {
         };
         Err(ApiError::new(code, refusal))
     }
-}
-
-async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
-    use meshrow_schema::Error;
-    unblock(move || {
-        meshrow_schema::plan(&catalog, &ddl).map_err(|error| match error {
-            Error::Refused { statement, reason } => {
-                ApiError { statement, ..ApiError::new(Code::BadSql, reason) }
-            }
-            Error::TooLarge(message) => ApiError::new(Code::TooLarge, message),
-            other => internal(other),
-        })
-    })
-    .await
 }
 
 fn find_member(ledger: &Ledger, who: &str) -> Result<(MemberId, String), ApiError> {

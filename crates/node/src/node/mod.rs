@@ -2,7 +2,9 @@
 
 mod backup;
 mod decree;
+mod handover;
 mod live;
+mod migrate;
 mod pace;
 mod read;
 mod status;
@@ -25,6 +27,8 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+pub(crate) use self::handover::NOT_HANDED_OVER;
+pub use self::migrate::MigrationOptions;
 pub use self::read::ReadOptions;
 pub use self::write::WriteOptions;
 use crate::config::Config;

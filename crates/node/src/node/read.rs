@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement};
-use meshrow_core::ids::Stamp;
+use meshrow_core::token::Token;
 use meshrow_store::{Readers, RowSink, Spool, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -30,7 +30,7 @@ const QUEUE_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
     /// Writes that the answer must include.
-    pub after: Vec<Stamp>,
+    pub after: Vec<Token>,
     /// Limits the wait for those writes, and then the run.
     pub timeout: Option<Duration>,
 }
@@ -133,18 +133,19 @@ impl Node {
         self.0.readers.read().spool()
     }
 
-    /// Waits until this node holds the writes with these tokens.
-    pub async fn wait_for(&self, tokens: &[Stamp], wait: Option<Duration>) -> Result<(), ApiError> {
+    /// Waits until this node holds all that these tokens cover.
+    pub async fn wait_for(&self, tokens: &[Token], wait: Option<Duration>) -> Result<(), ApiError> {
         let (disk, wait) = (&self.0.disk, allowed(wait, TOKEN_WAIT));
         let mut deadline = None;
-        for &token in tokens.iter().filter(|&&token| !disk.holds(token)) {
+        for token in tokens.iter().filter(|token| !disk.with_ledger(|ledger| ledger.covers(token)))
+        {
             self.readers()?;
             let deadline = *deadline.get_or_insert_with(|| tokio::time::Instant::now() + wait);
             tokio::select! {
-                _ = disk.wait_for(token) => {}
+                _ = disk.wait_for(token.clone()) => {}
                 () = self.stopping() => return Err(self.not_ready()),
                 () = tokio::time::sleep_until(deadline) => {
-                    let message = format!("write {token} did not reach this node within {wait:?}");
+                    let message = format!("{} did not reach this node within {wait:?}", token.describe());
                     return Err(ApiError::new(Code::TokenTimeout, message));
                 }
             }

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
-use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::ids::TxnId;
+use meshrow_core::token::Token;
 use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -24,8 +25,8 @@ pub struct WriteOptions {
     pub strict: Option<bool>,
     /// One of the two must be in another region. This implies `strict`.
     pub other_region: bool,
-    /// Writes that this node must hold before the statements run.
-    pub after: Vec<Stamp>,
+    /// Writes that this node must hold before the statements run. No node shows this one earlier.
+    pub after: Vec<Token>,
     /// Limits each of: the wait for `after`, the run, and the wait for peers.
     pub timeout: Option<Duration>,
     /// A write that repeats an earlier one's key gets that one's reply and does not run.
@@ -55,8 +56,11 @@ impl Node {
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
-        let submit =
-            |run_time| aside_if(slow, || self.0.disk.write_within(statements, key, run_time));
+        let submit = |run_time| {
+            aside_if(slow, || {
+                self.0.disk.write_within(statements, key, run_time, options.after.clone())
+            })
+        };
         self.save(&options, bytes, submit).await
     }
 
@@ -67,7 +71,10 @@ impl Node {
         options: &WriteOptions,
     ) -> Result<WriteReply, ApiError> {
         let bytes = script.new.iter().map(|line| line.statement.size()).sum();
-        self.save(options, bytes, |run_time| self.0.disk.run_script(script, run_time)).await
+        self.save(options, bytes, |run_time| {
+            self.0.disk.run_script(script, run_time, options.after.clone())
+        })
+        .await
     }
 
     /// Where an open transaction's statements run before its commit. They write nothing there.
@@ -86,34 +93,42 @@ impl Node {
         self.wait_for(&options.after, options.timeout).await?;
         self.admit(Gate::admits_writes)?;
         self.0.writes.valve.admit(Instant::now(), bytes)?;
-        let strict = options.other_region || options.strict.unwrap_or(self.0.config.strict);
-        let _slot = strict.then(|| self.strict_slot(options.other_region)).transpose()?;
+        let slot = self.strict_slot(options)?;
 
         let written = submit(options.timeout.unwrap_or(Duration::MAX)).await?;
         let rows = written.results.iter().map(|result| result.rows_affected).sum();
         self.0.writes.valve.count(Instant::now(), rows);
-        if strict {
-            // A write that changed nothing may be the retry of one that is still unconfirmed.
-            let txn = written.txn.unwrap_or_else(|| self.latest_of(written.token));
-            self.confirm(txn, written.token, options).await?;
+        let token = written.client_token();
+        if slot.is_some() {
+            self.confirm(written.txn.filter(|_| written.changed), &token, options).await?;
         }
         Ok(WriteReply {
             results: written.results,
             time: started.elapsed().as_secs_f64(),
             version: written.txn.map(|txn| txn.version),
             actor_id: written.txn.map(|txn| txn.origin.to_string()),
-            token: written.token.to_string(),
+            token: token.to_string(),
             ..WriteReply::default()
         })
     }
 
-    /// Refuses a strict write that could never be confirmed, or that finds too many waiting.
-    fn strict_slot(&self, other_region: bool) -> Result<SemaphorePermit<'_>, ApiError> {
+    /// Gives a strict write its place among those that wait. It refuses one that could never be
+    /// confirmed, or that finds too many waiting.
+    pub(super) fn strict_slot(
+        &self,
+        options: &WriteOptions,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        let (other_region, own) = (options.other_region, &self.0.config.region);
+        if !other_region && !options.strict.unwrap_or(self.0.config.strict) {
+            return Ok(None);
+        }
         let lacking = self.0.disk.with_ledger(|ledger| {
             let mut regions = ledger.members().map(|(_, member)| &member.card.region);
             if ledger.members().nth(STRICT_COPIES).is_none() {
                 Some("a strict write needs a fleet of at least 3 members")
-            } else if other_region && regions.all(|region| *region == self.0.config.region) {
+            } else if other_region && own.is_empty() {
+                Some("`other_region` needs this node to have a `--region`")
+            } else if other_region && regions.all(|region| region == own || region.is_empty()) {
                 Some("`other_region` needs a member in another region")
             } else {
                 None
@@ -125,24 +140,22 @@ impl Node {
                 format!("{lacking}, so this one was not run"),
             ));
         }
-        self.0.writes.unconfirmed.try_acquire().map_err(|_| {
+        self.0.writes.unconfirmed.try_acquire().map(Some).map_err(|_| {
             let message = format!("{MAX_UNCONFIRMED} strict writes are waiting for peers already");
             ApiError::new(Code::Overloaded, message)
         })
     }
 
-    fn latest_of(&self, Stamp { origin, .. }: Stamp) -> TxnId {
-        TxnId { origin, version: self.0.disk.with_ledger(|ledger| ledger.version(origin)) }
-    }
-
-    async fn confirm(
+    /// Waits until two other members hold the transaction, and all that its token found.
+    pub(super) async fn confirm(
         &self,
-        txn: TxnId,
-        token: Stamp,
+        txn: Option<TxnId>,
+        token: &Token,
         options: &WriteOptions,
     ) -> Result<(), ApiError> {
         let wait = allowed(options.timeout, CONFIRM_TIME);
-        let shortfall = match self.0.engine.confirm(txn, options.other_region, wait).await {
+        let confirmed = self.0.engine.confirm(txn, token.found.clone(), options.other_region, wait);
+        let shortfall = match confirmed.await {
             Some((true, _)) => return Ok(()),
             Some((false, STRICT_COPIES..)) => {
                 format!("no node in another region confirmed it within {wait:?}")

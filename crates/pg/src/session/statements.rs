@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value};
-use meshrow_node::{ReadOptions, Role, WriteOptions};
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value, WriteReply};
+use meshrow_node::{MigrationOptions, ReadOptions, Role, WriteOptions};
 use meshrow_store::{Line, Pin, Script, Seen};
 use pgwire::messages::startup::ParameterStatus;
 use tokio::time::Instant;
@@ -213,12 +213,21 @@ impl Session {
     }
 
     async fn migrate(&mut self, ddl: Vec<String>) -> Result<()> {
-        let reply = self.server.node.migrate(ddl, self.settings.timeout).await;
-        let reply = reply.map_err(Error::of_ddl)?;
+        let reply = self
+            .server
+            .node
+            .migrate(ddl, MigrationOptions { timeout: self.settings.timeout, ..Default::default() })
+            .await;
+        self.acknowledge(reply.map_err(Error::of_ddl)?).map(drop)
+    }
+
+    /// Sends a commit's notes and token, and gives its results.
+    fn acknowledge(&mut self, reply: WriteReply) -> Result<Vec<StatementResult>> {
         for note in reply.notes {
             self.link.wire.send_notice("NOTICE", &Error::new("00000", note))?;
         }
-        self.set_token(reply.token)
+        self.set_token(reply.token)?;
+        Ok(reply.results)
     }
 
     /// Ends the transaction, if there is one, with `last` as its last statements. Gives their results.
@@ -239,34 +248,33 @@ impl Session {
         let transaction = self.transaction.as_deref();
         let writes = !last.is_empty() || transaction.is_some_and(Transaction::has_writes);
         let ddl = transaction.map(|transaction| transaction.ddl.clone()).unwrap_or_default();
-        let changes_schema = !ddl.is_empty();
-        if changes_schema {
-            // The schema and the rows are two commits, so first make sure that the rows will go in.
-            if writes {
-                self.rehearse(last.first()).await??;
-            }
-            self.migrate(ddl).await?;
-        }
         if !writes {
+            if !ddl.is_empty() {
+                self.migrate(ddl).await?;
+            }
             return Ok(Vec::new());
         }
         let steps = self.transaction.as_deref_mut().map(Transaction::finish).unwrap_or_default();
         let script = Script { steps, new: last, ..Script::default() };
         let Settings { strict, other_region, timeout, .. } = self.settings;
-        let options =
-            WriteOptions { strict: Some(strict), other_region, timeout, ..Default::default() };
+        let after = self.settings.after.clone();
+        let options = WriteOptions {
+            strict: Some(strict),
+            other_region,
+            after,
+            timeout,
+            ..Default::default()
+        };
         let cancel = script.cancel.clone();
-        let reply =
-            self.link.attend_writer(&cancel, self.server.node.commit(script, &options)).await;
-        let reply = reply.map_err(|error| match Error::from(error) {
-            error if changes_schema && error.token.is_none() => Error::new(
-                state::OUTCOME_UNKNOWN,
-                format!("the schema has changed, but the rows failed: {}", error.message),
-            ),
-            error => error,
-        })?;
-        self.set_token(reply.token)?;
-        Ok(reply.results)
+        let node = &self.server.node;
+        let commit = async {
+            match ddl.is_empty() {
+                true => node.commit(script, &options).await,
+                false => Box::pin(node.migrate_and_commit(ddl, script, &options)).await,
+            }
+        };
+        let reply = self.link.attend_writer(&cancel, commit).await?;
+        self.acknowledge(reply)
     }
 
     fn set_token(&mut self, token: String) -> Result<()> {

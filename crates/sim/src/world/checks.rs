@@ -246,7 +246,7 @@ impl World {
             }
         }
         self.count(match decree {
-            Decree::Schema { .. } => "decree: schema",
+            Decree::Schema { .. } | Decree::Migration(_) => "decree: schema",
             Decree::Voters(_) => "decree: voters",
             Decree::Retire { .. } => "decree: retirement",
             Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",

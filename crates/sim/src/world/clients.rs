@@ -134,7 +134,13 @@ impl World {
         }
         self.notify(
             host,
-            Event::Confirm { request, txn: txn.id(), other_region, timeout: STRICT_TIMEOUT },
+            Event::Confirm {
+                request,
+                txn: Some(txn.id()),
+                found: None,
+                other_region,
+                timeout: STRICT_TIMEOUT,
+            },
         );
     }
 

@@ -64,6 +64,17 @@ impl Workspace {
         self.attempt(limits, cancel, |runner| runner.request(request))
     }
 
+    /// Makes a schema change, and then runs a client's transaction.
+    pub fn run_after(
+        mut self,
+        change: &Change,
+        request: &Request,
+        limits: &Limits,
+    ) -> Result<Local> {
+        self.change_schema(change)?;
+        self.run(request, limits, &request.cancel().cloned().unwrap_or_default())
+    }
+
     /// Keeps all that `run` does, or after an error nothing.
     fn attempt(
         &mut self,

@@ -1,0 +1,46 @@
+//! What a [`Migration`] decree does to the ledger.
+
+use super::{End, Ledger};
+use crate::control::{Migration, MigrationKey};
+use crate::ids::Stamp;
+
+/// How many migrations' idempotency keys are remembered.
+pub const MIGRATION_KEYS: usize = 1000;
+
+impl Ledger {
+    /// The migration that used a key of this name, with the schema number that it left.
+    pub fn migration_by_key(&self, name: u64) -> Option<(MigrationKey, u64)> {
+        self.decreed.migration_keys.iter().find(|(key, _)| key.name == name).copied()
+    }
+
+    pub(super) fn allows_migration(&self, migration: &Migration) -> bool {
+        migration.base == self.schema_number()
+            && migration.key.is_none_or(|key| self.migration_by_key(key.name).is_none())
+            && migration.rows.as_ref().is_none_or(|rows| self.prune_point() <= rows.settled)
+    }
+
+    /// Whether this node holds all that a migration's rows must follow.
+    pub(super) fn has_causes_of(&self, migration: &Migration) -> bool {
+        migration.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
+    }
+
+    pub(super) fn migrate(&mut self, number: u64, migration: &Migration, stamp: Stamp) {
+        let decreed = &mut self.decreed;
+        if !migration.change.is_empty() {
+            (decreed.schema_number, decreed.schema_stamp) = (number, stamp);
+        }
+        if let Some(key) = migration.key {
+            if decreed.migration_keys.len() == MIGRATION_KEYS {
+                decreed.migration_keys.pop_front();
+            }
+            decreed.migration_keys.push_back((key, decreed.schema_number));
+        }
+        if let Some(Stamp { time, origin }) = migration.rows.as_ref().map(|rows| rows.stamp) {
+            assert!(time > decreed.prune_point, "a seal has passed a migration's rows");
+            // So `holds` is true of the rows' stamp exactly where the decree is in force.
+            decreed.closed.insert(origin, End { version: 1, time });
+            self.clock = self.clock.max(time);
+            self.last_rows = self.last_rows.max(time);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Making a [`Position`], and telling whether a ledger has reached one.
+//!
+//! A position leaves out reports and other bookkeeping, which may be lost with the node that
+//! issued it. It shortens each origin's id, and carries a checksum of the whole ids so that no
+//! other origin can stand in for the one that was meant.
+
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::ids::{Micros, OriginId, Stamp};
+use crate::token::{Position, Token};
+
+/// A shortened id keeps this many more bits than it takes to number the origins.
+const SPARE_BITS: u32 = 12;
+/// How many ways to match shortened ids to origins are tried. Two are already rare.
+const MAX_READINGS: usize = 4096;
+
+/// An origin's last transaction that changed rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastWrite {
+    /// Zero if there is none.
+    pub time: Micros,
+    /// The origin has no transaction between this time and that one.
+    pub(super) before: Micros,
+}
+
+impl LastWrite {
+    /// For a write that is known only to be no later than `time`.
+    pub(super) fn by(time: Micros) -> Self {
+        Self { time, before: time.saturating_sub(1) }
+    }
+}
+
+/// A token that somebody waits for. It remembers how far the ledger had got, so that looking
+/// again after each commit costs little.
+#[derive(Debug)]
+pub struct Awaited {
+    token: Token,
+    reached: usize,
+}
+
+impl Awaited {
+    pub fn new(token: Token) -> Self {
+        Self { token, reached: 0 }
+    }
+
+    pub fn is_held_by(&mut self, ledger: &Ledger) -> bool {
+        if !self.token.write.is_none_or(|write| ledger.holds(write)) {
+            return false;
+        }
+        let Some(found) = &self.token.found else { return true };
+        let is_reached = |entry: &&(u64, Micros)| {
+            entry.1 <= ledger.decreed.forgotten
+                || ledger.reaching(found.shift, **entry).next().is_some()
+        };
+        self.reached += found.entries[self.reached..].iter().take_while(is_reached).count();
+        self.reached == found.entries.len() && ledger.resolve(found).is_some()
+    }
+}
+
+impl Ledger {
+    /// The last write of each origin that has one after the prune point, in the order of their ids.
+    fn last_writes(&self) -> Vec<(OriginId, LastWrite)> {
+        let open = self.origins.iter().map(|(id, origin)| (*id, origin.wrote));
+        let closed = self.decreed.closed.iter().map(|(id, end)| (*id, LastWrite::by(end.time)));
+        let mut writes: Vec<_> =
+            open.chain(closed).filter(|(_, wrote)| wrote.time > self.prune_point()).collect();
+        writes.sort_by_key(|(id, _)| *id);
+        writes
+    }
+
+    /// What a transaction must depend on in order to follow every row change that this node holds.
+    pub fn frontier(&self) -> Vec<Stamp> {
+        let stamp = |(origin, wrote): (_, LastWrite)| Stamp { time: wrote.time, origin };
+        self.last_writes().into_iter().map(stamp).collect()
+    }
+
+    /// All the row changes that this node holds, and its schema.
+    pub fn position(&self) -> Position {
+        self.position_of(self.last_writes())
+    }
+
+    /// The same without one origin's, for a token that names that origin's latest write anyway.
+    pub fn position_without(&self, origin: OriginId) -> Position {
+        let mut writes = self.last_writes();
+        writes.retain(|(id, _)| *id != origin);
+        self.position_of(writes)
+    }
+
+    /// The schema that this decree made.
+    pub fn position_of_schema(&self, schema_number: u64) -> Position {
+        Position { schema_number, check: self.fleet.0, ..Position::default() }
+    }
+
+    fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
+        let floor = self.prune_point();
+        let top = writes.iter().map(|(_, wrote)| wrote.time).fold(floor, Micros::max);
+        let usual = u64::BITS - SPARE_BITS - (self.origins.len() + 1).ilog2();
+        let telling_apart = writes.windows(2).map(|pair| (pair[0].0.0 ^ pair[1].0.0).ilog2());
+        let shift = telling_apart.fold(usual, u32::min);
+        let entry = |(id, wrote): &(OriginId, LastWrite)| {
+            (id.0 >> shift, Position::roundest(top, wrote.before.max(floor), wrote.time))
+        };
+        Position {
+            floor,
+            schema_number: self.schema_number(),
+            check: writes.iter().fold(self.fleet.0, |check, (id, _)| check ^ id.0),
+            shift,
+            top,
+            entries: writes.iter().map(entry).collect(),
+        }
+    }
+
+    /// Whether this node has applied all that the token covers.
+    pub fn covers(&self, token: &Token) -> bool {
+        token.write.is_none_or(|write| self.holds(write))
+            && token.found.as_ref().is_none_or(|found| self.resolve(found).is_some())
+    }
+
+    /// What a write must depend on so that no node shows it before the token's write, or before
+    /// what the token found if it names no write. `None` if this node lacks some of that.
+    pub fn causes(&self, token: &Token) -> Option<Vec<Stamp>> {
+        match (token.write, &token.found) {
+            (Some(write), _) => self.holds(write).then(|| vec![write]),
+            (None, Some(found)) => self.resolve(found),
+            (None, None) => Some(Vec::new()),
+        }
+    }
+
+    /// The position's entries with their whole ids, if this node has reached it.
+    fn resolve(&self, position: &Position) -> Option<Vec<Stamp>> {
+        let has_sealed_part =
+            self.prune_point() >= position.floor || self.heard() >= position.floor;
+        if self.schema_number() < position.schema_number || !has_sealed_part {
+            return None;
+        }
+        let (mut stamps, mut check, mut forgot) = (Vec::new(), self.fleet.0, false);
+        // Each reading has one origin for each entry that several origins fit.
+        let mut readings = vec![Vec::new()];
+        for &(id, time) in &position.entries {
+            let fitting = || self.reaching(position.shift, (id, time));
+            let mut fit = fitting();
+            match (fit.next(), fit.next()) {
+                _ if time <= self.decreed.forgotten => forgot = true,
+                (None, _) => return None,
+                (Some(origin), None) => {
+                    check ^= origin.0;
+                    stamps.push(Stamp { time, origin });
+                }
+                (Some(_), Some(_)) => {
+                    let longer = readings.iter().flat_map(|reading: &Vec<Stamp>| {
+                        fitting().map(|origin| [&reading[..], &[Stamp { time, origin }]].concat())
+                    });
+                    readings = longer.take(MAX_READINGS).collect();
+                }
+            }
+        }
+        let is_right = |reading: &Vec<Stamp>| {
+            forgot || reading.iter().fold(check, |check, it| check ^ it.origin.0) == position.check
+        };
+        stamps.extend(readings.into_iter().find(is_right)?);
+        Some(stamps)
+    }
+
+    /// The origins that fit a shortened id, and of which this node holds up to that time.
+    fn reaching(&self, shift: u32, (id, time): (u64, Micros)) -> impl Iterator<Item = OriginId> {
+        let ids = OriginId(id << shift)..=OriginId(id << shift | ((1 << shift) - 1));
+        let open = self.origins.range(ids.clone()).map(|(id, origin)| (*id, origin.time));
+        let closed = self.decreed.closed.range(ids).map(|(id, end)| (*id, end.time));
+        open.chain(closed).filter(move |(_, held)| *held >= time).map(|(id, _)| id)
+    }
+}

@@ -1,0 +1,58 @@
+//! Tells the writes whose outcome says nothing about other writes, so that a stamp is all that
+//! their token needs.
+
+use meshrow_schema::lexer::tokenize;
+use meshrow_store::{Request, Step};
+
+/// Longer SQL is not worth reading for this.
+const MAX_SQL_BYTES: usize = 16 << 10;
+/// With any of these, an insert reads rows or may pass over one.
+const READING: &[&str] = &["SELECT", "IN", "IGNORE", "CONFLICT", "RETURNING"];
+
+/// Whether the request only inserts whole rows that it spells out.
+pub fn is_blind(request: &Request) -> bool {
+    let mut room = MAX_SQL_BYTES;
+    let mut inserts = |sql: &str| {
+        room.checked_sub(sql.len()).map(|left| room = left).is_some() && is_plain_insert(sql)
+    };
+    match request {
+        Request::Statements(statements) => statements.iter().all(|it| inserts(&it.sql)),
+        Request::Script(script) => {
+            let is_insert =
+                |step: &Step| matches!(step, Step::Line(line, _) if inserts(&line.statement.sql));
+            script.steps.iter().all(is_insert)
+                && script.new.iter().all(|it| inserts(&it.statement.sql))
+        }
+    }
+}
+
+fn is_plain_insert(sql: &str) -> bool {
+    let verb = sql.trim_start().get(..6);
+    verb.is_some_and(|verb| verb.eq_ignore_ascii_case("INSERT"))
+        && !tokenize(sql).iter().any(|token| token.is_any(READING) || token.is("REPLACE"))
+        && !sql.trim_end().trim_end_matches(';').contains(';')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_inserts_that_read_nothing_are_blind() {
+        let blind = |sql: &[&str]| {
+            is_blind(&Request::Statements(sql.iter().map(|&it| it.into()).collect()))
+        };
+        assert!(blind(&["INSERT INTO t VALUES (1, 'select')", " insert into u (a) values (?);"]));
+        for sql in [
+            "INSERT OR IGNORE INTO t VALUES (1)",
+            "INSERT OR REPLACE INTO t VALUES (1)",
+            "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
+            "INSERT INTO t VALUES ((SELECT max(a) FROM u))",
+            "INSERT INTO t VALUES (1, 2 IN u)",
+            "INSERT INTO t VALUES (1); DELETE FROM u",
+            "DELETE FROM t WHERE a = 1",
+        ] {
+            assert!(!blind(&["INSERT INTO t VALUES (0)", sql]), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! What a reply and its token promise.

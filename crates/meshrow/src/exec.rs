@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{anyhow, bail, ensure};
 use meshrow_client::api::words::count;
-use meshrow_client::{Code, Error, WriteOptions, WriteReply};
+use meshrow_client::{Code, Error, MigrationOptions, WriteOptions, WriteReply};
 use meshrow_schema::lexer::{self, Token, tokenize};
 
 use crate::output::{Format, Printer, print_json};
@@ -26,7 +26,10 @@ pub struct Args {
     /// Strict, with one of those peers in another region
     #[arg(long)]
     other_region: bool,
-    /// Make it safe to run this command again on the same node
+    /// Wait for the write with this token; no node then shows this write before that one
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
+    /// Make it safe to run this command again: on the same node, or for DDL on any
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// How to print the outcome; json gives the node's whole reply, with the token
@@ -48,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!("parameters need exactly one statement, and a schema change takes none");
     }
     let options = WriteOptions {
-        after: None,
+        after: args.after.clone(),
         strict: (args.strict || args.other_region).then_some(true),
         other_region: args.other_region,
         idempotency_key: args.idempotency_key.clone(),
@@ -56,7 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     args.target.run(async |client| {
         let reply = if script.has_ddl {
-            client.migrate(&script.statements).await
+            let WriteOptions { idempotency_key, timeout, .. } = options;
+            let options = MigrationOptions { idempotency_key, timeout, if_version: None };
+            client.migrate_with(&script.statements, &options).await
         } else {
             let bound: Vec<_> = script.statements.iter().map(|sql| args.flags.bind(sql)).collect();
             client.execute_with(&bound, &options).await

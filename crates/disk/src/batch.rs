@@ -1,11 +1,9 @@
 //! One batch: many transactions, one sync of the log and one SQLite commit.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
-use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Verdict;
@@ -108,7 +106,6 @@ impl<'a> Batch<'a> {
         match job {
             Job::Apply(txn) => self.apply(txn),
             Job::Together(txns) => self.apply_together(txns),
-            Job::Author(Control::Report(_)) if self.shared.drafts.load(Relaxed) > 0 => Ok(()),
             Job::Author(draft) => {
                 let txn = self.author.control(&self.replica.ledger, self.shared.wall(), draft);
                 txn.map_or(Ok(()), |txn| self.apply(txn))

@@ -9,6 +9,7 @@ use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::token::Token;
+use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script};
 use parking_lot::Mutex;
 
@@ -18,7 +19,8 @@ use crate::replies::Key;
 use crate::shared::Shared;
 use crate::stranded::Stranded;
 use crate::{
-    Directory, Drafting, Error, Notice, Options, Stats, Written, blind, recovery, supervisor,
+    Directory, Draft, Error, Notice, Options, Stats, Written, blind, migration, recovery,
+    supervisor,
 };
 
 /// A running data directory. Clones share it.
@@ -96,9 +98,14 @@ impl Disk {
         self.submit(Request::Script(script), run_time, after, Ok(None))
     }
 
-    /// For making rows that go with a schema change. Keep it until their decree is decided.
-    pub fn drafting(&self) -> Drafting {
-        Drafting::begin(self.shared.clone())
+    /// Finds what a script does after a schema change, and changes nothing. This blocks.
+    pub fn draft(
+        &self,
+        change: &Change,
+        script: Script,
+        run_time: Duration,
+    ) -> Result<Draft, ApiError> {
+        migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
     fn submit(

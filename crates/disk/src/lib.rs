@@ -48,7 +48,7 @@ use meshrow_store::{Limits, Readers};
 pub use directory::Directory;
 pub use error::Error;
 pub use handle::Disk;
-pub use migration::{Draft, Drafting};
+pub use migration::Draft;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
 pub use snapshot::CatchUp;

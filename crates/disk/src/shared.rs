@@ -1,7 +1,7 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::ApiError;
@@ -28,8 +28,6 @@ pub struct Shared {
     pub clock_correction: AtomicI64,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
-    /// How many migrations' rows are being made or voted on.
-    pub drafts: AtomicUsize,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
@@ -65,7 +63,6 @@ impl Shared {
             busy_since: Mutex::default(),
             clock_correction: AtomicI64::new(0),
             is_ready: AtomicBool::new(false),
-            drafts: AtomicUsize::new(0),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
             host: Mutex::new(Host { notify, origin: None }),

@@ -11,7 +11,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::{Request, Script};
+use meshrow_store::Script;
 
 use super::decree::DECREE_TIME;
 use super::{Node, WriteOptions, allowed, internal, unblock};
@@ -110,13 +110,12 @@ impl Node {
         let mut order = Order::new(ddl, options.timeout)?;
         let slot = self.strict_slot(options)?;
         let turn = self.turn_to_propose(order.deadline).await?;
-        let drafting = Arc::new(self.0.disk.drafting());
         let (results, notes) = loop {
             let Plan::Change { base, change } = self.plan(&order).await? else {
                 return Err(internal("a migration with no key was taken for a repeat"));
             };
             if change.is_empty() {
-                drop((turn, drafting, slot));
+                drop((turn, slot));
                 return Ok(WriteReply {
                     notes: change.notes,
                     ..self.commit(script, options).await?
@@ -124,13 +123,14 @@ impl Node {
             }
             let Script { steps, new, cancel } = &script;
             let again = Script { steps: steps.clone(), new: new.clone(), cancel: cancel.clone() };
-            let (drafting, planned) = (drafting.clone(), change.clone());
+            let (disk, planned) = (self.0.disk.clone(), change.clone());
             let (began, run_time) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
-            let run = move || drafting.run(base, &planned, &Request::Script(again), run_time);
-            let Some(Draft { results, rows }) = unblock(run).await? else {
+            let drafted = unblock(move || disk.draft(&planned, again, run_time)).await;
+            if drafted.is_err() && self.schema_number() != base {
                 order.check_time()?;
                 continue;
-            };
+            }
+            let Draft { results, rows } = drafted?;
             if rows.is_some() {
                 // No node can apply the decree before the writes that its rows follow. If those were
                 // lost with this node, no later decree could pass either.
@@ -141,7 +141,7 @@ impl Node {
                 break (results, change.notes);
             }
         };
-        drop((turn, drafting));
+        drop(turn);
         let token = Token::from(self.0.disk.with_ledger(Ledger::position));
         if slot.is_some() {
             self.confirm(None, &token, options).await?;

@@ -1,11 +1,21 @@
 //! Versions and delete markers: how many are kept, and forgetting them.
 
-use meshrow_core::ids::Micros;
+use bytes::Bytes;
+use meshrow_core::ids::{Micros, Stamp};
 
 use super::Database;
 use crate::{Error, Result};
 
 impl Database {
+    /// Makes this node's inserts and deletes say which deletes it knows of, without applying
+    /// them. Call it between batches. Effects of tables that do not exist yet stay as they are.
+    pub fn name_markers(&mut self, rows: &Bytes, stamp: Stamp) -> Result<Bytes> {
+        self.begin()?;
+        let recorded = self.replica.record(None, stamp, rows, &self.dir);
+        self.rollback()?;
+        Ok(recorded?.rows)
+    }
+
     /// Sets whether this node's inserts and deletes say which delete of their key it knew of, as
     /// they do at first.
     pub fn set_causal_deletes(&mut self, on: bool) {

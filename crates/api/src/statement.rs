@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Value;
+
+/// SQLite's own limit.
+const MAX_PARAMETERS: usize = 32_766;
 
 /// Reads from `"sql"`, `["sql", [values]]`, `["sql", {named}]` or
 /// `{"query": "sql", "params": [values]}` (or `"named_params": {named}`).
@@ -94,8 +97,8 @@ impl<'de> Deserialize<'de> for Params {
 #[serde(deny_unknown_fields)]
 struct Verbose {
     query: String,
-    params: Option<Vec<Value>>,
-    named_params: Option<BTreeMap<String, Value>>,
+    params: Option<Params>,
+    named_params: Option<Params>,
 }
 
 struct StatementVisitor;
@@ -124,8 +127,8 @@ impl<'de> Visitor<'de> for StatementVisitor {
         let verbose = Verbose::deserialize(MapAccessDeserializer::new(map))?;
         let named = verbose.named_params.filter(|named| !named.is_empty());
         let params = match (verbose.params.unwrap_or_default(), named) {
-            (values, None) => Params::Positional(values),
-            (values, Some(named)) if values.is_empty() => Params::Named(named),
+            (values, None) => values,
+            (values, Some(named)) if values.is_empty() => named,
             _ => return Err(de::Error::custom("give `params` or `named_params`, not both")),
         };
         Ok(Statement { sql: verbose.query, params })
@@ -141,13 +144,31 @@ impl<'de> Visitor<'de> for ParamsVisitor {
         f.write_str("parameters: an array of values, or an object of values by name")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, seq: A) -> Result<Params, A::Error> {
-        Deserialize::deserialize(SeqAccessDeserializer::new(seq)).map(Params::Positional)
+    fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Params, A::Error> {
+        let mut values = Vec::new();
+        while let Some(value) = seq.next_element()? {
+            values.push(value);
+            check_count(values.len())?;
+        }
+        Ok(Params::Positional(values))
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Params, A::Error> {
-        Deserialize::deserialize(MapAccessDeserializer::new(map)).map(Params::Named)
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Params, A::Error> {
+        let mut values = BTreeMap::new();
+        while let Some((name, value)) = map.next_entry()? {
+            values.insert(name, value);
+            check_count(values.len())?;
+        }
+        Ok(Params::Named(values))
     }
+}
+
+/// Stops early, since a value in memory is many times the size of its JSON.
+fn check_count<E: de::Error>(count: usize) -> Result<(), E> {
+    if count > MAX_PARAMETERS {
+        return Err(E::custom(format!("a statement takes at most {MAX_PARAMETERS} parameters")));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
+use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Limits, Local, Request, Workspace, timed_out};
 use parking_lot::Mutex;
 
@@ -55,7 +56,8 @@ impl Aside {
             shared.wake.notify_one();
         };
         let has_room = THREADS.fetch_add(1, Relaxed) < MAX_THREADS;
-        if !has_room || thread::Builder::new().name("slow write".into()).spawn(run).is_err() {
+        let thread = thread::Builder::new().name("slow write".into()).stack_size(STACK_BYTES);
+        if !has_room || thread.spawn(run).is_err() {
             THREADS.fetch_sub(1, Relaxed);
             let error = "too many slow statements are still running; nothing was written";
             *self.outcome.lock() = Some(Err(ApiError::new(Code::Overloaded, error)));

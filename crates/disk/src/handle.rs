@@ -45,6 +45,7 @@ impl Disk {
         let for_writer = shared.clone();
         let writer = thread::Builder::new()
             .name("writer".into())
+            .stack_size(meshrow_store::budget::STACK_BYTES)
             .spawn(move || supervisor::run(&dir, &for_writer))?;
         Ok(Self { shared, writer: Arc::new(Mutex::new(Some(writer))) })
     }

@@ -3,11 +3,11 @@
 //! One block is open in memory, so rows that come in order cost about as much as appending them.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
 use std::io;
 use std::ops::{Bound, Range};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use meshrow_store::budget::ScratchFile;
 
 use crate::error::Result;
 use crate::result::Row;
@@ -24,7 +24,7 @@ struct Place {
 }
 
 pub struct Blocks {
-    file: File,
+    file: ScratchFile,
     file_len: u64,
     /// Each block by the least identity that belongs in it. The first has the empty one.
     index: BTreeMap<Vec<u8>, Place>,
@@ -70,7 +70,7 @@ fn room_for(len: usize) -> usize {
 
 impl Blocks {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        let (file, index) = (tempfile::tempfile_in(dir)?, [(Vec::new(), Place::default())].into());
+        let (file, index) = (ScratchFile::new(dir)?, [(Vec::new(), Place::default())].into());
         Ok(Self { file, file_len: 0, index, free: HashMap::new(), open: Open::default() })
     }
 

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use meshrow_core::rows::{EffectReader, TableId, Value};
 use meshrow_schema::Catalog;
-use meshrow_store::{Commit, key_bytes};
+use meshrow_store::{Commit, budget, key_bytes};
 
 /// The memory for changed keys. Past it, only the table is noted.
 const KEYS_BYTES: usize = 32 << 20;
+/// The same, while memory is short.
+const LEAST_KEYS_BYTES: usize = 256 << 10;
 /// About what a noted key costs besides its two spellings.
 const KEY_OVERHEAD: usize = 160;
 
@@ -53,9 +55,11 @@ impl Changes {
     }
 
     fn add_key(&mut self, catalog: &Catalog, id: TableId, key: &[Value]) {
+        let has_room = self.bytes < KEYS_BYTES
+            && (self.bytes < LEAST_KEYS_BYTES || budget::check_to_keep().is_ok());
         let listed = self.tables.entry(id).or_insert_with(|| Some(Keys::new()));
         match (listed.as_mut(), catalog.table_by_id(id)) {
-            (Some(keys), Some(table)) if self.bytes < KEYS_BYTES => {
+            (Some(keys), Some(table)) if has_room => {
                 keys.entry(key_bytes(table, key)).or_insert_with_key(|spelling| {
                     self.bytes += 2 * spelling.len() + KEY_OVERHEAD;
                     key.to_vec()

@@ -31,7 +31,7 @@ impl From<rusqlite::Error> for Stop {
 
 impl From<std::io::Error> for Stop {
     fn from(error: std::io::Error) -> Self {
-        Self::Failed(storage(error))
+        Self::Failed(error.downcast().unwrap_or_else(storage))
     }
 }
 

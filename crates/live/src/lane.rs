@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_store::Follower;
+use meshrow_store::{Follower, budget};
 use parking_lot::Mutex;
 
 use crate::Shared;
 use crate::changes::Changes;
 use crate::error::{Result, Stop, internal, start_over};
 use crate::subscription::{Owed, Subscription};
+use crate::unheard::Unheard;
 use crate::view::{View, cpu_time};
 use crate::watches::{Slot, Watches};
 
@@ -26,14 +27,18 @@ const MAX_OWN_LANES: usize = 256;
 const REST: u32 = 2;
 /// How often queries that read the clock run again, and unheard subscriptions are looked for.
 const CHORE_PERIOD: Duration = Duration::from_secs(1);
-/// How long a subscription outlives its last listener, who may come back to resume.
-const UNHEARD_LIFE: Duration = Duration::from_secs(120);
+/// About what a lane of its own takes: a stack and a connection.
+const LANE_BYTES: usize = 1 << 20;
+/// The memory budget for each such lane.
+const BUDGET_FOR_LANE: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Lanes {
     /// Subscriptions on their way to the shared lane. `None` while it has no thread.
     arrivals: Mutex<Option<Vec<Subscription>>>,
     own: AtomicUsize,
+    /// The memory of subscriptions that have no listener.
+    unheard: Arc<AtomicUsize>,
 }
 
 /// Finds a subscription its lane.
@@ -55,10 +60,11 @@ pub fn admit(shared: &Arc<Shared>, subscription: Subscription) {
 
 fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
     let lane = Lane::new(shared, true);
-    if shared.lanes.own.fetch_add(1, Relaxed) < MAX_OWN_LANES {
+    let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
+    if shared.lanes.own.fetch_add(1, Relaxed) < most {
         return lane.spawn(subscription);
     }
-    let message = format!("this node follows {MAX_OWN_LANES} heavy subscriptions already");
+    let message = format!("this node follows {most} heavy subscriptions already");
     lane.end(&subscription, ApiError::new(Code::Overloaded, message));
 }
 
@@ -95,7 +101,8 @@ impl Lane {
     fn spawn(mut self, first: Subscription) {
         self.add(first);
         // If the thread cannot start, dropping the lane ends its subscriptions.
-        let _ = std::thread::Builder::new().name("live".into()).spawn(move || self.run());
+        let thread = std::thread::Builder::new().name("live".into());
+        let _ = thread.stack_size(budget::STACK_BYTES).spawn(move || self.run());
     }
 
     /// The lane has none of the changes that an arrival missed on its way, so that starts afresh.
@@ -144,8 +151,16 @@ impl Lane {
             reached.extend(due);
             due = reached.into_iter().collect();
         }
-        let full_runs: Duration =
-            due.into_iter().map(|slot| self.advance(slot, &view, &changes)).sum();
+        let mut full_runs = Duration::ZERO;
+        for slot in due {
+            // SQLite gives up the snapshot when it denies a query memory or disk.
+            if !view.conn.is_autocommit() {
+                full_runs += self.advance(slot, &view, &changes);
+            } else if let Some(subscription) = self.subscriptions.get_mut(&slot) {
+                subscription.owed = subscription.owed.max(Owed::Rerun);
+                self.shared.feed.call();
+            }
+        }
         view.release()?;
         self.view = Some(view);
         if self.own && !self.subscriptions.is_empty() {
@@ -163,6 +178,7 @@ impl Lane {
         if chores {
             self.do_chores();
         }
+        self.end_unheard();
         for (slot, _) in self.subscriptions.extract_if(.., |_, it| it.stream.has_ended()) {
             self.watches.set(slot, None);
         }
@@ -174,18 +190,33 @@ impl Lane {
     }
 
     fn do_chores(&mut self) {
-        let now = Instant::now();
-        self.next_chores = now + CHORE_PERIOD;
-        // Listeners are made under this lock, so none can come between the look and the end.
-        let mut streams = self.shared.streams.lock();
+        self.next_chores = Instant::now() + CHORE_PERIOD;
+        for subscription in self.subscriptions.values_mut().filter(|it| it.is_volatile()) {
+            subscription.owed = subscription.owed.max(Owed::Rerun);
+        }
+        if let Some(view) = self.view.as_ref().filter(|_| budget::check_to_keep().is_err()) {
+            view.conn.flush_prepared_statement_cache();
+        }
+    }
+
+    /// Ends the subscriptions without a listener that there is no more time or room for.
+    fn end_unheard(&mut self) {
+        let (now, lane_bytes) = (Instant::now(), if self.own { LANE_BYTES } else { 0 });
         for subscription in self.subscriptions.values_mut() {
             if subscription.stream.has_listeners() {
-                subscription.last_listened = now;
-            } else if now > subscription.last_listened + UNHEARD_LIFE {
-                streams.end(&subscription.stream, start_over("nobody was listening"));
+                subscription.unheard = None;
+                continue;
             }
-            if subscription.is_volatile() {
-                subscription.owed = subscription.owed.max(Owed::Rerun);
+            let (bytes, has_started) = (subscription.memory() + lane_bytes, subscription.started);
+            let unheard = subscription
+                .unheard
+                .get_or_insert_with(|| Unheard::new(&self.shared.lanes.unheard));
+            if !has_started || !unheard.may_stay(now, bytes) {
+                // Listeners are made under this lock, so none can come between the look and the end.
+                let mut streams = self.shared.streams.lock();
+                if !subscription.stream.has_listeners() {
+                    streams.end(&subscription.stream, start_over("nobody was listening"));
+                }
             }
         }
     }
@@ -214,7 +245,9 @@ impl Lane {
         };
         let (budget, started) = (if self.own { OWN_BUDGET } else { SHARED_BUDGET }, cpu_time());
         let asked_for = subscription.owed == Owed::Replan || !subscription.joiners.is_empty();
-        let outcome = view.within(budget, || subscription.advance(view, changes));
+        let outcome =
+            budget::confine(|| view.within(budget, || subscription.advance(view, changes)));
+        let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
         let reran = matches!(outcome, Ok(true)) && !asked_for;
         match outcome {

@@ -20,6 +20,7 @@ mod result;
 mod room;
 mod stream;
 mod subscription;
+mod unheard;
 mod view;
 mod watches;
 
@@ -27,9 +28,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ApiError, Code, Statement, ValueRef};
 use meshrow_schema::lexer;
-use meshrow_store::{Collected, Feed, Readers};
+use meshrow_store::{Column, Feed, Readers, RowSink, budget};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -145,8 +146,20 @@ impl Checked {
         let sql = statement.sql[first.offset..].to_owned();
         let explain = Statement { sql: format!("EXPLAIN {sql}"), params: statement.params };
         let deadline = Instant::now() + Duration::from_secs(60);
-        readers.query(&explain, deadline, None, &mut Collected::with_limit(usize::MAX))?;
+        readers.query(&explain, deadline, None, &mut Discarded)?;
         Ok(Self { statement: Statement { sql, ..explain }, hash: xxh3_128(&text) })
+    }
+}
+
+struct Discarded;
+
+impl RowSink for Discarded {
+    fn columns(&mut self, _: &[Column<'_>]) -> Result<(), ApiError> {
+        Ok(())
+    }
+
+    fn row(&mut self, _: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        Ok(())
     }
 }
 
@@ -159,6 +172,7 @@ impl Streams {
             let message = format!("this node has {MAX_SUBSCRIPTIONS} subscriptions already");
             return Err(ApiError::new(Code::Overloaded, message));
         }
+        budget::check_to_keep()?;
         let stream = Arc::new(Stream::new(hash, Share::of(self.room.clone())));
         self.by_id.insert(stream.id, stream.clone());
         self.by_topic.insert(hash, stream.clone());

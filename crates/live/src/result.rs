@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::path::Path;
 
+use meshrow_store::budget;
+
 use crate::blocks::Blocks;
 use crate::error::Result;
 
 const MEMORY_BYTES: usize = 2 << 20;
+/// A result may grow to this size even while memory is short.
+const SMALL_BYTES: usize = 8 << 10;
 /// About what a row costs in memory besides its bytes.
 const ROW_OVERHEAD: usize = 96;
 
@@ -46,6 +50,11 @@ impl Rows {
         self.file.is_some()
     }
 
+    /// About how much memory it takes, or for one on disk, its thread and connection do.
+    pub fn memory(&self) -> usize {
+        self.bytes.min(MEMORY_BYTES)
+    }
+
     pub fn get(&mut self, identity: &[u8]) -> Result<Option<Row>> {
         match &mut self.file {
             Some(file) => Ok(file.get(identity)?),
@@ -61,6 +70,10 @@ impl Rows {
         row: Row<&[u8]>,
         dir: &Path,
     ) -> Result<()> {
+        let grows = old.is_none_or(|old| old.cells.len() < row.cells.len());
+        if grows && self.bytes + row.cells.len() > SMALL_BYTES {
+            budget::check_to_keep()?;
+        }
         self.bytes += size(identity, row);
         self.bytes -= old.map_or(0, |old| size(identity, old.as_ref()));
         if self.file.is_none() && self.bytes > MEMORY_BYTES {

@@ -14,6 +14,7 @@ use crate::lines::{self, Lines, line};
 use crate::plan::Plan;
 use crate::query::Query;
 use crate::stream::{Joiner, Stream};
+use crate::unheard::Unheard;
 use crate::view::{View, select_by_key};
 use crate::watches::Watched;
 
@@ -42,13 +43,14 @@ pub struct Subscription {
     pub stream: Arc<Stream>,
     pub owed: Owed,
     pub joiners: Vec<Joiner>,
-    pub last_listened: Instant,
+    /// Present while nobody listens.
+    pub unheard: Option<Unheard>,
     topic: Topic,
     query: Option<Query>,
     /// For [`Topic::Updates`], once it is known.
     table: Option<TableId>,
     /// Listeners have been given a result, so every difference from here on is a change.
-    started: bool,
+    pub started: bool,
     /// Changes that wait for the round's end. An interrupted round leaves them to the next.
     unpublished: Option<Lines>,
 }
@@ -59,7 +61,7 @@ impl Subscription {
             stream,
             owed: Owed::Replan,
             joiners: Vec::new(),
-            last_listened: Instant::now(),
+            unheard: None,
             topic,
             query: None,
             table: None,
@@ -74,6 +76,14 @@ impl Subscription {
             (Topic::Updates(_), _) => None,
             (_, None) => Some(Duration::ZERO),
             (_, Some(query)) => (!query.rows.is_on_disk()).then_some(query.cost),
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn memory(&self) -> usize {
+        match (&self.topic, &self.query) {
+            (Topic::Query(statement), Some(query)) => 4 * statement.size() + query.rows.memory(),
+            _ => 0,
         }
     }
 

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_store::{Readers, bound, owned};
+use meshrow_store::{Readers, bound, budget, owned};
+use rusqlite::limits::Limit;
 use rusqlite::{Connection, Row};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -36,7 +38,10 @@ fn is_past(limit: &AtomicU64) -> bool {
 
 impl View {
     pub fn open(readers: &Readers) -> Result<Self> {
-        let mut conn = readers.connect().map_err(storage)?;
+        let mut conn = readers.connect().map_err(ApiError::from)?;
+        // Reading a `zeroblob` allocates it where SQLite cannot be refused.
+        let longest = (budget::memory() / 32).try_into().unwrap_or(i32::MAX);
+        conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let limit = Arc::new(AtomicU64::new(u64::MAX));
         let shared = limit.clone();
@@ -85,7 +90,10 @@ impl View {
         }
         let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
-            visit(row)?;
+            budget::unconfined(|| {
+                let _room = budget::reserve_for_row(row, 2)?;
+                visit(row)
+            })?;
         }
         Ok(())
     }

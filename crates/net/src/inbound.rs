@@ -38,6 +38,12 @@ type Lease = oneshot::Sender<()>;
 /// The newest connection of each stream. An older one must stop, or its late frames would arrive out of order.
 type Streams = Mutex<HashMap<u64, Lease>>;
 
+/// Silent sockets must not take the descriptors that storage needs either.
+fn most_handshakes() -> usize {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    files.map_or(MAX_HANDSHAKES, |files| MAX_HANDSHAKES.min(files as usize / 8))
+}
+
 pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
     let streams = Arc::new(Streams::default());
     let mut connections = JoinSet::new();
@@ -50,7 +56,7 @@ pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
         match accepted {
             Ok((stream, remote)) => {
                 handshakes.retain(|lease| !lease.is_closed());
-                if handshakes.len() >= MAX_HANDSHAKES {
+                if handshakes.len() >= most_handshakes() {
                     handshakes.pop_front();
                 }
                 let (lease, evicted) = oneshot::channel();

@@ -140,7 +140,8 @@ async fn past_the_limit_on_handshakes_the_oldest_gives_way() {
     for _ in 0..1100 {
         silent.push(TcpStream::connect(b.addr).await.unwrap());
     }
-    eventually(|| b.transport.counters().refused == 1100 - 1024).await;
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap();
+    eventually(|| b.transport.counters().refused == 1100 - (files / 8).min(1024)).await;
     a.reach(&mut b).await;
 }
 

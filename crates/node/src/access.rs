@@ -37,6 +37,15 @@ pub struct AccessOptions {
     #[arg(long, env = "MESHROW_INSECURE", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub insecure: Option<bool>,
+
+    /// A DNS name at which a node without tokens answers HTTP clients (repeatable)
+    #[arg(
+        long = "allow-host",
+        env = "MESHROW_ALLOW_HOSTS",
+        value_name = "NAME",
+        value_delimiter = ','
+    )]
+    pub allow_hosts: Vec<String>,
 }
 
 /// What a client may do. Each role includes those before it.
@@ -77,6 +86,7 @@ pub struct Access {
     /// The certificate chain in PEM, or nothing.
     chain: String,
     insecure: bool,
+    hosts: Vec<String>,
 }
 
 impl AccessOptions {
@@ -105,6 +115,7 @@ impl AccessOptions {
             tls,
             chain: chain_text,
             insecure,
+            hosts: if self.allow_hosts.is_empty() { file.allow_hosts } else { self.allow_hosts },
         })
     }
 }
@@ -115,8 +126,8 @@ impl Access {
         self.users.is_empty()
     }
 
-    pub fn is_insecure(&self) -> bool {
-        self.insecure
+    pub(crate) fn allows_host(&self, name: &str) -> bool {
+        self.hosts.iter().any(|host| host.eq_ignore_ascii_case(name))
     }
 
     pub fn tls(&self) -> Option<Arc<ServerConfig>> {

@@ -93,6 +93,10 @@ pub struct Options {
     #[arg(long, env = "MESHROW_CLIENT_THREADS", value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 
+    /// The memory to stay within, in MiB [default: the machine's or its control group's, up to 4096]
+    #[arg(long, env = "MESHROW_MEMORY_MB", value_name = "MIB")]
+    pub memory_mb: Option<usize>,
+
     /// How to print logs [default: text]
     #[arg(long, env = "MESHROW_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -133,6 +137,8 @@ pub struct Config {
     pub retire_after: Option<Duration>,
     pub snapshot_budget: Budget,
     pub client_threads: usize,
+    /// The memory budget, in bytes.
+    pub memory: usize,
     pub log_format: LogFormat,
     pub access: Access,
     pub links: Option<PathBuf>,
@@ -168,6 +174,7 @@ impl Options {
             },
             client_threads: (self.client_threads.or(file.client_threads))
                 .map_or(default_threads(cores), NonZeroUsize::get),
+            memory: crate::budget::memory(self.memory_mb.or(file.memory_mb))?,
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
             access: self.clients.resolve(file.clients)?,
             links: self.links,

@@ -5,6 +5,7 @@
 //! interface goes through one [`Node`] handle, which holds the gate and the limits.
 
 mod access;
+mod budget;
 mod clock;
 mod config;
 mod gate;
@@ -22,6 +23,7 @@ mod usage;
 
 pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
+pub use listen::Arrival;
 pub use node::{MigrationOptions, Node, ReadOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;

@@ -54,6 +54,7 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     config: Config,
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
+    crate::budget::set(config.memory);
     let clients = Arc::new(ClientThreads::start(config.client_threads)?);
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
     // Other nodes wait for what this thread forwards.

@@ -1,17 +1,20 @@
 //! The secret that a node keeps in its directory when none is given to it.
 
+use std::collections::HashSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use meshrow_net::Secret;
 
 use crate::config::{Config, read_text};
 
 /// Whoever records one handshake can test guesses at leisure.
 const LEAST_CHARACTERS: usize = 16;
+/// A line with fewer different ones is a rule or a placeholder.
+const LEAST_LETTERS: usize = 5;
 
 pub(crate) fn path(config: &Config) -> PathBuf {
     config.dir.join("secret")
@@ -31,17 +34,39 @@ pub(crate) fn load(config: &Config) -> Result<Vec<Secret>> {
     parse(&read_text(&path)?).with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// One secret on each line. A comment is none, since anybody could guess it.
+/// One secret on each line. A comment or a heading is none, since anybody could guess it.
 fn parse(text: &str) -> Result<Vec<Secret>> {
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    let is_comment = |line: &str| line == "#" || line.starts_with("# ");
-    let lines: Vec<_> = lines.filter(|line| !line.is_empty() && !is_comment(line)).collect();
+    let lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim);
+    let lines = (1..).zip(lines.filter(|line| !line.is_empty() && !line.starts_with('#')));
+    let mut secrets = Vec::new();
+    for (number, line) in lines {
+        if let Some(flaw) = flaw(line) {
+            bail!(
+                "fleet secret {number} {flaw}: make one with `openssl rand -hex 32`, and start \
+                 each comment with #"
+            );
+        }
+        secrets.push(line);
+    }
     ensure!(
-        lines.iter().all(|line| line.chars().count() >= LEAST_CHARACTERS),
-        "a fleet secret needs at least {LEAST_CHARACTERS} characters: \
-         make one with `openssl rand -hex 32`"
+        !secrets.is_empty(),
+        "there is no fleet secret: a line that starts with # is a comment"
     );
-    Ok(Secret::list(&lines.join("\n"))?)
+    Ok(Secret::list(&secrets.join("\n"))?)
+}
+
+fn flaw(line: &str) -> Option<String> {
+    let letters: HashSet<_> = line.chars().filter(|it| it.is_alphanumeric()).collect();
+    let is_remark = !line.starts_with(char::is_alphanumeric) && line.contains(char::is_whitespace)
+        || line.starts_with('[') && line.ends_with(']')
+        || line.ends_with(':');
+    if line.chars().count() < LEAST_CHARACTERS {
+        Some(format!("needs at least {LEAST_CHARACTERS} characters"))
+    } else if letters.len() < LEAST_LETTERS {
+        Some(format!("needs at least {LEAST_LETTERS} different letters or digits"))
+    } else {
+        is_remark.then(|| "looks like a comment or a heading".into())
+    }
 }
 
 /// Writes a new secret to the directory, unless the node has one.
@@ -68,10 +93,32 @@ mod tests {
 
     #[test]
     fn comments_are_not_secrets_and_a_short_line_is_refused() {
-        let file = "\u{feff}# The secret of the fleet\r\n#\r\n\r\n#0123456789abcdef\r\n";
+        let file = "\u{feff}# The secret of the fleet\r\n#\r\n\r\n0123456789abcdef#\r\n";
         assert_eq!(parse(file).unwrap().len(), 1);
         for text in ["hunter2", "0123456789abcdef\nold", "# The secret of the fleet"] {
             assert!(parse(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn no_rule_heading_or_disabled_line_becomes_a_secret() {
+        let count = |line: &str| parse(&format!("{line}\n0123456789abcdef")).map(|it| it.len());
+        for comment in
+            [&"#".repeat(40), "#fedcba9876543210", "## The fleet's secret", "#\tRotated in May"]
+        {
+            assert_eq!(count(comment).unwrap(), 1, "{comment}");
+        }
+        for line in [
+            &"=".repeat(40),
+            &"x".repeat(40),
+            "// The fleet's secret",
+            "; The fleet's secret",
+            "-----BEGIN SECRET-----",
+            "[production-fleet]",
+            "The fleet's secret:",
+        ] {
+            assert!(count(line).is_err(), "{line}");
+        }
+        assert_eq!(count("//8+base64/may/start/so=").unwrap(), 2);
     }
 }

@@ -26,6 +26,7 @@ fn start_one() -> io::Result<(Runtime, Arc<()>)> {
     let mut builder = Builder::new_multi_thread();
     // Only the worker parks. The same pool's other threads do slow work, and stay ordinary.
     builder.on_thread_park(|| prompt::set(true));
+    builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
     Ok((builder.worker_threads(1).thread_name("clients").enable_all().build()?, Arc::default()))
 }
 

@@ -21,6 +21,7 @@ mod wire;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshrow_api::ApiError;
 use meshrow_node::Node;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -31,8 +32,6 @@ use crate::startup::Door;
 
 /// How long a stopping node waits for statements that are running.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
-/// The pause after a failed accept, which usually means that descriptors have run out.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// What all sessions share.
 struct Server {
@@ -51,16 +50,11 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
             tokio::select! {
                 () = server.node.stopping() => break,
                 Some(_) = sessions.join_next() => {}
-                accepted = listener.accept() => match accepted {
-                    Ok((socket, _)) => {
-                        let own = server.clone();
-                        sessions.spawn(server.node.attend(socket, |socket| attend(own, socket)));
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a PostgreSQL client");
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                    }
-                },
+                arrival = server.node.accept(&listener) => {
+                    let own = server.clone();
+                    let serve = |socket, refusal| attend(own, socket, refusal);
+                    sessions.spawn(server.node.attend(arrival, serve));
+                }
             }
         }
         drop(listener);
@@ -70,8 +64,8 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
     })
 }
 
-async fn attend(server: Arc<Server>, socket: TcpStream) {
-    if let Some(client) = server.door.admit(&server.node, socket).await {
+async fn attend(server: Arc<Server>, socket: TcpStream, refusal: Option<ApiError>) {
+    if let Some(client) = server.door.admit(&server.node, socket, refusal).await {
         Session::new(server, client).run().await;
     }
 }

@@ -108,7 +108,9 @@ pub(crate) fn result_changed() -> Error {
 }
 
 pub(crate) fn spool_failed(error: std::io::Error) -> ApiError {
-    ApiError::new(Code::Overloaded, format!("cannot keep so much data on disk: {error}"))
+    error.downcast().unwrap_or_else(|error| {
+        ApiError::new(Code::Overloaded, format!("cannot keep so much data on disk: {error}"))
+    })
 }
 
 impl RowSink for RowWriter {

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
+use meshrow_api::ApiError;
 use meshrow_node::{Access, Node, Role};
+use meshrow_store::budget;
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password};
@@ -89,11 +91,21 @@ impl Door {
     }
 
     /// Gives nothing if the client was refused, went away, or only came to cancel a statement.
-    pub async fn admit(&self, node: &Node, socket: TcpStream) -> Option<Admitted> {
-        tokio::time::timeout(STARTUP_TIME, self.handshake(node, socket)).await.ok()?
+    pub async fn admit(
+        &self,
+        node: &Node,
+        socket: TcpStream,
+        refusal: Option<ApiError>,
+    ) -> Option<Admitted> {
+        tokio::time::timeout(STARTUP_TIME, self.handshake(node, socket, refusal)).await.ok()?
     }
 
-    async fn handshake(&self, node: &Node, socket: TcpStream) -> Option<Admitted> {
+    async fn handshake(
+        &self,
+        node: &Node,
+        socket: TcpStream,
+        refusal: Option<ApiError>,
+    ) -> Option<Admitted> {
         let mut client = negotiate_tls::<()>(socket, self.tls.clone()).await.ok()??;
         let startup = match client.next().await?.ok()? {
             Request::Startup(startup) => startup,
@@ -108,6 +120,9 @@ impl Door {
             _ => return None,
         };
         let login = async {
+            if let Err(full) = refusal.map_or_else(budget::check_to_keep, Err) {
+                return Err(Error::fatal(state::TOO_MANY_CONNECTIONS, full).into());
+            }
             self.check_room(node, client.is_secure())?;
             let settings = Settings::at_startup(node.config(), &startup.parameters)?;
             node.wait_for(&settings.after, settings.timeout).await.map_err(Error::from)?;

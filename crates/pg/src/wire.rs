@@ -1,11 +1,16 @@
 //! A client's connection after start-up: messages in, with one of look-ahead, and buffered out.
 
+use std::time::Duration;
+
 use bytes::BytesMut;
+use meshrow_api::ApiError;
+use meshrow_store::budget::{self, Reservation};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
 use pgwire::tokio::server::MaybeTls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::error::{Error, Result, state};
 use crate::rows::is_binary;
@@ -16,6 +21,9 @@ const MAX_MESSAGE_BYTES: usize = 2 * meshrow_store::MAX_ROW_BYTES + (1 << 20);
 const READ_BYTES: usize = 4 << 10;
 /// Output is sent once there is this much, and buffers larger than this are given back.
 const BUFFER_BYTES: usize = 64 << 10;
+/// A message is in memory this many times: as it came, decoded, and on its way to the writer.
+const COPIES: usize = 3;
+const LINGER_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct Wire {
     socket: MaybeTls,
@@ -23,6 +31,13 @@ pub(crate) struct Wire {
     input: BytesMut,
     output: BytesMut,
     ahead: Option<Request>,
+    /// For working on the last large message, until the client is waited for again.
+    room: Reservation,
+}
+
+/// Ending the session frees all that it holds.
+fn out_of_memory(error: ApiError) -> Error {
+    Error { fatal: true, ..error.into() }
 }
 
 impl Wire {
@@ -30,7 +45,14 @@ impl Wire {
     pub fn new(socket: MaybeTls, input: BytesMut) -> Self {
         let mut context = DecodeContext::default();
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
-        Self { socket, context, input, output: BytesMut::new(), ahead: None }
+        Self {
+            socket,
+            context,
+            input,
+            output: BytesMut::new(),
+            ahead: None,
+            room: Reservation::default(),
+        }
     }
 
     /// The next message. It is safe to drop this future.
@@ -41,8 +63,27 @@ impl Wire {
             {
                 return Ok(request);
             }
+            self.room = Reservation::default();
+            if let Some(length) = self.next_length()
+                && let Err(error) = budget::check_rest(COPIES * length, self.input.len())
+            {
+                return Err(self.refuse(length, error).await);
+            }
             self.read().await?;
         }
+    }
+
+    fn next_length(&self) -> Option<usize> {
+        self.input.first_chunk().map(|&[_, a, b, c, d]| u32::from_be_bytes([a, b, c, d]) as usize)
+    }
+
+    /// Skips the rest of the next message, so that its sender sees the error and not a reset.
+    async fn refuse(&mut self, length: usize, error: ApiError) -> Error {
+        let rest = (1 + length).saturating_sub(self.input.len());
+        self.input = BytesMut::new();
+        let (mut rest, mut nowhere) = ((&mut self.socket).take(rest as u64), tokio::io::sink());
+        let _ = timeout(LINGER_TIME, tokio::io::copy(&mut rest, &mut nowhere)).await;
+        out_of_memory(error)
     }
 
     /// The next message, left to be received. A client sends `Sync` or `Flush` before it waits.
@@ -70,14 +111,13 @@ impl Wire {
     }
 
     fn decode(&mut self) -> Result<Option<Request>> {
-        let Some(&[kind, a, b, c, d]) = self.input.first_chunk() else { return Ok(None) };
-        let length = u32::from_be_bytes([a, b, c, d]) as usize;
+        let Some(length) = self.next_length() else { return Ok(None) };
         if length > MAX_MESSAGE_BYTES {
             let message = format!("a message is limited to {} MiB", MAX_MESSAGE_BYTES >> 20);
             return Err(Error::fatal(state::TOO_LARGE, message));
         }
         // The decoder would put U+FFFD in place of bad bytes, and that would be stored.
-        let strings = match kind {
+        let strings = match self.input[0] {
             b'Q' => 1,
             b'P' => 2,
             _ => 0,
@@ -86,6 +126,13 @@ impl Wire {
         if body.split(|&byte| byte == 0).take(strings).any(|it| std::str::from_utf8(it).is_err()) {
             let message = "invalid byte sequence for encoding \"UTF8\" in a statement";
             return Err(Error::fatal(state::BAD_ENCODING, message));
+        }
+        if length > BUFFER_BYTES && !body.is_empty() {
+            self.room = Reservation::default();
+            self.room = budget::reserve((COPIES - 1) * length).map_err(out_of_memory)?;
+        } else if strings > 0 || self.input[0] == b'B' {
+            // Only these begin new work.
+            budget::check(0).map_err(out_of_memory)?;
         }
         let request = Request::decode(&mut self.input, &self.context)
             .map_err(|error| Error::fatal(state::PROTOCOL_VIOLATION, error))?;
@@ -137,6 +184,9 @@ impl Wire {
     pub async fn flush(&mut self) -> Result<()> {
         self.socket.write_all(&self.output).await?;
         self.output.clear();
+        if self.output.capacity() > 4 * BUFFER_BYTES {
+            self.output = BytesMut::new();
+        }
         Ok(self.socket.flush().await?)
     }
 }

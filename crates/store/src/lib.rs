@@ -8,6 +8,7 @@
 //! all of SQLite's locks on it.
 
 mod alarm;
+pub mod budget;
 mod capture;
 mod cells;
 mod changes;

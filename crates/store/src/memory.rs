@@ -2,15 +2,23 @@
 //!
 //! A write's statements are allocated on one thread and freed on another, and changed pages come
 //! and go by the thousand. With the C library's allocator that was an eighth of the writer's time.
+//! It also tells the [`budget`] what is in use, and lets that refuse clients' SQL more.
 #![allow(unsafe_code)]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long, c_void};
+use std::ptr;
 
 use libmimalloc_sys as mi;
+use mimalloc::MiMalloc;
 use rusqlite::ffi;
 
+use crate::budget::{self, count, weight};
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counted = Counted;
+
+struct Counted;
 
 /// Freed memory goes back to the system after a small multiple of this. Any sooner, and each batch
 /// has to fault its pages in again.
@@ -21,7 +29,7 @@ pub fn configure() {
     crate::unreadable::explain_bus_errors();
     let methods = ffi::sqlite3_mem_methods {
         xMalloc: Some(malloc),
-        xFree: Some(mi::mi_free),
+        xFree: Some(free),
         xRealloc: Some(realloc),
         xSize: Some(size),
         xRoundup: Some(round_up),
@@ -32,10 +40,13 @@ pub fn configure() {
     // SAFETY: each option gets the one argument that it takes, and SQLite copies the methods.
     unsafe {
         mi::mi_option_set_default(mi::mi_option_purge_delay, PURGE_MILLIS);
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &methods);
+        if ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &methods) != ffi::SQLITE_OK {
+            return;
+        }
         // Counting allocations takes a lock that all threads share.
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
     }
+    budget::limit_temporary_files();
 }
 
 /// Returns freed memory to the system at once, and not within a second.
@@ -44,14 +55,88 @@ pub fn give_back() {
     unsafe { mi::mi_collect(true) }
 }
 
+fn counted(block: *mut u8, bytes: usize) -> *mut u8 {
+    count(weight(block.addr(), bytes));
+    block
+}
+
+// SAFETY: every call is passed on as it came.
+unsafe impl GlobalAlloc for Counted {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        counted(unsafe { MiMalloc.alloc(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        counted(unsafe { MiMalloc.alloc_zeroed(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count(-weight(block.addr(), layout.size()));
+        // SAFETY: by the caller's promise.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: by the caller's promise.
+        let moved = unsafe { MiMalloc.realloc(block, layout, bytes) };
+        if !moved.is_null() {
+            count(weight(moved.addr(), bytes) - weight(block.addr(), layout.size()));
+        }
+        moved
+    }
+}
+
+/// A refused block has not been touched, so it never took any memory.
 unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
-    // SAFETY: any size may be asked for.
-    unsafe { mi::mi_malloc(bytes as usize) }
+    if !budget::may_descend() {
+        return ptr::null_mut();
+    }
+    // SAFETY: any size may be asked for, and a refused block is not used again.
+    unsafe {
+        let block = mi::mi_malloc(bytes as usize);
+        let weight = weight(block.addr(), mi::mi_usable_size(block));
+        count(weight);
+        if weight == 0 || budget::may_allocate(weight) {
+            return block;
+        }
+        count(-weight);
+        mi::mi_free(block);
+        ptr::null_mut()
+    }
+}
+
+unsafe extern "C" fn free(block: *mut c_void) {
+    // SAFETY: SQLite passes only blocks that it got from here.
+    unsafe {
+        let weight = weight(block.addr(), mi::mi_usable_size(block));
+        if weight != 0 {
+            count(-weight);
+            budget::forget(weight);
+        }
+        mi::mi_free(block);
+    }
 }
 
 unsafe extern "C" fn realloc(block: *mut c_void, bytes: c_int) -> *mut c_void {
-    // SAFETY: SQLite passes only blocks that it got from here.
-    unsafe { mi::mi_realloc(block, bytes as usize) }
+    // SAFETY: SQLite passes only blocks that it got from here, and the copy fits both.
+    unsafe {
+        let (had, wanted) = (mi::mi_usable_size(block), bytes as usize);
+        if (had / 2..=had).contains(&wanted) {
+            return block;
+        }
+        let moved = malloc(bytes);
+        if !moved.is_null() {
+            ptr::copy_nonoverlapping(block.cast::<u8>(), moved.cast(), had.min(wanted));
+            free(block);
+        }
+        moved
+    }
 }
 
 unsafe extern "C" fn size(block: *mut c_void) -> c_int {

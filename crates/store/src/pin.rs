@@ -73,6 +73,9 @@ pub(crate) fn install_random(conn: &mut Connection) -> rusqlite::Result<()> {
         if length > MAX_ROW_BYTES {
             return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_TOOBIG), None));
         }
+        let no_memory =
+            |_| rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_NOMEM), None);
+        let _room = crate::budget::reserve(length).map_err(no_memory)?;
         let mut bytes = vec![0; length];
         fill(&mut bytes);
         Ok(bytes)

@@ -83,6 +83,12 @@ impl Prepared {
         unsafe { ffi::sqlite3_stmt_readonly(self.0.as_ptr()) != 0 }
     }
 
+    /// The bytes that it takes.
+    pub fn memory(&self) -> usize {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_stmt_status(self.0.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0) as _ }
+    }
+
     fn db(&self) -> *mut ffi::sqlite3 {
         // SAFETY: the statement is live.
         unsafe { ffi::sqlite3_db_handle(self.0.as_ptr()) }
@@ -156,6 +162,19 @@ impl<'a> Run<'a> {
                 text(ffi::sqlite3_column_decltype(stmt, index)),
             )
         }
+    }
+
+    /// The bytes of the current row's text and blobs. It allocates nothing, even for a `zeroblob`.
+    pub fn row_bytes(&self) -> usize {
+        // SAFETY: the statement is live, and neither kind of value is converted.
+        let bytes = |index| unsafe {
+            let value = ffi::sqlite3_column_value(self.0.0.as_ptr(), index as c_int);
+            match ffi::sqlite3_value_type(value) {
+                ffi::SQLITE_TEXT | ffi::SQLITE_BLOB => ffi::sqlite3_value_bytes(value) as usize,
+                _ => 0,
+            }
+        };
+        (0..self.column_count()).map(bytes).sum()
     }
 
     /// A cell of the current row.

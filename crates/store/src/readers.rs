@@ -14,7 +14,7 @@ use crate::durable::beside;
 use crate::sandbox::{Interrupt, Sandbox};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, digest, policy, vfs};
+use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, budget, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 32;
@@ -123,13 +123,16 @@ impl Readers {
 
     /// Lends a connection, outside the sandbox, on which all reads see one moment.
     pub fn with<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
-        self.borrow(|reader| read(&*reader.conn.transaction()?))
+        let mut reader = self.take(|| Ok(()))?;
+        let result = reader.conn.transaction().map_err(Error::from).and_then(|txn| read(&txn));
+        self.give_back(reader);
+        self.vouch(result)
     }
 
     /// Opens a read that goes on seeing this moment. It keeps the write-ahead log from starting
     /// over, so drop it soon.
     pub fn moment(&self) -> Result<Moment> {
-        let reader = self.take()?;
+        let reader = self.take(budget::check_files)?;
         let began = reader.conn.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0");
         self.vouch(began.map_err(Error::from))?;
         Ok(Moment { reader: Some(reader), readers: self.clone() })
@@ -142,6 +145,7 @@ impl Readers {
     /// A read-only connection for the caller to keep, and for statements that the sandbox has
     /// compiled. It guards only against pragmas, which a statement can reach as it runs.
     pub fn connect(&self) -> Result<Connection> {
+        budget::check_files().map_err(Error::Client)?;
         let mut conn = (self.0.connect)(&self.0.path)?;
         policy::configure(&mut conn)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
@@ -162,17 +166,18 @@ impl Readers {
     }
 
     fn borrow<T>(&self, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
-        let mut reader = self.take()?;
+        let mut reader = self.take(budget::check_files)?;
         let result = read(&mut reader);
         self.give_back(reader);
         self.vouch(result)
     }
 
-    fn take(&self) -> Result<Reader> {
+    fn take(&self, may_open: fn() -> Result<(), ApiError>) -> Result<Reader> {
         self.vouch(Ok(()))?;
         if let Some(reader) = self.0.idle.lock().pop() {
             return Ok(reader);
         }
+        may_open().map_err(Error::Client)?;
         let mut conn = (self.0.connect)(&self.0.path)?;
         Ok(Reader { sandbox: Sandbox::install(&mut conn, false)?, conn })
     }

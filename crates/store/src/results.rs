@@ -2,6 +2,8 @@
 
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 
+use crate::budget;
+
 /// A result column.
 #[derive(Clone, Copy, Debug)]
 pub struct Column<'a> {
@@ -64,6 +66,8 @@ impl RowSink for Collected {
             row.push(value);
         }
         self.rows.push(row);
+        // The reply is encoded after the commit, when it is too late to refuse.
+        drop(budget::reserve_to_encode(self.used)?);
         Ok(())
     }
 }

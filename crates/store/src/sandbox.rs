@@ -15,6 +15,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
+use crate::budget;
 use crate::prepared::{Prepared, Run};
 use crate::turn::{self, Turn};
 use crate::{
@@ -24,6 +25,8 @@ use crate::{
 
 /// Statements in each of the cache's two generations.
 const CACHED_STATEMENTS: usize = 64;
+/// The memory that the statements of one generation may take.
+const CACHED_BYTES: usize = 1 << 20;
 /// Longer statements carry their data inline, and do not come again.
 const CACHED_SQL_BYTES: usize = 16 << 10;
 /// SQLite's instructions between ticks.
@@ -81,6 +84,7 @@ pub(crate) struct Sandbox {
     careful: Arc<AtomicBool>,
     writing: bool,
     recent: HashMap<String, Compiled>,
+    recent_bytes: usize,
     older: HashMap<String, Compiled>,
     /// Starts the names of the capture triggers. Random, because SQLite reports a client's common
     /// table expression just as it reports a trigger of that name.
@@ -113,8 +117,8 @@ impl Sandbox {
             (ticks.is_multiple_of(TICKS) || always.load(Relaxed)) && shared.lock().should_stop()
         };
         conn.progress_handler(TICK_STEPS, Some(tick))?;
-        let (recent, older) = Default::default();
-        Ok(Self { watch, careful, writing, recent, older, trigger_prefix })
+        let (recent, recent_bytes, older) = Default::default();
+        Ok(Self { watch, careful, writing, recent, recent_bytes, older, trigger_prefix })
     }
 
     /// Drops compiled statements, whose facts a schema change may outdate.
@@ -135,9 +139,11 @@ impl Sandbox {
     }
 
     fn remember(&mut self, sql: &str, compiled: Compiled) {
-        if sql.len() <= CACHED_SQL_BYTES {
-            if self.recent.len() >= CACHED_STATEMENTS {
-                self.older = std::mem::take(&mut self.recent);
+        let bytes = compiled.prepared.memory();
+        if sql.len() <= CACHED_SQL_BYTES && bytes <= CACHED_BYTES {
+            self.recent_bytes += bytes;
+            if self.recent.len() >= CACHED_STATEMENTS || self.recent_bytes > CACHED_BYTES {
+                (self.older, self.recent_bytes) = (std::mem::take(&mut self.recent), bytes);
             }
             self.recent.insert(sql.to_owned(), compiled);
         }
@@ -171,8 +177,8 @@ impl Visit<'_> {
         starting: impl FnOnce(&Facts),
         sink: &mut dyn RowSink,
     ) -> Result<u64> {
-        let result = self.compile_and_run(statement, starting, sink);
-        result.map_err(|error| self.explain(error))
+        let result = budget::confine(|| self.compile_and_run(statement, starting, sink));
+        result.map_err(Error::Client)?.map_err(|error| self.explain(error))
     }
 
     fn compile_and_run(
@@ -221,7 +227,8 @@ impl Visit<'_> {
     /// Compiles a statement, and does not run it.
     pub fn describe(&mut self, sql: &str) -> Result<Description> {
         self.sandbox.watch.lock().description = Some(Description::default());
-        let mut prepared = self.compile(sql).map_err(|error| self.explain(error))?.prepared;
+        let compiled = budget::confine(|| self.compile(sql)).map_err(Error::Client)?;
+        let mut prepared = compiled.map_err(|error| self.explain(error))?.prepared;
         let mut description = self.sandbox.watch.lock().description.take().unwrap_or_default();
         description.columns_used.sort();
         description.columns_used.dedup();
@@ -260,7 +267,8 @@ impl Visit<'_> {
             return Err(Error::client(Code::Forbidden, reason));
         }
         self.sandbox.watch.lock().facts = Facts::default();
-        let (prepared, tail) = Prepared::first(self.conn, policy::skip_trivia(sql))?;
+        let (prepared, tail) =
+            budget::compiling(sql.len(), || Prepared::first(self.conn, policy::skip_trivia(sql)))?;
         if !policy::skip_trivia(tail).is_empty() {
             let message = "this is more than one statement: send each as a string of its own";
             return Err(Error::client(Code::BadSql, message));
@@ -320,6 +328,9 @@ impl Watch {
     /// Fails if the statement must stop, or would be past its deadline after `stall`.
     fn check(&mut self, stall: Duration) -> Result<()> {
         let Some(deadline) = self.deadline else { return Ok(()) };
+        if let Some(refusal) = budget::refusal() {
+            return Err(Error::Client(refusal));
+        }
         let now = Instant::now();
         if now + stall > deadline {
             return Err(Error::Client(timed_out()));
@@ -368,11 +379,14 @@ fn execute(
 }
 
 fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
+    let _copies = budget::reserve_to_encode(run.row_bytes())?;
     let read = |index| match run.get(index) {
         cell @ ValueRef::Text(bytes) => (cell, String::from_utf8_lossy(bytes)),
         cell => (cell, Cow::Borrowed("")),
     };
     let cells: Vec<_> = (0..run.column_count()).map(read).collect();
+    // A cell that SQLite was denied the memory for reads as empty.
+    budget::refusal().map_or(Ok(()), Err)?;
     let cells = cells.iter().map(|(cell, text)| match *cell {
         ValueRef::Null => api::ValueRef::Null,
         ValueRef::Integer(number) => api::ValueRef::Integer(number),

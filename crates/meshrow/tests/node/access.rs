@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use crate::harness::{BINARY, ITEMS, TestFleet, eventually};
-use crate::process::Process;
+use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually};
+use crate::process::{Process, meshrow};
 
 #[test]
 fn each_role_does_its_own_work_over_tls_and_no_more() {
@@ -67,6 +67,64 @@ fn a_page_from_another_site_cannot_use_a_loopback_node() {
     assert_eq!(post(&[("Origin", "http://site.example"), ("Host", "site.example")]), 403);
     assert_eq!(http.count(), 0);
     assert_eq!(post(&[("Origin", &http.url)]), 200);
+}
+
+fn status_with(http: &Http, path: &str, headers: &[(&str, &str)]) -> u16 {
+    let request = http.agent.get(format!("{}{path}", http.url));
+    let request =
+        headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+    request.call().unwrap().status().as_u16()
+}
+
+#[test]
+fn a_link_or_image_on_another_site_opens_nothing_but_the_status_page() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &[]);
+    let http = &node.http;
+    http.await_health();
+    let from = |site, kind| [("Sec-Fetch-Site", site), ("Sec-Fetch-Dest", kind)];
+    for path in ["/v1/backup", "/v1/verify", "/v1/digest", "/metrics"] {
+        for site in ["cross-site", "same-site"] {
+            assert_eq!(status_with(http, path, &from(site, "image")), 403);
+            assert_eq!(status_with(http, path, &from(site, "document")), 403);
+        }
+        assert_eq!(status_with(http, path, &[("Referer", "http://site.example/")]), 403);
+        assert_eq!(status_with(http, path, &[("Referer", &format!("{}/", http.url))]), 200);
+        assert_eq!(status_with(http, path, &from("same-origin", "document")), 200);
+        assert_eq!(status_with(http, path, &from("none", "document")), 200);
+    }
+    assert_eq!(status_with(http, "/", &from("cross-site", "document")), 200);
+    assert_eq!(status_with(http, "/", &from("cross-site", "iframe")), 403);
+}
+
+#[test]
+fn an_insecure_node_answers_only_at_names_that_no_other_site_can_have() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &["--insecure", "--allow-host=db.example"]);
+    for (host, status) in
+        [("site.example", 403), ("com.", 403), ("DB.example:80", 200), ("db", 200)]
+    {
+        assert_eq!(status_with(&node.http, "/v1/status", &[("Host", host)]), status, "{host}");
+    }
+}
+
+#[test]
+fn a_comment_in_the_secret_file_lets_nobody_join() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rule, file) = ("#".repeat(40), dir.path().join("secret"));
+    fs::write(&file, format!("{rule}\n#our-old-fleet-secret\n0123456789abcdef\n{rule}\n")).unwrap();
+    let secret = format!("--secret-file={}", file.display());
+    assert!(meshrow("init", &dir.path().join("a"), &[&secret]).status().unwrap().success());
+    let node = Process::start(&dir.path().join("a"), &[&secret]);
+    for guess in [&rule, "#our-old-fleet-secret"] {
+        let args = ["--seed", &node.peer, "--secret", guess];
+        let mut stranger = meshrow("init", &dir.path().join("b"), &args);
+        let said = String::from_utf8(stranger.output().unwrap().stderr).unwrap();
+        assert!(said.contains("starts with # is a comment"), "{said}");
+    }
+    let joiner =
+        Process::start(&dir.path().join("b"), &["--seed", &node.peer, "--secret=0123456789abcdef"]);
+    joiner.http.await_health();
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 mod access;
 mod acknowledgements;
+mod budgets;
 mod catch_up;
+mod confined;
 mod disks;
 mod file;
 mod harness;

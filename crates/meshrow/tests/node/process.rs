@@ -16,7 +16,9 @@ pub struct Process {
     /// What it logs after that, once it has ended.
     pub log: Option<JoinHandle<String>>,
     pub http: Http,
-    peer: String,
+    pub peer: String,
+    /// Empty unless that port is open.
+    pub pg: String,
 }
 
 pub fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
@@ -43,7 +45,8 @@ impl Process {
         let log = std::thread::spawn(move || lines.inspect(|line| eprintln!("{line}")).collect());
         let listening: Value = listening.parse().unwrap();
         let http = Http::new(listening["http"].as_str().unwrap());
-        Self { child, log: Some(log), http, peer: listening["peer"].as_str().unwrap().into() }
+        let pg = listening["pg"].as_str().unwrap_or_default().into();
+        Self { child, log: Some(log), http, pg, peer: listening["peer"].as_str().unwrap().into() }
     }
 
     pub fn terminate(&mut self) -> std::process::ExitStatus {

@@ -1,82 +1,113 @@
 //! Reads a request's JSON within the limits on size and memory.
 
-use std::sync::Arc;
+use std::fmt;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use meshrow_api::{ApiError, Code};
-use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_store::budget::{self, Reservation};
+use serde::de::{self, Deserialize, Deserializer as _, SeqAccess, Visitor};
+use serde_json::Deserializer;
 use tokio::time::timeout;
 
 pub(super) const MAX_TRANSACTION_BYTES: usize = 256 << 20;
 pub(super) const MAX_OTHER_BYTES: usize = 16 << 20;
-/// The bytes of all large requests in progress.
-const BUDGET_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
-/// A request up to this size is outside the budget, and is parsed on the thread that read it.
+/// A request up to this size is parsed on the thread that read it.
 const SMALL_BYTES: usize = 64 << 10;
+/// A body is in memory this many times: as it came, as it is being parsed, and as values.
+const COPIES: usize = 3;
+/// About what a statement's result takes, in memory and then as JSON.
+const RESULT_BYTES: usize = 256;
 const STALL_TIME: Duration = Duration::from_secs(30);
 /// How long a refused body is still read, so that its sender sees the reply and not a reset.
 const LINGER_TIME: Duration = Duration::from_secs(5);
 
-/// The memory that large requests share.
-#[derive(Clone)]
-pub(super) struct Budget(Arc<Semaphore>);
+pub(super) async fn statement(body: Body) -> Result<Statement, ApiError> {
+    read_with(body, MAX_OTHER_BYTES, |json| {
+        let mut parser = Deserializer::from_slice(json);
+        let statement =
+            Statement::deserialize(&mut parser).and_then(|it| parser.end().map(|()| it));
+        statement.map_err(|error| malformed("one statement", error))
+    })
+    .await
+}
 
-/// A request's part of the [`Budget`]. Keep it until the request is done.
-#[derive(Default)]
-pub(super) struct Share(Vec<OwnedSemaphorePermit>);
+/// Also gives room for their results. Keep that until the request is done.
+pub(super) async fn statements(
+    body: Body,
+    limit: usize,
+) -> Result<(Vec<Statement>, Reservation), ApiError> {
+    let statements = read_with(body, limit, |json| {
+        let (mut parser, mut shortage) = (Deserializer::from_slice(json), None);
+        let statements = parser.deserialize_seq(Statements(&mut shortage));
+        let statements = statements.and_then(|it| parser.end().map(|()| it));
+        statements.map_err(|error| shortage.unwrap_or(malformed("an array of statements", error)))
+    });
+    let statements = statements.await?;
+    let results = budget::reserve(RESULT_BYTES * statements.len())?;
+    Ok((statements, results))
+}
 
-impl Default for Budget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+async fn read_with<T: Send + 'static>(
+    mut body: Body,
+    limit: usize,
+    parse: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let bytes = read(&mut body, limit).await.inspect_err(|_| linger(body))?;
+    let is_small = bytes.len() <= SMALL_BYTES;
+    let parse = move || {
+        let _room = budget::reserve((COPIES - 1) * bytes.len())?;
+        parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes))
+    };
+    if is_small { parse() } else { crate::node::unblock(parse).await }
+}
+
+/// Takes memory only as the bytes arrive, so a client that sends nothing holds none.
+async fn read(body: &mut Body, limit: usize) -> Result<Bytes, ApiError> {
+    let mut whole = Vec::new();
+    loop {
+        let least = whole.len().saturating_add(body.size_hint().lower() as usize);
+        if least > limit {
+            let message = format!("the request is over the limit of {} MiB", limit >> 20);
+            return Err(ApiError::new(Code::TooLarge, message));
+        }
+        budget::check_rest(COPIES * least, whole.capacity())?;
+        let Some(chunk) = next_chunk(body).await? else { return Ok(whole.into()) };
+        if whole.is_empty() && chunk.len() <= SMALL_BYTES && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        if whole.capacity() - whole.len() < chunk.len() {
+            let rest = body.size_hint().upper().map_or(usize::MAX, |rest| rest as usize);
+            let more = chunk.len() + rest.min(whole.len());
+            let _room = budget::reserve(whole.len() + more)?;
+            whole.reserve_exact(more);
+        }
+        whole.extend_from_slice(&chunk);
     }
 }
 
-impl Budget {
-    /// Reads and parses a body. `expected` describes it in errors.
-    pub async fn json<T: DeserializeOwned + Send + 'static>(
-        &self,
-        mut body: Body,
-        limit: usize,
-        expected: &'static str,
-    ) -> Result<(T, Share), ApiError> {
-        let mut share = Share::default();
-        let bytes = self.read(&mut body, limit, &mut share).await.inspect_err(|_| linger(body))?;
-        let parsed = if bytes.len() <= SMALL_BYTES {
-            parse(&bytes, expected)
-        } else {
-            crate::node::unblock(move || parse(&bytes, expected)).await
-        };
-        Ok((parsed?, share))
+/// Parses statements for as long as there is memory for them, and otherwise notes why not.
+struct Statements<'a>(&'a mut Option<ApiError>);
+
+impl<'de> Visitor<'de> for Statements<'_> {
+    type Value = Vec<Statement>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an array")
     }
 
-    async fn read(
-        &self,
-        body: &mut Body,
-        limit: usize,
-        share: &mut Share,
-    ) -> Result<Bytes, ApiError> {
-        let mut whole = Vec::new();
-        loop {
-            if whole.len() as u64 + body.size_hint().lower() > limit as u64 {
-                let message = format!("the request is over the limit of {} MiB", limit >> 20);
-                return Err(ApiError::new(Code::TooLarge, message));
+    fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
+        let (mut statements, mut size) = (Vec::new(), 0);
+        while let Some(statement) = seq.next_element::<Statement>()? {
+            size += statement.size();
+            statements.push(statement);
+            if let Err(error) = budget::check_rest(size + RESULT_BYTES * statements.len(), size) {
+                return Err(de::Error::custom(self.0.insert(error)));
             }
-            let Some(chunk) = next_chunk(body).await? else { return Ok(whole.into()) };
-            if whole.is_empty() && chunk.len() <= SMALL_BYTES && body.is_end_stream() {
-                return Ok(chunk);
-            }
-            if whole.len() + chunk.len() > SMALL_BYTES {
-                let permit = self.0.clone().try_acquire_many_owned(chunk.len() as u32);
-                share.0.push(permit.map_err(|_| {
-                    ApiError::new(Code::Overloaded, "too many large requests are in progress")
-                })?);
-            }
-            whole.extend_from_slice(&chunk);
         }
+        Ok(statements)
     }
 }
 
@@ -98,9 +129,6 @@ fn linger(mut body: Body) {
     ));
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8], expected: &str) -> Result<T, ApiError> {
-    let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-    serde_json::from_slice(json).map_err(|error| {
-        ApiError::new(Code::BadRequest, format!("the body must be {expected} in JSON: {error}"))
-    })
+fn malformed(expected: &str, error: serde_json::Error) -> ApiError {
+    ApiError::new(Code::BadRequest, format!("the body must be {expected} in JSON: {error}"))
 }

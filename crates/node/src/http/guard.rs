@@ -2,15 +2,16 @@
 
 use std::net::IpAddr;
 
-use axum::http::header::{HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::header::{HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use meshrow_api::{ApiError, Code};
+use meshrow_store::budget;
 
-use super::reply::Failure;
+use super::reply::{self, Failure};
 use crate::access::{Access, Role};
 
 /// The role that a request needs; `None` if anyone may make it.
@@ -58,23 +59,44 @@ fn token(headers: &HeaderMap) -> Option<String> {
     bearer.or_else(|| Some(headers.typed_get::<Authorization<Basic>>()?.password().to_owned()))
 }
 
-/// Stops a page from another site that a browser on this machine has open. Such a page can post
-/// to loopback directly, or point its own DNS name there.
+/// The reply to a request that the node has no room for. `full` is the reason, if it has none for
+/// the connection. Health is always answered, since the node itself is well.
+pub(super) fn lack_of_room<B>(full: Option<&ApiError>, request: &Request<B>) -> Option<Response> {
+    let error = full.cloned().or_else(|| budget::check(0).err())?;
+    match request.uri().path() {
+        "/v1/health" => None,
+        "/v1/transactions" => Some(reply::of_write(Err(error))),
+        _ => Some(Failure(error).into_response()),
+    }
+}
+
+/// Stops a page from another site that a browser on this machine has open. Such a page can send
+/// requests to the node directly, or point its own DNS name there.
 fn foreign_site<B>(access: &Access, request: &Request<B>) -> Option<String> {
     let headers = request.headers();
     let named = || Authority::try_from(headers.get(HOST)?.as_bytes()).ok();
     let host = request.uri().authority().cloned().or_else(named);
-    if let Some(origin) = headers.get(ORIGIN) {
-        let page = Uri::try_from(origin.as_bytes()).ok();
-        if host.is_none() || page.as_ref().and_then(Uri::authority) != host.as_ref() {
-            return Some("a web page from another site may not use this node".into());
-        }
+    let is_other = |page: &HeaderValue| {
+        let page = Uri::try_from(page.as_bytes()).ok();
+        host.is_none() || page.as_ref().and_then(Uri::authority) != host.as_ref()
+    };
+    // A browser sends no `Origin` with a link or an image, and `Sec-Fetch-Site` only over TLS or
+    // to loopback.
+    let is_linked = match headers.get("sec-fetch-site") {
+        Some(site) => site != "same-origin" && site != "none",
+        None => headers.get(REFERER).is_some_and(is_other),
+    };
+    let opens_status_page = request.uri().path() == "/"
+        && headers.get("sec-fetch-dest").is_none_or(|kind| kind == "document");
+    if headers.get(ORIGIN).is_some_and(is_other) || is_linked && !opens_status_page {
+        return Some("a web page from another site may not use this node".into());
     }
-    let host = host.filter(|_| access.is_open() && !access.is_insecure())?;
+    let host = host.filter(|_| access.is_open())?;
     let name = host.host().trim_matches(['[', ']']);
-    let is_local = name.parse::<IpAddr>().is_ok() || name.eq_ignore_ascii_case("localhost");
-    (!is_local).then(|| {
-        format!("a node without tokens answers only at an IP address or `localhost`, not {name:?}")
+    // No site on the internet has a name without a dot.
+    let is_local = name.parse::<IpAddr>().is_ok() || !name.contains('.');
+    (!is_local && !access.allows_host(name)).then(|| {
+        format!("a node without tokens answers at the name {name:?} only if `allow-host` lists it")
     })
 }
 

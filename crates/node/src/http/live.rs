@@ -9,7 +9,7 @@ use axum::response::Response;
 use meshrow_api::{ApiError, QUERY_HASH_HEADER, QUERY_ID_HEADER};
 use meshrow_live::{Listener, Start};
 
-use super::body::MAX_OTHER_BYTES;
+use super::body;
 use super::params::Params;
 use super::reply::{self, Reply};
 use super::routes::App;
@@ -17,7 +17,7 @@ use crate::ReadOptions;
 
 pub(super) async fn subscribe(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let (statement, _share) = app.bodies.json(body, MAX_OTHER_BYTES, "one statement").await?;
+    let statement = body::statement(body).await?;
     let params = Params::of(&head.uri, &["from", "skip_rows", "boundaries", "after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     Ok(stream(app.node.subscribe(statement, start(&params)?, &options).await?))

@@ -19,17 +19,18 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use meshrow_api::ApiError;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Node;
 
 /// How long requests in progress get to finish at shutdown.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
-/// Keeps a lack of file descriptors from spinning the accept loop.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// The most that a connection of HTTP/1 reads at once, which also limits a request's head.
+const BUFFER_BYTES: usize = 128 << 10;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// Each subscription holds a stream of HTTP/2 open, and a client's requests past this wait.
 const MAX_STREAMS: u32 = 16_384;
@@ -43,38 +44,35 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
     });
     let connections = GracefulShutdown::new();
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
+        let arrival = tokio::select! {
+            arrival = node.accept(&listener) => arrival,
             () = node.stopping() => break,
-        };
-        let Ok((stream, _)) =
-            accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a client"))
-        else {
-            sleep(ACCEPT_PAUSE).await;
-            continue;
         };
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
         let watcher = connections.watcher();
-        node.attend(stream, move |stream| async move {
-            let Some(tls) = tls else { return attend(stream, own, router, watcher).await };
+        node.attend(arrival, move |stream, refusal| async move {
+            let Some(tls) = tls else { return attend(stream, own, router, watcher, refusal).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-                attend(stream, own, router, watcher).await;
+                attend(stream, own, router, watcher, refusal).await;
             }
         });
     }
     drop(listener);
+    node.clear_lobby();
     if timeout(DRAIN_TIME, connections.shutdown()).await.is_err() {
         tracing::warn!("closing client connections that are still busy");
     }
 }
 
-async fn attend<S>(stream: S, node: Node, router: Router, watcher: Watcher)
+async fn attend<S>(stream: S, node: Node, router: Router, watcher: Watcher, full: Option<ApiError>)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
     let routes = TowerToHyperService::new(router);
+    let keep_alive = full.is_none();
     let service = service_fn(move |request| {
         let refusal = guard::refusal(&node.config().access, &request);
+        let refusal = refusal.or_else(|| guard::lack_of_room(full.as_ref(), &request));
         let routed = refusal.map_or_else(|| Ok(routes.call(request)), Err);
         async {
             match routed {
@@ -85,7 +83,7 @@ where
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // Pooled connections may idle for as long as they like. TCP keep-alive finds the dead ones.
-    builder.http1().header_read_timeout(None);
+    builder.http1().header_read_timeout(None).max_buf_size(BUFFER_BYTES).keep_alive(keep_alive);
     builder.http2().timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS);
     // A client that hangs up is no fault of the node's.
     let _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await;

@@ -62,5 +62,7 @@ impl RowSink for Lines {
 }
 
 fn no_room(error: std::io::Error) -> ApiError {
-    ApiError::new(Code::Overloaded, format!("cannot keep a large result on disk: {error}"))
+    error.downcast().unwrap_or_else(|error| {
+        ApiError::new(Code::Overloaded, format!("cannot keep a large result on disk: {error}"))
+    })
 }

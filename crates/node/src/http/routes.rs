@@ -7,10 +7,10 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
-use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
+use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, WriteReply};
 use tokio_util::io::ReaderStream;
 
-use super::body::{Budget, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
+use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::live;
 use super::ndjson::Lines;
 use super::params::Params;
@@ -21,7 +21,6 @@ use crate::{MigrationOptions, Node, ReadOptions, WriteOptions};
 #[derive(Clone)]
 pub(super) struct App {
     pub node: Node,
-    pub bodies: Budget,
 }
 
 pub(super) fn router(node: Node) -> Router {
@@ -47,13 +46,12 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/stranded/discard", post(discard_stranded))
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
-        .with_state(App { node, bodies: Budget::default() })
+        .with_state(App { node })
 }
 
 async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
-    let (statements, _share) =
-        app.bodies.json(body, MAX_TRANSACTION_BYTES, "an array of statements").await?;
+    let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
     let options = WriteOptions {
         strict: params.flag("strict")?,
@@ -74,8 +72,7 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
 
 async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
-    let (statements, _share): (Vec<Statement>, _) =
-        app.bodies.json(body, MAX_OTHER_BYTES, "an array of DDL statements").await?;
+    let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
     let params = Params::of(&head.uri, &["timeout", "if_version"])?;
     let options = MigrationOptions {
         timeout: params.timeout()?,
@@ -91,7 +88,7 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
 
 async fn query(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let (statement, _share) = app.bodies.json(body, MAX_OTHER_BYTES, "one statement").await?;
+    let statement = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     let lines = app.node.query(statement, &options, Lines::new).await?;

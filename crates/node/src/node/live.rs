@@ -3,7 +3,7 @@
 use meshrow_api::{ApiError, Statement};
 use meshrow_live::{Checked, Listener, Start};
 
-use super::{Node, ReadOptions, unblock};
+use super::{Node, ReadOptions};
 
 impl Node {
     /// Listens to a query's result and its changes.
@@ -14,8 +14,8 @@ impl Node {
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
         self.wait_for(&options.after, options.timeout).await?;
-        let readers = self.readers()?;
-        let checked = unblock(move || Checked::new(statement, &readers)).await?;
+        let checked =
+            self.read_aside(None, |readers, _, _| Checked::new(statement, readers)).await?;
         self.gated(self.0.live.subscribe(checked, start)).await
     }
 

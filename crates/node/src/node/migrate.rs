@@ -11,7 +11,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::Script;
+use meshrow_store::{Script, budget};
 
 use super::decree::DECREE_TIME;
 use super::{Node, WriteOptions, allowed, internal, unblock};
@@ -238,7 +238,9 @@ impl Order {
 async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
     use meshrow_schema::Error;
     unblock(move || {
-        meshrow_schema::plan(&catalog, &ddl).map_err(|error| match error {
+        let text_bytes = ddl.iter().map(String::len).sum();
+        let plan = || budget::compiling(text_bytes, || meshrow_schema::plan(&catalog, &ddl));
+        budget::confine(plan)?.map_err(|error| match error {
             Error::Refused { statement, reason } => {
                 ApiError { statement, ..ApiError::new(Code::BadSql, reason) }
             }

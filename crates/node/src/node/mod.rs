@@ -23,7 +23,7 @@ use meshrow_live::Live;
 use meshrow_net::Transport;
 use meshrow_store::{Readers, Rehearsals};
 use parking_lot::RwLock;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -34,6 +34,7 @@ pub use self::write::WriteOptions;
 use crate::config::Config;
 use crate::gate::Gate;
 use crate::host::Link;
+use crate::listen::{Arrival, Lobby};
 use crate::prompt;
 use crate::threads::ClientThreads;
 
@@ -59,6 +60,7 @@ struct Shared {
     engine: Link,
     transport: Transport,
     threads: Arc<ClientThreads>,
+    lobby: Lobby,
     reads: read::Reads,
     writes: write::Writes,
     /// This node proposes one decree at a time, so that its own do not race each other.
@@ -90,6 +92,7 @@ impl Node {
             engine,
             transport,
             threads,
+            lobby: Lobby::default(),
             reads: read::Reads::default(),
             writes: write::Writes::default(),
             proposing: tokio::sync::Mutex::default(),
@@ -104,13 +107,24 @@ impl Node {
         &self.0.config
     }
 
-    /// Serves a client's connection on one of the threads that are kept for that.
+    /// Takes the next connection. It is safe to drop this future.
+    pub async fn accept(&self, listener: &TcpListener) -> Arrival {
+        self.0.lobby.accept(listener).await
+    }
+
+    /// Closes the connections that have sent nothing yet.
+    pub(crate) fn clear_lobby(&self) {
+        self.0.lobby.clear();
+    }
+
+    /// Serves a connection on one of the threads that are kept for that, once its client has
+    /// spoken. If `serve` is given a refusal, it has a moment to tell that to the client.
     pub fn attend<F: Future<Output = ()> + Send>(
         &self,
-        stream: TcpStream,
-        serve: impl FnOnce(TcpStream) -> F + Send + 'static,
+        Arrival { stream, ticket }: Arrival,
+        serve: impl FnOnce(TcpStream, Option<ApiError>) -> F + Send + 'static,
     ) -> JoinHandle<()> {
-        self.0.threads.attend(stream, serve)
+        self.0.threads.attend(stream, |stream| ticket.serve(stream, serve))
     }
 
     /// The node's state, or the reason that it does not answer.

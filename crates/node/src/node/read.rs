@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::token::Token;
-use meshrow_store::{Readers, RowSink, Spool, timed_out};
+use meshrow_store::{Readers, RowSink, Spool, budget, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -23,6 +23,8 @@ const INLINE_TIME: Duration = Duration::from_millis(1);
 const INLINE_SQL_BYTES: usize = 8 << 10;
 /// Queries on threads of their own at one time.
 const MAX_SLOW: usize = 64;
+/// The memory budget for each of those, which covers a deep stack.
+const BUDGET_FOR_SLOW: usize = 32 << 20;
 /// How long a query waits to be one of those.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
 
@@ -40,9 +42,13 @@ pub(super) struct Reads {
     threads: Arc<Semaphore>,
 }
 
+fn most_slow() -> usize {
+    MAX_SLOW.min(budget::memory() / BUDGET_FOR_SLOW)
+}
+
 impl Default for Reads {
     fn default() -> Self {
-        Self { pace: Pace::default(), threads: Arc::new(Semaphore::new(MAX_SLOW)) }
+        Self { pace: Pace::default(), threads: Arc::new(Semaphore::new(most_slow())) }
     }
 }
 
@@ -59,7 +65,10 @@ impl Reads {
     async fn thread(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let permit = timeout(QUEUE_TIME, self.threads.clone().acquire_owned()).await;
         permit.ok().and_then(Result::ok).ok_or_else(|| {
-            ApiError::new(Code::Overloaded, format!("{MAX_SLOW} slow queries are running already"))
+            ApiError::new(
+                Code::Overloaded,
+                format!("{} slow queries are running already", most_slow()),
+            )
         })
     }
 }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::Token;
-use meshrow_store::{Column, Description, MAX_ROW_BYTES, RowSink};
+use meshrow_store::{Column, Description, MAX_ROW_BYTES, RowSink, budget};
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, types};
@@ -62,12 +62,12 @@ pub(crate) fn is_used_by(tokens: &[Token], schema: &Catalog) -> bool {
 pub(crate) fn describe(sql: &str) -> Result<Description, ApiError> {
     let describe = || {
         let conn = open(&Catalog::default(), Context::default())?;
-        let statement = conn.prepare(sql)?;
+        let statement = budget::compiling(sql.len(), || conn.prepare(sql))?;
         let column = |it: rusqlite::Column| (it.name().into(), it.decl_type().map(Into::into));
         let columns = statement.columns().map(column).collect();
         Ok(Description { parameters: statement.parameter_count(), columns, ..Default::default() })
     };
-    tokio::task::block_in_place(describe).map_err(refusal)
+    tokio::task::block_in_place(|| budget::confine(describe))?.map_err(refusal)
 }
 
 /// Runs a query that [`translate`] gave.
@@ -83,7 +83,16 @@ pub(crate) fn query(
     let mut conn = open(schema, context).map_err(refusal)?;
     let should_stop = move || cancel.load(Relaxed) || Instant::now() > deadline;
     conn.progress_handler(1000, Some(should_stop)).map_err(refusal)?;
-    let mut statement = conn.prepare(sql).map_err(refusal)?;
+    budget::confine(|| run(&conn, sql, values, sink))?
+}
+
+fn run(
+    conn: &Connection,
+    sql: &str,
+    values: &[Value],
+    sink: &mut dyn RowSink,
+) -> Result<(), ApiError> {
+    let mut statement = budget::compiling(sql.len(), || conn.prepare(sql)).map_err(refusal)?;
     let columns: Vec<_> = statement.columns().collect();
     let width = columns.len();
     let columns: Vec<_> = columns
@@ -94,7 +103,10 @@ pub(crate) fn query(
     let mut rows =
         statement.query(rusqlite::params_from_iter(values.iter().map(bound))).map_err(refusal)?;
     while let Some(row) = rows.next().map_err(refusal)? {
-        sink.row(&(0..width).map(|at| cell(row.get_ref_unwrap(at))).collect::<Vec<_>>())?;
+        budget::unconfined(|| {
+            let _room = budget::reserve_for_row(row, 1)?;
+            sink.row(&(0..width).map(|at| cell(row.get_ref_unwrap(at))).collect::<Vec<_>>())
+        })?;
     }
     Ok(())
 }

@@ -125,6 +125,9 @@ impl Session {
         if self.extended.statements.len() >= MAX_STATEMENTS {
             fail!(TOO_LARGE, "a session is limited to {MAX_STATEMENTS} prepared statements");
         }
+        if !name.is_empty() {
+            meshrow_store::budget::check_to_keep()?;
+        }
         let source = Arc::new(Source { text: parse.query, types: parse.type_oids });
         let prepared = self.prepare(&source).await?;
         self.extended
@@ -205,6 +208,9 @@ impl Session {
         let name = bind.portal_name.unwrap_or_default();
         if self.extended.portals.len() >= MAX_PORTALS && !name.is_empty() {
             fail!(TOO_LARGE, "a session is limited to {MAX_PORTALS} open portals");
+        }
+        if !name.is_empty() {
+            meshrow_store::budget::check_to_keep()?;
         }
         let layout = Layout { expected: prepared.fields.clone(), announced, formats: results };
         let portal =

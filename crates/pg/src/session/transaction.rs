@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use meshrow_schema::{Catalog, Change, Draft};
-use meshrow_store::{Line, Moment, Rehearsal, Seen, Step};
+use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 use tokio::task::block_in_place;
 
 use super::lease::Lease;
@@ -143,6 +143,7 @@ impl Transaction {
     pub fn remember(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
         self.bytes += line.statement.size();
         Arc::make_mut(&mut self.steps).push(Step::Line(line, seen));
+        budget::check_rest(self.bytes, self.bytes)?;
         if self.bytes > MAX_BYTES {
             fail!(TOO_LARGE, "a transaction's statements are limited to {} MiB", MAX_BYTES >> 20);
         }
@@ -212,7 +213,8 @@ impl Transaction {
             missing.iter().try_for_each(|sql| draft.add(sql))?;
             draft.preview().map(|preview| (draft, preview))
         };
-        let (draft, (change, catalog)) = block_in_place(|| build(&base.catalog))?;
+        let (draft, (change, catalog)) =
+            block_in_place(|| budget::confine(|| build(&base.catalog)))??;
         self.draft =
             Some(Drafted { base, draft, schema: Schema::new(catalog), change: Arc::new(change) });
         Ok(())

@@ -42,6 +42,7 @@ pub struct Workspace {
 impl Workspace {
     /// A view of the latest commit to the file at `path`.
     pub fn open(path: &Path) -> Result<Self> {
+        crate::budget::check_files().map_err(Error::Client)?;
         let dir: Arc<Path> = path.parent().unwrap_or(Path::new(".")).into();
         let (mut conn, overlay) = layer::connect(&dir)?;
         overlay.lock().base = Some(Snapshot::open(path)?);

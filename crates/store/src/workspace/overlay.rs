@@ -1,15 +1,14 @@
 //! A private file: a snapshot's pages, if any, under whatever has been written over them.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 
 use super::snapshot::Snapshot;
+use crate::budget::ScratchFile;
 use crate::{Result, Still};
 
 /// Written blocks past this much go to a nameless file.
@@ -31,7 +30,7 @@ pub(super) struct Overlay {
     /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
     places: HashMap<u64, u64>,
     memory: Vec<u8>,
-    spill: Option<File>,
+    spill: Option<ScratchFile>,
     change_count: u32,
 }
 
@@ -146,9 +145,9 @@ impl Overlay {
             self.memory[place as usize..end].copy_from_slice(bytes);
             return Ok(());
         }
-        match &self.spill {
+        match &mut self.spill {
             Some(spill) => spill,
-            None => self.spill.insert(tempfile::tempfile_in(&self.dir)?),
+            None => self.spill.insert(ScratchFile::for_sql(&self.dir)?),
         }
         .write_all_at(bytes, place)
     }

@@ -1,0 +1,269 @@
+//! Requests and crowds of clients that would take all of a node's stack, memory, disk or descriptors.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::{Value, json};
+
+use crate::confined::Confined;
+use crate::harness::{Http, Reply, eventually, numbers};
+
+/// Each of `links` subqueries computes `step` from the `x` of the one before.
+fn chain(links: usize, step: &str) -> String {
+    let link = |at| format!(", c{}(x) AS (SELECT {step} FROM c{at})", at + 1);
+    let links_text: String = (0..links).map(link).collect();
+    format!("WITH c0(x) AS (SELECT id FROM items){links_text} SELECT x FROM c{links}")
+}
+
+fn deep(links: usize) -> String {
+    chain(links, &format!("x{}", " + 1".repeat(900)))
+}
+
+fn exponential() -> String {
+    chain(19, "CASE WHEN x > 0 THEN x ELSE x + 1 END")
+}
+
+/// The replies to `select` as a query, inside a write, and as a subscription.
+fn on_every_route(node: &Http, select: &str) -> [Reply; 3] {
+    let insert = format!("INSERT INTO items SELECT 1000, count(x) FROM ({select})");
+    [node.query("", select), node.write(&insert), node.post("/v1/subscriptions", json!(select))]
+}
+
+fn socket(address: &str) -> TcpStream {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    TcpStream::connect(address.trim_start_matches("http://")).unwrap()
+}
+
+/// Sends a request, and gives its status and its connection, with the rest of the reply unread.
+fn begin(node: &Http, path: &str, body: Value) -> (u16, TcpStream) {
+    let (mut stream, body) = (socket(&node.url), body.to_string());
+    let head = format!("POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    let mut line = [0; "HTTP/1.1 200".len()];
+    stream.read_exact(&mut line).unwrap();
+    (str::from_utf8(&line[9..]).unwrap().parse().unwrap(), stream)
+}
+
+fn at_once<T: Send>(threads: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let work = &work;
+        let threads: Vec<_> = (0..threads).map(|at| scope.spawn(move || work(at))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[track_caller]
+fn state<T>(outcome: Result<T, tokio_postgres::Error>) -> String {
+    let error = outcome.err().expect("it is refused");
+    error.code().unwrap_or_else(|| panic!("{error:?}")).code().to_owned()
+}
+
+#[test]
+fn a_statement_that_inlines_to_a_deep_or_huge_tree_is_refused_on_every_route() {
+    let node = Confined::start();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    for links in 1..=12 {
+        match node.query("", &deep(links)) {
+            reply if links == 1 || reply.status == 200 => {
+                assert_eq!(reply.rows(), json!([[1 + 900 * links]]));
+            }
+            reply => _ = reply.refused(413, "too_large", "nested too deeply"),
+        }
+    }
+    for (select, words) in [(deep(60), "nested too deeply"), (exponential(), "too large once")] {
+        on_every_route(&node, &select).map(|reply| reply.refused(413, "too_large", words));
+    }
+    node.is_unharmed();
+}
+
+#[test]
+fn statements_at_sqlites_own_limits_still_run() {
+    let node = Confined::start();
+    let list = |count, item: &str, between| vec![item; count].join(between);
+    let nested =
+        (0..100).fold("SELECT 1".to_owned(), |inner, _| format!("SELECT 1 FROM ({inner})"));
+    for (select, answer) in [
+        (format!("SELECT {}", list(995, "abs(1)", " + ")), 995),
+        (format!("SELECT count(*) FROM items WHERE {}", list(995, "value = 7", " OR ")), 0),
+        (format!("SELECT count(*) FROM ({})", list(500, "SELECT 1 WHERE random()", " UNION ")), 1),
+        (format!("SELECT 1 IN ({})", list(300_000, "1", ",")), 1),
+        (format!("SELECT json_valid('{}{}')", "[".repeat(999), "]".repeat(999)), 1),
+        (nested, 1),
+    ] {
+        assert_eq!(node.rows(&select), json!([[answer]]), "{}", &select[..50]);
+    }
+    node.is_unharmed();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_postgresql_port_refuses_them_too() {
+    let node = Confined::start();
+    let client = node.connect().await.unwrap();
+    let on_catalog = |sql: String| sql.replace("id FROM items", "oid FROM pg_catalog.pg_class");
+    for select in [deep(60), exponential(), on_catalog(deep(60)), on_catalog(exponential())] {
+        let begun = format!("BEGIN; DELETE FROM items; {select}");
+        for state in [
+            state(client.batch_execute(&select).await),
+            state(client.query(&select, &[]).await),
+            state(client.batch_execute(&begun).await),
+        ] {
+            assert!(state.starts_with("54") || state == "0A000", "{state}");
+        }
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+    node.is_unharmed();
+}
+
+#[test]
+fn a_view_cannot_bring_in_what_a_statement_may_not() {
+    let node = Confined::start();
+    for select in [deep(60), exponential()] {
+        node.migrate(&format!("CREATE VIEW v AS {select}")).refused(413, "too_large", "inlined");
+    }
+    node.is_unharmed();
+}
+
+#[test]
+fn many_statements_that_each_want_much_memory_share_the_budget() {
+    let node = Confined::start();
+    let wide = format!("SELECT {}", vec!["zeroblob(9000000) || id"; 200].join(", "));
+    let greedy = [
+        exponential(),
+        deep(60),
+        format!("{} SELECT length(group_concat(hex(zeroblob(999)))) AS x FROM n", numbers(999_999)),
+        "SELECT zeroblob(900000000) AS x".to_owned(),
+        format!("{wide} AS x FROM (SELECT random() AS id)"),
+    ];
+    at_once(40, |at| {
+        let select = &greedy[at % greedy.len()];
+        for reply in [node.query("", select), node.post("/v1/subscriptions", json!(select))] {
+            assert!(matches!(reply.status, 400 | 413 | 429), "{}", reply.body);
+        }
+        node.write(&format!("INSERT INTO items VALUES ({at}, 0)")).ok();
+    });
+    let reply = node.write(&format!("INSERT INTO items SELECT 99, x FROM ({})", greedy[4]));
+    reply.refused(413, "too_large", "memory");
+    assert_eq!(node.count(), 40);
+    node.is_unharmed();
+}
+
+#[test]
+fn a_body_is_refused_before_its_values_outgrow_the_budget() {
+    let node = Confined::start();
+    let post = |body: String| node.post("/v1/transactions", body);
+    let array = |count| format!(r#"[["SELECT ?", [{}1]]]"#, "1,".repeat(count));
+    post(array(125_000_000)).refused(413, "too_large", "budget of 512 MiB");
+    post(array(15_000_000)).refused(400, "bad_request", "at most 32766 parameters");
+    post(format!(r#"[{}""]"#, r#""","#.repeat(10_000_000))).refused(413, "too_large", "budget");
+    let insert = |at| json!([["INSERT INTO items VALUES (?, ?)", [at, "x".repeat(20 << 20)]]]);
+    let replies = at_once(24, |at| post(insert(at).to_string()));
+    assert!(replies.iter().all(|reply| matches!(reply.status, 200 | 429)), "{replies:?}");
+    assert_eq!(node.count(), replies.iter().filter(|reply| reply.status == 200).count() as u64);
+    post(insert(99).to_string()).ok();
+    node.is_unharmed();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_postgresql_sessions_send_and_keep_shares_the_budget() {
+    let node = Confined::start();
+    let client = node.connect().await.unwrap();
+    let huge = "x".repeat(120 << 20);
+    assert_eq!(state(client.execute("INSERT INTO items VALUES (1, $1)", &[&huge]).await), "54000");
+
+    let (hoarder, mut kept) = (node.connect().await.unwrap(), Vec::new());
+    let text = format!("SELECT '{}'", &huge[..1 << 20]);
+    let refusal = loop {
+        match hoarder.prepare(&text).await {
+            Ok(statement) => kept.push(statement),
+            refusal => break state(refusal),
+        }
+        assert!(kept.len() < 512);
+    };
+    assert_eq!(refusal, "53000");
+    node.is_unharmed();
+}
+
+fn table_of_a_megabyte_and_a_half(node: &Http) {
+    node.write(&format!("{} INSERT INTO items SELECT i, hex(zeroblob(7500)) FROM n", numbers(100)))
+        .ok();
+}
+
+fn subscribe(node: &Http, number: usize) -> (u16, TcpStream) {
+    begin(node, "/v1/subscriptions", json!(format!("SELECT *, {number} FROM items")))
+}
+
+#[test]
+fn subscriptions_that_are_closed_at_once_are_not_all_kept() {
+    let node = Confined::start();
+    table_of_a_megabyte_and_a_half(&node);
+    at_once(4, |at| (0..750).for_each(|n| assert_eq!(subscribe(&node, 4 * n + at).0, 200)));
+    node.is_unharmed();
+}
+
+#[test]
+fn open_subscriptions_and_unread_replies_are_refused_before_they_crowd_out_small_requests() {
+    let node = Confined::start();
+    table_of_a_megabyte_and_a_half(&node);
+    let mut open: Vec<_> = (0..300).map(|number| subscribe(&node, number)).collect();
+    assert!(open[0].0 == 200 && open.iter().any(|(status, _)| *status == 429));
+    open.extend(
+        (0..100).map(|_| begin(&node, "/v1/queries", json!("SELECT * FROM items LIMIT 60"))),
+    );
+    assert!(open.iter().all(|(status, _)| matches!(status, 200 | 429)));
+    assert_eq!(node.count(), 100);
+    drop(open);
+    eventually("there is room again", || subscribe(&node, 0).0 == 200);
+    node.is_unharmed();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_sockets_leave_storage_its_descriptors_and_give_way_to_clients() {
+    let node = Confined::start();
+    let addresses = [&node.url, &node.process.pg, &node.process.peer];
+    let _idle: Vec<Vec<_>> =
+        addresses.iter().map(|address| (0..1050).map(|_| socket(address)).collect()).collect();
+    // These make the log and the checkpoints open new files.
+    for _ in 0..30 {
+        node.write("REPLACE INTO items VALUES (1, randomblob(3000000))").ok();
+    }
+    eventually("a new client is served", || {
+        Http::new(&node.url).query("", "SELECT 1").status == 200
+    });
+
+    let select = || begin(&node, "/v1/queries", json!("SELECT 1"));
+    let pooled: Vec<_> = (0..1050).map(|_| select()).collect();
+    assert!(pooled.iter().filter(|(status, _)| *status == 200).count() > 250);
+    Http::new(&node.url).query("", "SELECT 1").refused(429, "overloaded", "too many connections");
+    assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
+    assert_eq!(state(node.connect().await), "53300");
+    node.is_unharmed();
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
+    let node = Confined::on_disk_of(200, &[]);
+    let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
+    let padded = format!("{endless} SELECT x, hex(zeroblob(500)) || x AS pad FROM n");
+    let sorted = format!("{padded} ORDER BY pad LIMIT -1");
+    on_every_route(&node, &sorted).map(|reply| reply.refused(413, "too_large", "temporary files"));
+    let queued = "WITH RECURSIVE n(x, pad) AS (SELECT 1, 0 UNION ALL \
+                  SELECT x + 1, randomblob(999) FROM n, (VALUES (1), (2)) ORDER BY 1) SELECT max(x) FROM n";
+    at_once(8, |at| {
+        let reply = match at % 4 {
+            0 => node.query("", &sorted),
+            1 => node.query("", &padded),
+            2 => node.query("", queued),
+            _ => node.post("/v1/subscriptions?skip_rows=true", json!(padded)),
+        };
+        assert!(reply.body.contains("temporary files"), "{}", reply.body);
+        node.write(&format!("INSERT INTO items VALUES ({at}, randomblob(1000000))")).ok();
+    });
+    let fits =
+        format!("SELECT count(*) FROM ({padded} WHERE x > 0 LIMIT 20000) GROUP BY pad LIMIT 1");
+    assert_eq!(node.rows(&fits), json!([[1]]));
+    node.is_unharmed();
+}

@@ -1,0 +1,110 @@
+//! The disk that clients' temporary files may take: together, half of what would be free without them.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use meshrow_api::{ApiError, Code};
+use rustix::fs::StatVfs;
+
+use super::descriptors;
+use super::statement::{Refusal, is_confined, refuse};
+
+const MAX_BYTES: u64 = 16 << 30;
+/// Room is claimed in steps of this size. That also bounds how many replies are mapped at once.
+const STEP_BYTES: u64 = 1 << 20;
+
+static CLAIMED: AtomicU64 = AtomicU64::new(0);
+
+/// One file's part of the room, until this is dropped.
+#[derive(Debug, Default)]
+pub struct Claim(u64);
+
+impl Claim {
+    /// Makes the claim cover `len` bytes on the file system that `look` describes.
+    pub(super) fn cover(
+        &mut self,
+        len: u64,
+        look: impl FnOnce() -> rustix::io::Result<StatVfs>,
+    ) -> Result<(), Refusal> {
+        if len <= self.0 {
+            return Ok(());
+        }
+        let more = len.next_multiple_of(STEP_BYTES) - self.0;
+        // If the disk cannot be asked, the write will say why.
+        let free = look().map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let add = |all: u64| {
+            Some(all + more).filter(|&all| all <= MAX_BYTES.min(free.saturating_sub(more)))
+        };
+        CLAIMED.fetch_update(Relaxed, Relaxed, add).map_err(|_| refuse(Refusal::Disk(len)))?;
+        self.0 += more;
+        Ok(())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        CLAIMED.fetch_sub(self.0, Relaxed);
+    }
+}
+
+/// The error for a file that may not grow to `len`. Another try helps only if others hold the room.
+pub(super) fn shortage(len: u64) -> ApiError {
+    let code = if CLAIMED.load(Relaxed) > 2 * len { Code::Overloaded } else { Code::TooLarge };
+    let message = format!(
+        "there is no room for more temporary files, which may take half of the free disk and at \
+         most {} GiB",
+        MAX_BYTES >> 30
+    );
+    ApiError::new(code, message)
+}
+
+/// A nameless file for a client's data. A write past the room fails with
+/// [`QuotaExceeded`](io::ErrorKind::QuotaExceeded), around an [`ApiError`].
+#[derive(Debug)]
+pub struct ScratchFile {
+    file: File,
+    claim: Claim,
+    /// Whether the write in hand is a client's. The node's own are never refused.
+    is_clients: fn() -> bool,
+}
+
+impl ScratchFile {
+    pub fn new(dir: &Path) -> io::Result<Self> {
+        Self::open(dir, || true)
+    }
+
+    /// Its writes are a client's only inside [`confine`](super::confine).
+    pub(crate) fn for_sql(dir: &Path) -> io::Result<Self> {
+        Self::open(dir, is_confined)
+    }
+
+    pub(crate) fn unlimited(dir: &Path) -> io::Result<Self> {
+        Self::open(dir, || false)
+    }
+
+    fn open(dir: &Path, is_clients: fn() -> bool) -> io::Result<Self> {
+        if is_clients() && !descriptors::may_open() {
+            return Err(refuse(Refusal::Files).into());
+        }
+        Ok(Self { file: tempfile::tempfile_in(dir)?, claim: Claim::default(), is_clients })
+    }
+
+    pub fn write_all_at(&mut self, bytes: &[u8], at: u64) -> io::Result<()> {
+        if (self.is_clients)() {
+            self.claim.cover(at + bytes.len() as u64, || rustix::fs::fstatvfs(&self.file))?;
+        }
+        self.file.write_all_at(bytes, at)
+    }
+
+    pub fn read_exact_at(&self, out: &mut [u8], at: u64) -> io::Result<()> {
+        self.file.read_exact_at(out, at)
+    }
+
+    /// Keep the claim for as long as the file or a map of it.
+    pub(crate) fn into_parts(self) -> (File, Claim) {
+        (self.file, self.claim)
+    }
+}

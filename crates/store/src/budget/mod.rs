@@ -1,0 +1,22 @@
+//! What clients may take of the process's memory, stack, disk and descriptors.
+//!
+//! Each check looks at what the whole process uses, and not at a tally for one kind of client, so
+//! no mix of requests adds up to more. Only clients' work is ever refused: what lies above their
+//! ceilings is left to storage and replication. `journal/budgets.md` has the reasons.
+
+mod descriptors;
+mod disk;
+mod heap;
+mod statement;
+mod temporary;
+
+pub use self::descriptors::{check_files, socket_ceiling};
+pub use self::disk::{Claim, ScratchFile};
+pub use self::heap::{
+    Reservation, check, check_rest, check_to_keep, memory, reserve, reserve_for_row,
+    reserve_to_encode, set_memory, used,
+};
+pub(crate) use self::heap::{count, weight};
+pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
+pub(crate) use self::statement::{forget, may_allocate, may_descend, refusal};
+pub(crate) use self::temporary::limit_temporary_files;

@@ -1,0 +1,182 @@
+//! Limits the memory and the stack of the client's SQL that a thread is running.
+//!
+//! SQLite's own limits are on a statement's text, and inlining its subqueries can make a short one
+//! exponentially large or arbitrarily deep. But it allocates at each step of that, and recovers from
+//! a refused allocation. So the allocator asks here.
+
+use std::cell::Cell;
+use std::io;
+
+use meshrow_api::{ApiError, Code};
+
+use super::{disk, heap};
+
+/// The stack of a thread that runs clients' SQL. SQLite walks a tree without allocating, in frames
+/// several times as large as those that built it, so this is far above [`MAX_DESCENT`].
+pub const STACK_BYTES: usize = 16 << 20;
+/// The stack that SQLite may be using when it allocates.
+const MAX_DESCENT: usize = 512 << 10;
+/// A statement gets this much however little is left. It gets as much again after a refusal, so
+/// that SQLite can roll it back.
+const GRANTED_BYTES: isize = 1 << 20;
+/// Compiling may take this much, and [`COMPILED_FOR_BYTE`] for each byte of text.
+const COMPILED_BYTES: usize = 32 << 20;
+const COMPILED_FOR_BYTE: usize = 128;
+
+/// Why something was denied. It holds no message, since it is made inside the allocator.
+#[derive(Clone, Copy)]
+pub(super) enum Refusal {
+    TooDeep,
+    TooComplex,
+    Memory(usize),
+    Disk(u64),
+    Files,
+}
+
+struct Running {
+    /// The lowest address that the stack may reach, or 0 while no client's SQL runs.
+    floor: Cell<usize>,
+    /// What SQLite has allocated for it, less what it has freed.
+    grown: Cell<isize>,
+    most: Cell<isize>,
+    refusal: Cell<Option<Refusal>>,
+}
+
+thread_local! {
+    static RUNNING: Running = const {
+        Running {
+            floor: Cell::new(0),
+            grown: Cell::new(0),
+            most: Cell::new(isize::MAX),
+            refusal: Cell::new(None),
+        }
+    };
+}
+
+/// Puts the floor back, after a panic too.
+struct Floor(usize);
+
+impl Floor {
+    fn set(floor: usize) -> Self {
+        Self(RUNNING.with(|running| running.floor.replace(floor)))
+    }
+}
+
+impl Drop for Floor {
+    fn drop(&mut self) {
+        RUNNING.with(|running| running.floor.set(self.0));
+    }
+}
+
+#[inline(always)]
+fn stack_address() -> usize {
+    let marker = 0_u8;
+    std::ptr::from_ref(std::hint::black_box(&marker)).addr()
+}
+
+/// Runs a client's SQL, on a thread with [`STACK_BYTES`]. If it was denied anything, this fails
+/// whatever `work` made of that. SQLite may then have rolled back the connection's transaction.
+pub fn confine<T>(work: impl FnOnce() -> T) -> Result<T, ApiError> {
+    if !is_confined() {
+        RUNNING.with(|running| {
+            running.grown.set(0);
+            running.most.set(isize::MAX);
+            running.refusal.set(None);
+        });
+    }
+    let _floor = Floor::set(stack_address().saturating_sub(MAX_DESCENT));
+    let outcome = work();
+    refusal().map_or(Ok(outcome), Err)
+}
+
+/// Inside [`confine`], for compiling `text_bytes` of SQL.
+pub fn compiling<T>(text_bytes: usize, work: impl FnOnce() -> T) -> T {
+    let allowed = (COMPILED_BYTES + COMPILED_FOR_BYTE * text_bytes).cast_signed();
+    let outer = RUNNING.with(|running| running.most.replace(running.grown.get() + allowed));
+    let outcome = work();
+    RUNNING.with(|running| running.most.set(outer));
+    outcome
+}
+
+/// Inside [`confine`], for calls that cannot take a refused allocation.
+pub fn unconfined<T>(work: impl FnOnce() -> T) -> T {
+    let _floor = Floor::set(0);
+    work()
+}
+
+pub(super) fn is_confined() -> bool {
+    RUNNING.with(|running| running.floor.get() != 0)
+}
+
+/// What the SQL in [`confine`] has been denied so far.
+pub(crate) fn refusal() -> Option<ApiError> {
+    RUNNING.with(|running| running.refusal.get()).filter(|_| is_confined()).map(ApiError::from)
+}
+
+/// Notes a refusal for [`confine`], since SQLite passes on only an error code.
+pub(super) fn refuse(refusal: Refusal) -> Refusal {
+    RUNNING.with(|running| running.refusal.update(|first| first.or(Some(refusal))));
+    refusal
+}
+
+/// Whether SQLite may allocate at this depth of the stack.
+#[inline]
+pub(crate) fn may_descend() -> bool {
+    let may = RUNNING.with(|running| stack_address() >= running.floor.get());
+    if !may {
+        refuse(Refusal::TooDeep);
+    }
+    may
+}
+
+/// Whether SQLite may keep a block of this weight, which the heap's count includes.
+pub(crate) fn may_allocate(weight: isize) -> bool {
+    RUNNING.with(|running| {
+        if running.floor.get() == 0 {
+            return true;
+        }
+        let grown = running.grown.get() + weight;
+        let refusal = if grown > running.most.get() {
+            Refusal::TooComplex
+        } else if grown > GRANTED_BYTES && !heap::fits(grown.cast_unsigned(), 0) {
+            Refusal::Memory(grown.cast_unsigned())
+        } else {
+            running.grown.set(grown);
+            return true;
+        };
+        refuse(refusal);
+        running.grown.set(0);
+        false
+    })
+}
+
+/// Notes that SQLite has freed a block of this weight.
+pub(crate) fn forget(weight: isize) {
+    RUNNING.with(|running| running.grown.update(|grown| grown.saturating_sub(weight)));
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let inlined = "once its views and subqueries are inlined: simplify it, or write \
+                       AS MATERIALIZED in its WITH clause";
+        match refusal {
+            Refusal::TooDeep => {
+                Self::new(Code::TooLarge, format!("the statement is nested too deeply {inlined}"))
+            }
+            Refusal::TooComplex => {
+                Self::new(Code::TooLarge, format!("the statement is too large {inlined}"))
+            }
+            Refusal::Memory(size) => heap::shortage(size),
+            Refusal::Disk(size) => disk::shortage(size),
+            Refusal::Files => {
+                Self::new(Code::Overloaded, "the node is near its limit of open files")
+            }
+        }
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(io::ErrorKind::QuotaExceeded, ApiError::from(refusal))
+    }
+}

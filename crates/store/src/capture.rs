@@ -63,7 +63,9 @@ impl Capture {
         let state = Arc::new(Mutex::new(State::default()));
         let shared = state.clone();
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
-        conn.create_scalar_function(FUNCTION, -1, flags, move |call| shared.lock().take(call))?;
+        // rusqlite panics if SQLite is denied the memory to hand over an argument.
+        let take = move |call: &mut Context| crate::budget::unconfined(|| shared.lock().take(call));
+        conn.create_scalar_function(FUNCTION, -1, flags, take)?;
         let shared = state.clone();
         conn.create_scalar_function(KEYLESS, 1, flags, move |call| shared.lock().keyless(call))?;
         // Without this, REPLACE removes a row unseen.

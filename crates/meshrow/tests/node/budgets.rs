@@ -8,7 +8,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use crate::confined::Confined;
-use crate::harness::{Http, Reply, eventually, numbers};
+use crate::harness::{Http, eventually, numbers};
 
 /// Each of `links` subqueries computes `step` from the `x` of the one before.
 fn chain(links: usize, step: &str) -> String {
@@ -25,10 +25,12 @@ fn exponential() -> String {
     chain(19, "CASE WHEN x > 0 THEN x ELSE x + 1 END")
 }
 
-/// The replies to `select` as a query, inside a write, and as a subscription.
-fn on_every_route(node: &Http, select: &str) -> [Reply; 3] {
+/// Tries `select` as a query, inside a write, and as a subscription.
+fn refused_on_every_route(node: &Http, select: &str, words: &str) {
     let insert = format!("INSERT INTO items SELECT 1000, count(x) FROM ({select})");
-    [node.query("", select), node.write(&insert), node.post("/v1/subscriptions", json!(select))]
+    node.query("", select).refused(413, "too_large", words);
+    node.write(&insert).refused(413, "too_large", words);
+    node.post("/v1/subscriptions", json!(select)).refused(413, "too_large", words);
 }
 
 fn socket(address: &str) -> TcpStream {
@@ -74,7 +76,7 @@ fn a_statement_that_inlines_to_a_deep_or_huge_tree_is_refused_on_every_route() {
         }
     }
     for (select, words) in [(deep(60), "nested too deeply"), (exponential(), "too large once")] {
-        on_every_route(&node, &select).map(|reply| reply.refused(413, "too_large", words));
+        refused_on_every_route(&node, &select, words);
     }
     node.is_unharmed();
 }
@@ -144,7 +146,8 @@ fn many_statements_that_each_want_much_memory_share_the_budget() {
         }
         node.write(&format!("INSERT INTO items VALUES ({at}, 0)")).ok();
     });
-    let reply = node.write(&format!("INSERT INTO items SELECT 99, x FROM ({})", greedy[4]));
+    let reply =
+        node.post("/v1/transactions", json!(["INSERT INTO items VALUES (99, 0)", greedy[4]]));
     reply.refused(413, "too_large", "memory");
     assert_eq!(node.count(), 40);
     node.is_unharmed();
@@ -249,7 +252,7 @@ fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let padded = format!("{endless} SELECT x, hex(zeroblob(500)) || x AS pad FROM n");
     let sorted = format!("{padded} ORDER BY pad LIMIT -1");
-    on_every_route(&node, &sorted).map(|reply| reply.refused(413, "too_large", "temporary files"));
+    refused_on_every_route(&node, &sorted, "temporary files");
     let queued = "WITH RECURSIVE n(x, pad) AS (SELECT 1, 0 UNION ALL \
                   SELECT x + 1, randomblob(999) FROM n, (VALUES (1), (2)) ORDER BY 1) SELECT max(x) FROM n";
     at_once(8, |at| {

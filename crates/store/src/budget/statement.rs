@@ -14,8 +14,10 @@ use super::{disk, heap};
 /// The stack of a thread that runs clients' SQL. SQLite walks a tree without allocating, in frames
 /// several times as large as those that built it, so this is far above [`MAX_DESCENT`].
 pub const STACK_BYTES: usize = 16 << 20;
-/// The stack that SQLite may be using when it allocates.
-const MAX_DESCENT: usize = 512 << 10;
+/// The stack that SQLite may be using when it allocates. Its deepest expression takes 560 KB.
+const MAX_DESCENT: usize = 1 << 20;
+/// After a statement that went this deep, the thread gives its stack's pages back.
+const USUAL_DESCENT: usize = 64 << 10;
 /// A statement gets this much however little is left. It gets as much again after a refusal, so
 /// that SQLite can roll it back.
 const GRANTED_BYTES: isize = 1 << 20;
@@ -36,6 +38,7 @@ pub(super) enum Refusal {
 struct Running {
     /// The lowest address that the stack may reach, or 0 while no client's SQL runs.
     floor: Cell<usize>,
+    went_deep: Cell<bool>,
     /// What SQLite has allocated for it, less what it has freed.
     grown: Cell<isize>,
     most: Cell<isize>,
@@ -46,6 +49,7 @@ thread_local! {
     static RUNNING: Running = const {
         Running {
             floor: Cell::new(0),
+            went_deep: Cell::new(false),
             grown: Cell::new(0),
             most: Cell::new(isize::MAX),
             refusal: Cell::new(None),
@@ -86,7 +90,26 @@ pub fn confine<T>(work: impl FnOnce() -> T) -> Result<T, ApiError> {
     }
     let _floor = Floor::set(stack_address().saturating_sub(MAX_DESCENT));
     let outcome = work();
+    if RUNNING.with(|running| running.went_deep.take()) {
+        give_back_stack();
+    }
     refusal().map_or(Ok(outcome), Err)
+}
+
+/// Hundreds of threads may run SQL in turn, and each would keep megabytes.
+#[allow(unsafe_code)]
+fn give_back_stack() {
+    // SAFETY: the range is this thread's own stack, and ends far below any frame that is in use.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let (mut attributes, mut start, mut len) = (std::mem::zeroed(), std::ptr::null_mut(), 0);
+        if libc::pthread_getattr_np(libc::pthread_self(), &mut attributes) == 0 {
+            libc::pthread_attr_getstack(&attributes, &mut start, &mut len);
+            libc::pthread_attr_destroy(&mut attributes);
+            let unused = stack_address().saturating_sub(start.addr() + 2 * USUAL_DESCENT);
+            libc::madvise(start, unused.min(len), libc::MADV_DONTNEED);
+        }
+    }
 }
 
 /// Inside [`confine`], for compiling `text_bytes` of SQL.
@@ -122,11 +145,15 @@ pub(super) fn refuse(refusal: Refusal) -> Refusal {
 /// Whether SQLite may allocate at this depth of the stack.
 #[inline]
 pub(crate) fn may_descend() -> bool {
-    let may = RUNNING.with(|running| stack_address() >= running.floor.get());
-    if !may {
+    let (here, floor) = (stack_address(), RUNNING.with(|running| running.floor.get()));
+    if here >= floor + (MAX_DESCENT - USUAL_DESCENT) {
+        return true;
+    }
+    RUNNING.with(|running| running.went_deep.set(true));
+    if here < floor {
         refuse(Refusal::TooDeep);
     }
-    may
+    here >= floor
 }
 
 /// Whether SQLite may keep a block of this weight, which the heap's count includes.

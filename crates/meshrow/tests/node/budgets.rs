@@ -78,7 +78,7 @@ fn a_statement_that_inlines_to_a_deep_or_huge_tree_is_refused_on_every_route() {
     for (select, words) in [(deep(60), "nested too deeply"), (exponential(), "too large once")] {
         refused_on_every_route(&node, &select, words);
     }
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -97,7 +97,7 @@ fn statements_at_sqlites_own_limits_still_run() {
     ] {
         assert_eq!(node.rows(&select), json!([[answer]]), "{}", &select[..50]);
     }
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -116,7 +116,7 @@ async fn the_postgresql_port_refuses_them_too() {
         }
         client.batch_execute("ROLLBACK").await.unwrap();
     }
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_view_cannot_bring_in_what_a_statement_may_not() {
     for select in [deep(60), exponential()] {
         node.migrate(&format!("CREATE VIEW v AS {select}")).refused(413, "too_large", "inlined");
     }
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn many_statements_that_each_want_much_memory_share_the_budget() {
         node.post("/v1/transactions", json!(["INSERT INTO items VALUES (99, 0)", greedy[4]]));
     reply.refused(413, "too_large", "memory");
     assert_eq!(node.count(), 40);
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn a_body_is_refused_before_its_values_outgrow_the_budget() {
     assert!(replies.iter().all(|reply| matches!(reply.status, 200 | 429)), "{replies:?}");
     assert_eq!(node.count(), replies.iter().filter(|reply| reply.status == 200).count() as u64);
     post(insert(99).to_string()).ok();
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,7 +186,7 @@ async fn what_postgresql_sessions_send_and_keep_shares_the_budget() {
         assert!(kept.len() < 512);
     };
     assert_eq!(refusal, "53000");
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 fn table_of_a_megabyte_and_a_half(node: &Http) {
@@ -203,7 +203,7 @@ fn subscriptions_that_are_closed_at_once_are_not_all_kept() {
     let node = Confined::start();
     table_of_a_megabyte_and_a_half(&node);
     at_once(4, |at| (0..750).for_each(|n| assert_eq!(subscribe(&node, 4 * n + at).0, 200)));
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn open_subscriptions_and_unread_replies_are_refused_before_they_crowd_out_small
     assert_eq!(node.count(), 100);
     drop(open);
     eventually("there is room again", || subscribe(&node, 0).0 == 200);
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -242,7 +242,7 @@ async fn idle_sockets_leave_storage_its_descriptors_and_give_way_to_clients() {
     Http::new(&node.url).query("", "SELECT 1").refused(429, "overloaded", "too many connections");
     assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
     assert_eq!(state(node.connect().await), "53300");
-    node.is_unharmed();
+    node.assert_unharmed();
 }
 
 #[test]
@@ -268,5 +268,5 @@ fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
     let fits =
         format!("SELECT count(*) FROM ({padded} WHERE x > 0 LIMIT 20000) GROUP BY pad LIMIT 1");
     assert_eq!(node.rows(&fits), json!([[1]]));
-    node.is_unharmed();
+    node.assert_unharmed();
 }

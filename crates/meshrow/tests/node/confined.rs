@@ -1,7 +1,6 @@
 //! A node with 512 MiB of memory and 1,024 descriptors, and perhaps a small disk.
 
 use std::ops::Deref;
-use std::path::PathBuf;
 use std::process::Command;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -17,7 +16,7 @@ pub struct Confined {
     pub process: Process,
     /// Gives the most memory that the process took, in MiB, once it has ended.
     peak: JoinHandle<u64>,
-    dir: TempDir,
+    _dir: TempDir,
 }
 
 impl Confined {
@@ -51,12 +50,7 @@ impl Confined {
         });
         process.http.await_health();
         process.http.migrate(&ITEMS.replace("TABLE", "TABLE IF NOT EXISTS")).ok();
-        Self { process, peak, dir }
-    }
-
-    /// The data directory, as the process sees it.
-    pub fn dir(&self) -> PathBuf {
-        format!("/proc/{}/root{}", self.process.child.id(), self.dir.path().display()).into()
+        Self { process, peak, _dir: dir }
     }
 
     pub async fn connect(&self) -> Result<tokio_postgres::Client, tokio_postgres::Error> {
@@ -69,7 +63,7 @@ impl Confined {
     /// Checks that the node still writes and reads, that its storage never failed, and that it
     /// stayed within its memory.
     #[track_caller]
-    pub fn is_unharmed(mut self) {
+    pub fn assert_unharmed(mut self) {
         self.write("REPLACE INTO items VALUES (-1, 'still')").ok();
         assert_eq!(self.rows("SELECT value FROM items WHERE id = -1")[0][0], "still");
         assert!(self.process.terminate().success());

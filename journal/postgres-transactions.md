@@ -55,7 +55,21 @@ default level. Checking none would let `UPDATE counter …; SELECT n` give two c
 lock prevents in PostgreSQL. So `READ COMMITTED` checks `FOR UPDATE`, and reads of tables that the transaction has
 updated.
 
+That was not enough, in two ways, both found by staging and not by random tests.
+
+- The hash covered a write's row count, so `DELETE … WHERE id = (SELECT min(id) …)` deleted another row at the commit than the client had
+  seen go. It now covers the keys too. It leaves out the values, and whether an upsert inserted or updated, since counters must not conflict.
+- A lock protects more than its row. Four sessions locked a parent, counted its children and inserted one under a quota of one, and all
+  four succeeded. After `FOR UPDATE` every read is now checked. Programs also lock by updating the parent, but most updates are not meant as
+  locks, and checking every read after one would fail ordinary transactions that read a busy table. So those reads are kept aside. The
+  commit first runs without them, on condition that the row versions show no other write to the updated rows since the first update.
+  Only if that fails does it run again with the reads. We considered a table of recently locked keys, but the versions already are one.
+  They do not record `FOR UPDATE`, so a session that locks by updating does not notice one that only locked by reading.
+
 ## What went wrong
+- On SIGTERM a session sent `57P01` between a committed `Execute` and its `Sync`, and drivers reported the stored insert as failed: 4 of 18.
+  The same could happen to any error after the commit, such as a result that was too large. The session now remembers that it has
+  committed, finishes the exchange, and turns such an error into `40003`.
 - `ROLLBACK TO` dropped the savepoint's statements from the list, and so `SERIALIZABLE` forgot what they had shown. They now
   stay between two marks, and the replay runs, checks and undoes them. A broken constraint is such a result too.
 - A query string ran its trailing writes with the commit, and rehearsed the rest. One that had a slow `SELECT … FOR UPDATE`

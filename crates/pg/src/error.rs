@@ -84,6 +84,17 @@ impl Error {
         Self::new(state::CANCELLED, "canceling statement due to user request")
     }
 
+    /// The same, of a statement that has committed. Most codes would say that nothing was written.
+    pub fn after_commit(self, token: &str) -> Self {
+        if self.token.is_some()
+            || [state::OUTCOME_UNKNOWN, state::CONNECTION_FAILURE].contains(&self.state)
+        {
+            return self;
+        }
+        let message = format!("the write is committed, but {}", self.message);
+        Self { state: state::OUTCOME_UNKNOWN, message, token: Some(token.to_owned()), ..self }
+    }
+
     /// DDL that is refused for no mistake of SQL is DDL that cannot replicate.
     pub fn of_ddl(error: ApiError) -> Self {
         match error.code {

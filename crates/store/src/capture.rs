@@ -18,6 +18,7 @@ use rusqlite::types::{Null, ValueRef};
 
 use crate::layout::Layout;
 use crate::sandbox::Facts;
+use crate::script::Touched;
 use crate::{Error, Limits, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
@@ -56,6 +57,8 @@ struct Recorder {
     /// The key of the row that `REPLACE` has just removed to make room.
     replaced: Option<Vec<Value>>,
     failure: Option<Error>,
+    /// Present while someone wants to know which rows change.
+    touched: Option<Touched>,
 }
 
 impl Capture {
@@ -123,6 +126,7 @@ impl Capture {
             values: Vec::new(),
             replaced: None,
             failure: None,
+            touched: None,
         });
     }
 
@@ -143,6 +147,16 @@ impl Capture {
         if let Some(recorder) = &mut self.0.lock().recorder {
             recorder.paused = paused;
         }
+    }
+
+    /// Runs `work`, and tells which rows it changed.
+    pub fn watching<T>(&self, work: impl FnOnce() -> T) -> (T, Touched) {
+        let swap = |new| {
+            let recorder = &mut self.0.lock().recorder;
+            recorder.as_mut().and_then(|recorder| std::mem::replace(&mut recorder.touched, new))
+        };
+        swap(Some(Touched::default()));
+        (work(), swap(None).unwrap_or_default())
     }
 
     /// The row changes so far.
@@ -285,6 +299,7 @@ impl Recorder {
     }
 
     fn emit(&mut self, layout: &Layout, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Result<()> {
+        self.touched.iter_mut().for_each(|touched| touched.add(layout, op, &key));
         if self.paused {
             return Ok(());
         }

@@ -8,13 +8,12 @@ mod rows;
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
@@ -41,6 +40,8 @@ pub struct Local {
     pub row_count: u64,
     /// The inserts of the rows that it updated: of each origin's, only the last.
     pub deps: Vec<Stamp>,
+    /// What [`Script::alone_since`](crate::Script::alone_since) asks, if that is yet to be checked.
+    pub alone_since: Option<Micros>,
 }
 
 /// Work that the open batch has done.
@@ -188,12 +189,13 @@ impl Database {
         stamp: Stamp,
         limits: &Limits,
     ) -> Result<Local> {
-        self.run_client(stamp, limits, request.cancel(), |runner| runner.request(request))
+        self.run_client(stamp, limits, Some(request), |runner| runner.request(request))
     }
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
     pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
+        self.replica.check_alone(&local.rows, local.alone_since)?;
         let recorded = self.replica.record(Some(&self.conn), stamp, &local.rows, &self.dir);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;
@@ -205,14 +207,22 @@ impl Database {
         &mut self,
         stamp: Stamp,
         limits: &Limits,
-        cancel: Option<&Arc<AtomicBool>>,
+        request: Option<&Request>,
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone());
+        let cancel = request.and_then(Request::cancel);
         let runner = Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, cancel);
         let results = runner.and_then(|mut runner| run(&mut runner));
         let captured = self.capture.finish();
+        let results = results.and_then(|results| match &captured {
+            Ok((rows, _)) => self
+                .replica
+                .check_alone(rows, request.and_then(Request::alone_since))
+                .map(|()| results),
+            Err(_) => Ok(results),
+        });
         let results = match results {
             Err(error @ (Error::Client(_) | Error::Slow)) if !self.conn.is_autocommit() => {
                 self.take_back()?;
@@ -229,7 +239,7 @@ impl Database {
             error => self.undo(error),
         })?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(Local { results, rows, row_count, deps })
+        Ok(Local { results, rows, row_count, deps, alone_since: None })
     }
 
     fn take_back(&mut self) -> Result<()> {

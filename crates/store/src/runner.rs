@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::{ApiError, Code, Params, Statement, StatementResult};
+use meshrow_core::ids::Micros;
 use rusqlite::Connection;
 
 use crate::capture::Capture;
@@ -26,6 +27,14 @@ impl Request {
         match self {
             Self::Statements(statements) => statements.iter().map(Statement::size).sum(),
             Self::Script(script) => script.new.iter().map(|it| it.statement.size()).sum(),
+        }
+    }
+
+    /// See [`Script::alone_since`].
+    pub(crate) fn alone_since(&self) -> Option<Micros> {
+        match self {
+            Self::Statements(_) => None,
+            Self::Script(script) => script.alone_since,
         }
     }
 
@@ -78,9 +87,12 @@ impl<'a> Runner<'a> {
         self.each(statements, Self::run)
     }
 
-    pub fn line(&mut self, line: &Line) -> Result<StatementResult> {
-        let results = self.each(&[line], |runner, line, sink| runner.run_line(line, sink));
-        Ok(results?.pop().unwrap_or_default())
+    pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
+        let (results, touched) = (self.capture)
+            .watching(|| self.each(&[line], |runner, line, sink| runner.run_line(line, sink)));
+        let result = results?.pop().unwrap_or_default();
+        let seen = Seen::of(&result).with(touched);
+        Ok((result, seen))
     }
 
     /// Fails with [`Code::Conflict`] unless every statement gives what it gave before.
@@ -105,8 +117,9 @@ impl<'a> Runner<'a> {
 
     fn confirm(&mut self, line: &Line, seen: Seen, undone: bool) -> Result<()> {
         let mut witness = Witness::new(None);
-        match self.run_line(line, &mut witness) {
-            Ok(changed) if witness.finish(changed) == seen => Ok(()),
+        let (outcome, touched) = self.capture.watching(|| self.run_line(line, &mut witness));
+        match outcome {
+            Ok(changed) if witness.finish(changed).with(touched) == seen => Ok(()),
             Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => {
                 // Otherwise the tables and the captured effects would part ways here.
                 let is_contained = undone && !self.visit.is_rolled_back();

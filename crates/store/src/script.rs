@@ -7,8 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
+use meshrow_core::ids::Micros;
+use meshrow_core::rows::{self, Op};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
+use crate::layout::Layout;
 use crate::{Column, Pin, RowSink};
 
 /// A statement that gives the same result whenever it meets the same rows.
@@ -38,12 +41,26 @@ pub enum Step {
     Undo,
 }
 
-/// A hash of a statement's rows, and of how many rows it changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A hash of a statement's result, and of which rows it changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seen(u128);
 
+/// A hash of the keys that a statement deleted, and of those that it wrote. It leaves out the values,
+/// so that concurrent increments do not conflict.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Touched(u128);
+
+impl Touched {
+    pub fn add(&mut self, layout: &Layout, op: Op, key: &[rows::Value]) {
+        let mut bytes = Vec::new();
+        layout.encode_key(key, &mut bytes);
+        bytes.extend(layout.id.to_le_bytes().into_iter().chain([u8::from(op == Op::Delete)]));
+        self.0 = self.0.wrapping_add(xxh3_128(&bytes));
+    }
+}
+
 /// Statements for the writer to run as one transaction.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Script {
     /// These run first. If one gives another result, the script fails with [`Code::Conflict`].
     pub steps: Arc<Vec<Step>>,
@@ -51,6 +68,9 @@ pub struct Script {
     pub new: Vec<Arc<Line>>,
     /// Once set, it stops the statement that is running.
     pub cancel: Arc<AtomicBool>,
+    /// The script also fails with [`Code::Conflict`] if another transaction has written, after this
+    /// time, a row that it updates or deletes.
+    pub alone_since: Option<Micros>,
 }
 
 impl Step {
@@ -70,6 +90,10 @@ impl Seen {
             row.iter().map(Value::as_ref).for_each(|cell| witness.add(cell));
         }
         witness.finish(result.rows_affected)
+    }
+
+    pub(crate) fn with(self, touched: Touched) -> Self {
+        Self(self.0.wrapping_add(touched.0))
     }
 
     /// A broken constraint tells a client about the rows too.

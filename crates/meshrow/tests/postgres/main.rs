@@ -2,6 +2,7 @@
 //!
 //! The ignored tests need programs that `.ci/postgres-clients` installs.
 
+mod commits;
 mod copy;
 mod programs;
 mod protocol;

@@ -121,8 +121,7 @@ impl Node {
                     ..self.commit(script, options).await?
                 });
             }
-            let Script { steps, new, cancel } = &script;
-            let again = Script { steps: steps.clone(), new: new.clone(), cancel: cancel.clone() };
+            let again = script.clone();
             let (disk, planned) = (self.0.disk.clone(), change.clone());
             let (began, run_time) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
             let drafted = unblock(move || disk.draft(&planned, again, run_time)).await;

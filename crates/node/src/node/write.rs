@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
-use meshrow_core::ids::TxnId;
+use meshrow_core::ids::{Micros, TxnId};
 use meshrow_core::token::Token;
 use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
@@ -75,6 +75,11 @@ impl Node {
             self.0.disk.run_script(script, run_time, options.after.clone())
         })
         .await
+    }
+
+    /// Every write that a read which begins now does not see will be stamped later than this.
+    pub fn committed_time(&self) -> Micros {
+        self.0.disk.with_ledger(|ledger| ledger.clock())
     }
 
     /// Where an open transaction's statements run before its commit. They write nothing there.

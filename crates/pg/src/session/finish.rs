@@ -25,6 +25,7 @@ impl Session {
         let named =
             |tokens: &[Token]| schema.catalog.named_in(tokens).0.into_iter().map(|it| it.id);
         let (mut updated, mut unseen, mut writes) = (HashSet::new(), Vec::new(), false);
+        let mut is_locked = self.transaction.as_deref().is_some_and(|it| it.locks.is_explicit);
         let count = statements
             .iter()
             .take_while(|&&tokens| match Command::parse(tokens, &schema.catalog) {
@@ -37,7 +38,8 @@ impl Session {
                 }
                 Ok(Command::Read { locking }) if tokens[0].is_any(&["SELECT", "WITH"]) => {
                     updated.extend(unseen.drain(..).flat_map(named));
-                    locking
+                    is_locked |= locking;
+                    is_locked
                         || self.isolation() == Isolation::Serializable
                         || named(tokens).any(|table| updated.contains(&table))
                 }

@@ -6,6 +6,7 @@ mod copy;
 mod extended;
 mod finish;
 mod lease;
+mod locks;
 mod statements;
 mod transaction;
 
@@ -44,10 +45,20 @@ pub(crate) struct Session {
     initial: Settings,
     /// Of the last write that this session committed.
     token: String,
+    has_committed: Committed,
     transaction: Option<Box<Transaction>>,
     /// The live schema when last looked at, with its decree's number.
     live: Option<(u64, Arc<Schema>)>,
     extended: Extended,
+}
+
+/// What the session has committed since it last told the client that it was ready.
+#[derive(Clone, Copy, PartialEq)]
+enum Committed {
+    Nothing,
+    InExchange,
+    /// In the statement that is running, so its failure must not be taken for a rollback.
+    InStatement,
 }
 
 /// The ways in which the client is heard.
@@ -141,6 +152,7 @@ impl Session {
             initial: settings.clone(),
             settings,
             token: String::new(),
+            has_committed: Committed::Nothing,
             transaction: None,
             live: None,
             extended: Extended::default(),
@@ -160,6 +172,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let request = self.receive().await?;
+            self.begin_statement();
             let ends_exchange = matches!(request, Request::Sync(_) | Request::Query(_));
             let outcome = match request {
                 Request::Terminate(_) => return Ok(()),
@@ -169,7 +182,10 @@ impl Session {
                 Request::Query(query) => self.query(&query.query).await,
                 other => self.extended_request(other).await,
             };
-            if let Err(error) = outcome {
+            if let Err(mut error) = outcome {
+                if self.has_committed == Committed::InStatement {
+                    error = error.after_commit(&self.token);
+                }
                 if error.fatal {
                     return Err(error);
                 }
@@ -186,8 +202,18 @@ impl Session {
         }
     }
 
+    fn begin_statement(&mut self) {
+        if self.has_committed == Committed::InStatement {
+            self.has_committed = Committed::InExchange;
+        }
+    }
+
     async fn receive(&mut self) -> Result<Request> {
         let Link { wire, seat } = &mut self.link;
+        // Drivers take an error anywhere in an exchange to mean that its write failed.
+        if self.has_committed != Committed::Nothing {
+            return wire.receive().await;
+        }
         let stopping = || Error::fatal(state::SHUTDOWN, "this node is shutting down");
         if seat.signals.closing.load(SeqCst) {
             return Err(stopping());
@@ -208,6 +234,7 @@ impl Session {
         if self.transaction.is_none() {
             self.extended.close_portals();
         }
+        self.has_committed = Committed::Nothing;
         self.link.wire.send(ReadyForQuery::new(status))?;
         self.link.wire.flush().await
     }
@@ -239,6 +266,7 @@ impl Session {
         }
         let (mut at, mut searched) = (0, 0);
         while let Some(&statement) = statements.get(at) {
+            self.begin_statement();
             let schema = self.schema().await?;
             let mut prepared = Prepared::parse(text, statement, &schema)?;
             if matches!(prepared.command, Command::Write(_) | Command::Read { locking: true })

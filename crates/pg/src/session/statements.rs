@@ -10,9 +10,10 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::Instant;
 
 use super::lease::Lease;
+use super::locks::Check;
 use super::transaction::Transaction;
-use super::{Outcome, Session, Tag};
-use crate::error::{Error, Result, fail, state};
+use super::{Committed, Outcome, Session, Tag};
+use crate::error::{Error, Result, fail};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
 use crate::settings::{Isolation, Settings, TOKEN};
@@ -33,13 +34,13 @@ impl Session {
         layout: Layout,
         locking: bool,
     ) -> Result<Outcome> {
-        if let Some(transaction) = &self.transaction {
-            let must_hold = transaction.must_hold(prepared, locking);
+        if let Some(transaction) = &mut self.transaction {
+            let check = transaction.check_for(prepared, locking);
             if transaction.affects(prepared) {
-                return Box::pin(self.read_own_changes(prepared, values, layout, must_hold)).await;
+                return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;
             }
-            if must_hold {
-                return Box::pin(self.read_and_remember(prepared, values, layout)).await;
+            if let Some(check) = check {
+                return Box::pin(self.read_and_remember(prepared, values, layout, check)).await;
             }
         }
         let options = ReadOptions { after: Vec::new(), timeout: self.settings.timeout };
@@ -53,12 +54,12 @@ impl Session {
         prepared: &Prepared,
         values: Vec<Value>,
         layout: Layout,
-        must_hold: bool,
+        check: Option<Check>,
     ) -> Result<Outcome> {
         let line = Arc::new(self.line(prepared, values));
-        let result = self.rehearse(Some(&line)).await??;
-        if must_hold {
-            self.begin().remember(line, Seen::of(&result))?;
+        let (result, seen) = self.rehearse(Some(&line)).await??;
+        if let Some(check) = check {
+            self.begin().remember_read(line, seen, check)?;
         }
         self.outcome(prepared, &result, layout)
     }
@@ -70,6 +71,7 @@ impl Session {
         prepared: &Prepared,
         values: Vec<Value>,
         layout: Layout,
+        check: Check,
     ) -> Result<Outcome> {
         let line = Arc::new(self.line(prepared, values));
         let transaction = self.begin();
@@ -85,7 +87,7 @@ impl Session {
                 Ok((moment, line, seen, writer))
             });
         let (moment, line, seen, writer) = self.link.attend(read).await?;
-        self.begin().remember(line, seen)?;
+        self.begin().remember_read(line, seen, check)?;
         if shares {
             let ends = ends.unwrap_or_else(|| Instant::now() + SNAPSHOT_LIFE);
             self.begin().moment = Some(Lease::new(moment, ends));
@@ -127,10 +129,12 @@ impl Session {
         if self.commits(last) {
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
+        let before = self.server.node.committed_time();
         match self.rehearse(Some(&line)).await? {
-            Ok(result) => {
+            Ok((result, seen)) => {
+                self.begin().locks.on_write(prepared, before);
                 self.begin().note_write(prepared);
-                self.begin().remember(line, Seen::of(&result)).map(|()| result)
+                self.begin().remember(line, seen).map(|()| result)
             }
             Err(error) => {
                 if let Some(seen) = Seen::of_failure(&error).filter(|_| !prepared.rolls_back) {
@@ -147,15 +151,10 @@ impl Session {
         line: Arc<Line>,
         layout: Layout,
     ) -> Result<Outcome> {
-        let trial = self.rehearse(Some(&line)).await??;
+        let (trial, _) = self.rehearse(Some(&line)).await??;
         self.outcome(prepared, &trial, layout.clone())?;
         let result = self.commit(vec![line]).await?.pop().unwrap_or_default();
-        self.outcome(prepared, &result, layout).map_err(|error| {
-            Error::new(
-                state::OUTCOME_UNKNOWN,
-                format!("the write is committed, but {}", error.message),
-            )
-        })
+        self.outcome(prepared, &result, layout)
     }
 
     /// Runs `line` where only this transaction's changes are added to what is committed. The inner
@@ -163,7 +162,7 @@ impl Session {
     async fn rehearse(
         &mut self,
         line: Option<&Arc<Line>>,
-    ) -> Result<Result<StatementResult, ApiError>> {
+    ) -> Result<Result<(StatementResult, Seen), ApiError>> {
         let (rehearsals, line) = (self.server.node.rehearsals()?, line.cloned());
         let transaction = self.begin();
         let (steps, change) = (transaction.steps.clone(), transaction.change());
@@ -232,7 +231,7 @@ impl Session {
 
     /// Ends the transaction, if there is one, with `last` as its last statements. Gives their results.
     pub(super) async fn commit(&mut self, last: Vec<Arc<Line>>) -> Result<Vec<StatementResult>> {
-        let outcome = self.save(last).await;
+        let outcome = self.save_checked(last).await;
         let saved = outcome.as_ref().map_or_else(|error| error.token.is_some(), |_| true);
         if let Some(transaction) = self.transaction.take() {
             self.settings =
@@ -244,7 +243,7 @@ impl Session {
         outcome
     }
 
-    async fn save(&mut self, last: Vec<Arc<Line>>) -> Result<Vec<StatementResult>> {
+    pub(super) async fn save(&mut self, last: Vec<Arc<Line>>) -> Result<Vec<StatementResult>> {
         let transaction = self.transaction.as_deref();
         let writes = !last.is_empty() || transaction.is_some_and(Transaction::has_writes);
         let ddl = transaction.map(|transaction| transaction.ddl.clone()).unwrap_or_default();
@@ -255,7 +254,8 @@ impl Session {
             return Ok(Vec::new());
         }
         let steps = self.transaction.as_deref_mut().map(Transaction::finish).unwrap_or_default();
-        let script = Script { steps, new: last, ..Script::default() };
+        let alone_since = self.transaction.as_deref().and_then(|it| it.locks.alone_since());
+        let script = Script { steps, new: last, alone_since, ..Script::default() };
         let Settings { strict, other_region, timeout, .. } = self.settings;
         let after = self.settings.after.clone();
         let options = WriteOptions {
@@ -278,7 +278,7 @@ impl Session {
     }
 
     fn set_token(&mut self, token: String) -> Result<()> {
-        self.token = token;
+        (self.token, self.has_committed) = (token, Committed::InStatement);
         self.link.wire.send(ParameterStatus::new(TOKEN.to_owned(), self.token.clone()))
     }
 

@@ -14,6 +14,7 @@ use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 use tokio::task::block_in_place;
 
 use super::lease::Lease;
+use super::locks::{Check, Locks};
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
 use crate::schema::Schema;
@@ -47,6 +48,7 @@ pub(super) struct Transaction {
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
+    pub locks: Locks,
     /// The snapshot that a serializable transaction's reads share until it changes something.
     pub moment: Option<Lease<Moment>>,
     /// Where all of its steps have been taken.
@@ -63,6 +65,7 @@ struct Drafted {
 struct Savepoint {
     name: String,
     steps: usize,
+    guarded: usize,
     writes: usize,
     ddl: usize,
     settings: Settings,
@@ -96,6 +99,7 @@ impl Transaction {
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
+            locks: Locks::default(),
             moment: None,
             rehearsal: None,
         }
@@ -132,12 +136,23 @@ impl Transaction {
             || self.has_writes() && (serializable || read.reads.iter().any(wrote))
     }
 
-    /// Whether a read's result must still hold at the commit. In PostgreSQL an updated row stays
+    /// When a read's result must still hold at the commit. In PostgreSQL an updated row stays
     /// locked, so clients rely on what they read back from it.
-    pub fn must_hold(&self, read: &Prepared, locking: bool) -> bool {
-        locking
-            || self.isolation == Isolation::Serializable
-            || read.reads.iter().any(|table| self.traces.computed.contains(table))
+    pub fn check_for(&mut self, read: &Prepared, locking: bool) -> Option<Check> {
+        self.locks.is_explicit |= locking;
+        let always = self.isolation == Isolation::Serializable
+            || read.reads.iter().any(|table| self.traces.computed.contains(table));
+        if always { Some(Check::Always) } else { self.locks.check() }
+    }
+
+    pub fn remember_read(&mut self, line: Arc<Line>, seen: Seen, check: Check) -> Result<()> {
+        self.remember(line, seen)?;
+        if check == Check::IfContended {
+            let steps = Arc::make_mut(&mut self.steps);
+            let read = steps.pop().expect("it was just remembered");
+            self.locks.guard(steps.len(), read);
+        }
+        Ok(())
     }
 
     pub fn remember(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
@@ -227,6 +242,7 @@ impl Transaction {
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
             steps: self.steps.len(),
+            guarded: self.locks.guarded(),
             writes: self.writes,
             ddl: self.ddl.len(),
             settings: settings.clone(),
@@ -243,9 +259,10 @@ impl Transaction {
     /// Gives the settings as they were at the savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let at = self.find(name)?;
-        let Savepoint { steps, writes, ddl, .. } = self.savepoints[at];
+        let Savepoint { steps, guarded, writes, ddl, .. } = self.savepoints[at];
         if self.isolation != Isolation::Serializable {
             let dropped = Arc::make_mut(&mut self.steps).drain(steps..);
+            let dropped = dropped.chain(self.locks.forget_from(guarded));
             self.bytes -= dropped.map(|step| step.size()).sum::<usize>();
         } else if self.steps_before_ddl.get(ddl).is_some_and(|&before| before < self.steps.len()) {
             fail!(

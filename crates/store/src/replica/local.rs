@@ -6,11 +6,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
 use rusqlite::Connection;
 
 use super::Replica;
+use crate::script::conflict;
 use crate::{Error, Result, Spool};
 
 /// A spool takes a long value in parts of this size, so that it never holds much.
@@ -25,6 +26,21 @@ pub(crate) struct Recorded {
 }
 
 impl Replica {
+    /// Fails with a conflict if a row that these effects update or delete may have been written
+    /// after `since`.
+    pub fn check_alone(&mut self, rows: &[u8], since: Option<Micros>) -> Result<()> {
+        let Some(since) = since else { return Ok(()) };
+        let (mut effects, mut is_alone) =
+            (EffectReader::new(rows), since >= self.versions.pruned());
+        while is_alone && let Some(effect) = effects.read()? {
+            if effect.op != Op::Insert && self.encode_key(effect)? {
+                let known = self.versions.get(&self.key, Stamp::default(), Op::Update)?;
+                is_alone = known.is_none_or(|versions| versions.newest() <= since);
+            }
+        }
+        if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }
+    }
+
     /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass
     /// their connection as `unchanged`. A long result is kept in `dir`.
     pub fn record(

@@ -62,7 +62,8 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
-        self.attempt(limits, cancel, |runner| runner.request(request))
+        let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
+        Ok(Local { alone_since: request.alone_since(), ..local })
     }
 
     /// Makes a schema change, and then runs a client's transaction.

@@ -17,7 +17,7 @@ use super::Workspace;
 use crate::runner::Runner;
 use crate::script::conflict;
 use crate::table::Table;
-use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Step, vfs};
+use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Seen, Step, vfs};
 
 const IDLE_WORKSPACES: usize = 4;
 /// Rehearsals that may be kept between statements. Each takes a few megabytes.
@@ -109,7 +109,7 @@ impl Rehearsals {
             seat: None,
         };
         if !steps.is_empty() {
-            rehearsal.attempt(deadline, cancel, |runner| runner.repeat(steps).map(|()| vec![]))?;
+            rehearsal.attempt(deadline, cancel, |runner| runner.repeat(steps))?;
         }
         Ok(rehearsal)
     }
@@ -122,9 +122,10 @@ impl Rehearsal {
         line: &Line,
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
-    ) -> Result<StatementResult> {
-        let results = self.attempt(deadline, cancel, |runner| runner.line(line).map(|it| vec![it]));
-        Ok(results?.pop().unwrap_or_default())
+    ) -> Result<(StatementResult, Seen)> {
+        let mut outcome = None;
+        self.attempt(deadline, cancel, |runner| runner.line(line).map(|it| outcome = Some(it)))?;
+        Ok(outcome.expect("an attempt that succeeds has run the line"))
     }
 
     /// How long its statements have run, and so about what it would cost to begin again.
@@ -165,11 +166,12 @@ impl Rehearsal {
         &mut self,
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
-        run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
-    ) -> Result<Vec<StatementResult>> {
+        run: impl FnOnce(&mut Runner) -> Result<()>,
+    ) -> Result<()> {
         let workspace = self.workspace.as_mut().expect("a rehearsal has its workspace");
         let (started, limits) = (Instant::now(), self.pool.limits);
         let run_time = limits.run_time.min(deadline.saturating_duration_since(started));
+        let run = |runner: &mut Runner| run(runner).map(|()| Vec::new());
         let local = workspace.attempt(&Limits { run_time, ..limits }, cancel, run)?;
         self.row_count += local.row_count;
         if self.row_count > limits.rows {
@@ -181,7 +183,7 @@ impl Rehearsal {
             self.changed.insert(key_hash(workspace, &self.changed, effect, &mut key));
         }
         self.spent += started.elapsed();
-        Ok(local.results)
+        Ok(())
     }
 }
 

@@ -1,0 +1,130 @@
+//! A commit does what the client was shown, and an error says truly whether it wrote.
+
+use std::collections::BTreeSet;
+
+use tokio::task::JoinSet;
+use tokio_postgres::Client;
+
+use crate::{Cluster, state, text};
+
+const TABLES: &str = "
+    CREATE TABLE jobs (id INTEGER PRIMARY KEY, owner TEXT);
+    CREATE TABLE teams (id INTEGER PRIMARY KEY, touched INTEGER);
+    CREATE TABLE seats (id INTEGER PRIMARY KEY, team INTEGER);
+    INSERT INTO jobs VALUES (2, NULL), (3, NULL);
+    INSERT INTO teams VALUES (1, 0), (2, 0)";
+
+async fn start() -> (Cluster, Client, Client) {
+    let (cluster, client) = Cluster::start(1).await;
+    client.batch_execute(TABLES).await.unwrap();
+    let other = cluster.connect("n0").await;
+    (cluster, client, other)
+}
+
+async fn run(client: &Client, statements: &[&str]) {
+    for sql in statements {
+        client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    }
+}
+
+#[tokio::test]
+async fn a_commit_never_changes_other_rows_than_the_statement_did() {
+    let (_cluster, client, other) = start().await;
+    for write in [
+        "DELETE FROM jobs WHERE id = (SELECT min(id) FROM jobs)",
+        "UPDATE jobs SET owner = 'me' WHERE id = (SELECT min(id) FROM jobs)",
+        "INSERT INTO seats SELECT min(id), 1 FROM jobs",
+    ] {
+        run(&client, &["BEGIN", write]).await;
+        run(&other, &["INSERT INTO jobs VALUES (1, NULL)"]).await;
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{write}");
+        assert_eq!(text(&client, "SELECT * FROM jobs ORDER BY id").await, "1|NULL,2|NULL,3|NULL");
+        run(&other, &["DELETE FROM jobs WHERE id = 1"]).await;
+    }
+}
+
+#[tokio::test]
+async fn concurrent_counting_upserts_do_not_conflict() {
+    let (_cluster, client, other) = start().await;
+    let count = "INSERT INTO teams VALUES (9, 1) ON CONFLICT (id) DO UPDATE SET touched = teams.touched + 1";
+    run(&client, &["BEGIN", count]).await;
+    run(&other, &[count]).await;
+    run(&client, &["COMMIT"]).await;
+    assert_eq!(text(&client, "SELECT touched FROM teams WHERE id = 9").await, "2");
+}
+
+#[tokio::test]
+async fn a_quota_that_is_checked_under_a_lock_on_the_parent_holds() {
+    let (cluster, admin, _) = start().await;
+    for lock in [
+        "SELECT id FROM teams WHERE id = 1 FOR UPDATE",
+        "UPDATE teams SET touched = touched WHERE id = 1",
+        "UPDATE teams SET touched = touched + 1 WHERE id = 1",
+    ] {
+        let mut clients = Vec::new();
+        for seat in 0..4 {
+            let client = cluster.connect("n0").await;
+            run(&client, &["BEGIN", lock]).await;
+            assert_eq!(text(&client, "SELECT count(*) FROM seats WHERE team = 1").await, "0");
+            run(&client, &[&format!("INSERT INTO seats VALUES ({seat}, 1)")]).await;
+            clients.push(client);
+        }
+        run(&clients[0], &["COMMIT"]).await;
+        for client in &clients[1..] {
+            assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{lock}");
+        }
+        assert_eq!(text(&admin, "SELECT id FROM seats").await, "0");
+        run(&admin, &["DELETE FROM seats"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_read_after_an_update_fails_the_commit_only_if_it_changed_and_the_row_was_contended() {
+    let (_cluster, client, other) = start().await;
+    let update = "UPDATE teams SET touched = touched + 1 WHERE id = 1";
+    for meanwhile in
+        ["UPDATE teams SET touched = 7 WHERE id = 2; INSERT INTO seats VALUES (1, 2)", update]
+    {
+        run(&client, &["BEGIN", update, "SELECT count(*) FROM seats"]).await;
+        run(&other, &[meanwhile]).await;
+        run(&client, &["COMMIT"]).await;
+    }
+    assert_eq!(text(&client, "SELECT touched FROM teams ORDER BY id").await, "3,7");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_insert_that_is_told_of_a_shutdown_is_stored() {
+    let (cluster, _, _) = start().await;
+    let (mut acknowledged, mut refused) = (BTreeSet::new(), BTreeSet::new());
+    for round in 0..4_i64 {
+        let mut writers = JoinSet::new();
+        for writer in 0..16 {
+            let client = cluster.connect("n0").await;
+            let insert = client.prepare("INSERT INTO seats VALUES ($1, 0)").await.unwrap();
+            writers.spawn(async move {
+                let first = (16 * round + writer) << 20;
+                let mut id = first;
+                loop {
+                    match client.execute(&insert, &[&id]).await {
+                        Ok(_) => id += 1,
+                        Err(error) => return (first..id, error),
+                    }
+                }
+            });
+        }
+        let watcher = cluster.connect("n0").await;
+        let begun = format!("SELECT count(*) > 100 FROM seats WHERE id >= {}", (16 * round) << 20);
+        while !matches!(&*text(&watcher, &begun).await, "1" | "t") {}
+        tokio::task::block_in_place(|| cluster.fleet.stop("n0")).unwrap();
+        for (ids, error) in writers.join_all().await {
+            let is_unknown = error.code().is_none_or(|code| code.code() == "40003");
+            refused.extend((!is_unknown).then_some(ids.end));
+            acknowledged.extend(ids);
+        }
+        tokio::task::block_in_place(|| cluster.fleet.start("n0")).unwrap();
+    }
+    let stored = text(&cluster.connect("n0").await, "SELECT id FROM seats").await;
+    let stored: BTreeSet<i64> = stored.split(',').map(|id| id.parse().unwrap()).collect();
+    assert!(stored.is_superset(&acknowledged));
+    assert_eq!(stored.intersection(&refused).count(), 0, "of {} refused", refused.len());
+}

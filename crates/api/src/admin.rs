@@ -68,6 +68,9 @@ pub struct Status {
     pub holdings: String,
     /// The number of the last decree applied.
     pub decree: u64,
+    /// The format that the fleet writes. It rises once every member has been upgraded.
+    #[serde(default)]
+    pub format: u32,
     /// Delete markers held.
     pub markers: u64,
     /// Since the node started, the inserts that lost to a delete which they did not know of, though

@@ -102,6 +102,7 @@ fn fleet_status(running: &Running, region: String) -> Status {
         }),
         holdings: holdings(ledger),
         decree: ledger.decree_number(),
+        format: ledger.format(),
         prune_point: ledger.prune_point(),
         pruning_held_by: holders.map(|member| member.card.name.clone()).collect(),
         backlog: status.behind,

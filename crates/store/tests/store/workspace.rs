@@ -31,7 +31,7 @@ fn far() -> Instant {
 
 fn rehearse(rehearsal: &mut Rehearsal, sql: &str) -> Result<String, Error> {
     let line = Line { statement: sql.into(), pin: Pin::at(SystemTime::now()), input: None };
-    let rows = rehearsal.run(&line, far(), &Arc::default())?.rows.unwrap_or_default();
+    let rows = rehearsal.run(&line, far(), &Arc::default())?.0.rows.unwrap_or_default();
     Ok(rows.iter().flatten().map(Value::to_string).collect::<Vec<_>>().join(" "))
 }
 

@@ -3,7 +3,7 @@
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Error, inspect};
+use crate::{Catalog, Error, computed, inspect};
 
 const FORMAT: u8 = 1;
 
@@ -62,6 +62,8 @@ impl Change {
 
 /// Runs `change` inside the caller's transaction, and stores and returns the new catalog.
 ///
+/// It succeeds whatever rows the tables hold: see [`computed`].
+///
 /// The connection must have no authorizer in force, and no triggers on users' tables, since
 /// SQLite refuses to drop a column that a trigger names. After [`Error::Stale`] nothing has
 /// changed; after any other error the caller must roll back.
@@ -74,7 +76,7 @@ pub fn apply(conn: &Connection, change: &Change) -> Result<Catalog, Error> {
         return Ok(catalog);
     }
     for step in &change.steps {
-        conn.execute_batch(&step.sql)?;
+        computed::run_step(conn, step)?;
         inspect::follow_step(conn, &mut catalog, step)?;
     }
     inspect::refresh_statements(conn, &mut catalog)?;

@@ -6,6 +6,7 @@
 
 mod catalog;
 mod change;
+pub mod computed;
 mod diff;
 mod error;
 mod expression;

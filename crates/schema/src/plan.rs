@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rusqlite::Connection;
 
 use crate::change::Step;
+use crate::computed::SUSPENDED;
 use crate::error::refuse;
 use crate::lexer::{self, Kind, has_prefix, render, render_with, tokenize};
 use crate::rules::{self, Judge, Rewrites};
@@ -209,6 +210,9 @@ impl Draft {
 
     fn create_index(&mut self, tokens: Tokens, name: &str) -> Result<(), Error> {
         let sql = render(tokens);
+        if sql.contains(SUSPENDED) {
+            refuse!("the string {SUSPENDED} is reserved");
+        }
         if let Ok(index) = IndexSyntax::of(tokens) {
             self.check_size(&index.table, tokens)?;
         }

@@ -39,6 +39,7 @@ mod script;
 mod spool;
 mod table;
 mod turn;
+mod uncomputable;
 mod unreadable;
 mod versions;
 mod vfs;

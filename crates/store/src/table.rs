@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use meshrow_core::rows::{Cell, ColumnId, Op, Value};
-use meshrow_schema::{all_of, quote};
+use meshrow_schema::{Catalog, all_of, quote};
 use rusqlite::Connection;
 
-use crate::Result;
-use crate::layout::Layout;
+use crate::layout::{Column, Layout};
 use crate::prepared::Prepared;
+use crate::{Error, Result, uncomputable};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
@@ -40,6 +40,53 @@ impl Table {
         key: &[Value],
         cells: &[Cell],
     ) -> Result<bool> {
+        match self.run(conn, op, key, cells) {
+            Err(Error::Client(_)) => self.write_in_any_case(conn, op, key, cells),
+            outcome => outcome,
+        }
+    }
+
+    /// Replaces the whole row, without the indexes and generated columns that raise an error on it.
+    #[cold]
+    fn write_in_any_case(
+        &mut self,
+        conn: &Connection,
+        op: Op,
+        key: &[Value],
+        cells: &[Cell],
+    ) -> Result<bool> {
+        let (catalog, layout) = (Catalog::load(conn)?, self.layout.clone());
+        let missing = || Error::Unappliable(format!("{} is not in the catalog", layout.name));
+        let table = catalog.table_by_id(layout.id).ok_or_else(missing)?;
+        let ids = || layout.columns.iter().map(|column| column.id);
+        let old: Option<Vec<Cell>> = self.read(conn, key)?.map(|row| ids().zip(row).collect());
+        let mut new = match (op, &old) {
+            (Op::Insert, _) => layout.key_columns().map(|it| it.id).zip(key.to_vec()).collect(),
+            (_, Some(old)) => old.clone(),
+            (_, None) => return Ok(false),
+        };
+        for (id, value) in cells {
+            match new.iter_mut().find(|cell| cell.0 == *id) {
+                Some(_) if op == Op::Insert => {}
+                Some(cell) => cell.1 = value.clone(),
+                None => new.push((*id, value.clone())),
+            }
+        }
+        let mut run = |op, row: &[Cell]| {
+            let part = |column: &Column| row.iter().find(|cell| cell.0 == column.id);
+            let key: Vec<_> = layout.key_columns().filter_map(part).map(|it| it.1.clone()).collect();
+            let cells = if op == Op::Insert { row } else { &[] };
+            uncomputable::despite(conn, table, row, || {
+                // A statement that SQLite has compiled again has got its `CHECK`s back.
+                self.shapes.clear();
+                self.run(conn, op, &key, cells)
+            })
+        };
+        old.map(|old| run(Op::Delete, &old)).transpose()?;
+        Ok(op == Op::Delete || run(Op::Insert, &new)?)
+    }
+
+    fn run(&mut self, conn: &Connection, op: Op, key: &[Value], cells: &[Cell]) -> Result<bool> {
         let columns = || cells.iter().map(|cell| cell.0);
         let fits = |shape: &Shape| shape.op == op && shape.columns.iter().copied().eq(columns());
         let index = match self.shapes.iter().position(fits) {

@@ -1,0 +1,199 @@
+//! Indexes and generated columns that raise an error on a row.
+//!
+//! The rules should make that impossible, but a fleet's schema may be older than they are, and no
+//! node can turn the row down. So the row is stored, and what is computed from it gives way:
+//!
+//! - An index is *suspended*. It keeps its name and its place in the schema, but gets a condition
+//!   that no row meets, so it is empty and no query uses it. The [`Catalog`](crate::Catalog) does
+//!   not show that condition.
+//! - A generated column is left out while that one row is written. A virtual one then raises its
+//!   error when it is read in that row, and a stored one is NULL there.
+
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
+use rusqlite::{Connection, ErrorCode};
+
+use crate::change::Step;
+use crate::lexer::{Token, render, starts_with, tokenize};
+use crate::syntax::{IndexSyntax, TableSyntax, clauses};
+use crate::{Column, Error, Generated, Index, Table, quote};
+
+/// As a condition, this text is false.
+pub(crate) const SUSPENDED: &str = "'_meshrow_suspended'";
+
+/// Whether SQLite objects to a row, as opposed to failing by itself or for want of memory.
+pub fn blames_row(error: &rusqlite::Error) -> bool {
+    use ErrorCode::{ConstraintViolation, TooBig, TypeMismatch, Unknown};
+    matches!(error.sqlite_error_code(), Some(Unknown | TooBig | ConstraintViolation | TypeMismatch))
+}
+
+/// Runs a step of a change, whatever rows its table holds.
+pub(crate) fn run_step(conn: &Connection, step: &Step) -> Result<(), Error> {
+    let error = match conn.execute_batch(&step.sql) {
+        Err(error) if blames_row(&error) => error,
+        outcome => return Ok(outcome?),
+    };
+    let tokens = tokenize(&step.sql);
+    match &step.before {
+        None if starts_with(&tokens, &["CREATE", "INDEX"]) => {
+            Ok(conn.execute_batch(&suspended(&step.sql)?)?)
+        }
+        // Adding a column changes only the table's text, after a check that reads every row.
+        Some(table) if tokens.iter().take(6).any(|token| token.is("ADD")) => {
+            let empty = Connection::open_in_memory()?;
+            empty.execute_batch(&stored_sql(conn, table)?)?;
+            empty.execute_batch(&step.sql)?;
+            set_stored_sql(conn, table, &stored_sql(&empty, table)?)
+        }
+        _ => Err(error.into()),
+    }
+}
+
+/// What an index's condition is wrapped in, or what stands for one if it has none.
+fn wrapping(has_condition: bool) -> String {
+    match has_condition {
+        true => format!("CASE WHEN {SUSPENDED} THEN "),
+        false => format!(" WHERE {SUSPENDED}"),
+    }
+}
+
+fn suspended(index: &str) -> Result<String, Error> {
+    let tokens = tokenize(index);
+    Ok(match IndexSyntax::of(&tokens)?.condition.first() {
+        Some(first) => {
+            let (head, condition) = index.split_at(first.offset);
+            // The space is for a condition that follows its keyword at once, as in `WHERE"a"`.
+            format!("{head} {}{condition} END", wrapping(true))
+        }
+        None => format!("{index}{}", wrapping(false)),
+    })
+}
+
+/// The inverse of [`suspended`]. It gives nothing for an index that is not.
+pub(crate) fn resumed(index: &str) -> Option<String> {
+    let is_marked = |token: &Token| token.text == SUSPENDED;
+    index.contains(SUSPENDED).then(|| tokenize(index).into_iter().find(is_marked))??;
+    if let Some(plain) = index.strip_suffix(&wrapping(false)) {
+        return Some(plain.to_owned());
+    }
+    let (head, condition) = index.split_once(&format!(" {}", wrapping(true)))?;
+    Some(format!("{head}{}", condition.strip_suffix(" END")?))
+}
+
+fn stored_sql(conn: &Connection, name: &str) -> rusqlite::Result<String> {
+    let select = "SELECT sql FROM main.sqlite_schema WHERE name = ?1 COLLATE NOCASE";
+    conn.query_row(select, [name], |row| row.get(0))
+}
+
+/// Changes an object's statement in place. Creating an index again would change its order in the
+/// schema, by which the planner breaks ties.
+fn set_stored_sql(conn: &Connection, name: &str, sql: &str) -> Result<(), Error> {
+    let was_defensive = conn.db_config(SQLITE_DBCONFIG_DEFENSIVE)?;
+    conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
+    let edit = || {
+        let version: i32 = conn.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+        conn.execute_batch("PRAGMA writable_schema = ON")?;
+        let update = "UPDATE main.sqlite_schema SET sql = ?2 WHERE name = ?1 COLLATE NOCASE";
+        let updated = conn.execute(update, [name, sql]);
+        conn.execute_batch("PRAGMA writable_schema = RESET")?;
+        updated.and_then(|_| conn.pragma_update(None, "schema_version", version.wrapping_add(1)))
+    };
+    let edited = edit();
+    conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, was_defensive)?;
+    Ok(edited?)
+}
+
+/// The indexes that are in force in `conn`, or those that are suspended, each as it was declared.
+pub fn indexes(conn: &Connection, are_suspended: bool) -> Result<Vec<Index>, Error> {
+    let all = "SELECT name, tbl_name, sql FROM main.sqlite_schema
+               WHERE type = 'index' AND sql NOT NULL ORDER BY rowid";
+    let (mut all, mut found) = (conn.prepare_cached(all)?, Vec::new());
+    for index in all.query_map([], |row| row.try_into())? {
+        let (name, table, sql): (String, String, String) = index?;
+        let declared = resumed(&sql);
+        if declared.is_some() == are_suspended {
+            found.push(Index { name, table, sql: declared.unwrap_or(sql) });
+        }
+    }
+    Ok(found)
+}
+
+/// Empties an index, and keeps it so.
+pub fn suspend(conn: &Connection, index: &Index) -> Result<(), Error> {
+    set_stored_sql(conn, &index.name, &suspended(&index.sql)?)?;
+    Ok(conn.execute_batch(&format!("REINDEX main.{}", quote(&index.name)))?)
+}
+
+/// Builds an index from its table's rows, or suspends it if one of them makes it raise. Says
+/// whether it is in force.
+pub fn rebuild(conn: &Connection, name: &str) -> Result<bool, Error> {
+    let stored = stored_sql(conn, name)?;
+    let declared = resumed(&stored);
+    declared.iter().try_for_each(|sql| set_stored_sql(conn, name, sql))?;
+    match conn.execute_batch(&format!("REINDEX main.{}", quote(name))) {
+        Err(error) if blames_row(&error) => {
+            let (name, sql) = (name.to_owned(), declared.unwrap_or(stored));
+            suspend(conn, &Index { name, table: String::new(), sql }).map(|()| false)
+        }
+        outcome => Ok(outcome.map(|()| true)?),
+    }
+}
+
+/// Runs `write` while the table does not compute these generated columns.
+pub fn without_columns<T>(
+    conn: &Connection,
+    table: &Table,
+    columns: &[&Column],
+    write: impl FnOnce() -> T,
+) -> Result<T, Error> {
+    if columns.is_empty() {
+        return Ok(write());
+    }
+    set_stored_sql(conn, &table.name, &table.sql_without(columns)?)?;
+    let written = write();
+    set_stored_sql(conn, &table.name, &table.sql).map(|()| written)
+}
+
+impl Table {
+    /// The table's statement, with these generated columns always NULL.
+    pub fn sql_without(&self, columns: &[&Column]) -> Result<String, Error> {
+        let tokens = tokenize(&self.sql);
+        let syntax = TableSyntax::of(&tokens)?;
+        let definition = |(column, written): (&Column, _)| {
+            if !columns.contains(&column) {
+                return render(written);
+            }
+            let stored = if column.generated == Some(Generated::Stored) { "STORED" } else { "" };
+            format!("{} ANY AS (NULL) {stored}", quote(&column.name))
+        };
+        let definitions = self.columns.iter().zip(syntax.columns).map(definition);
+        let constraints = syntax.constraints.iter().map(|it| render(it));
+        let list = definitions.chain(constraints).collect::<Vec<_>>().join(", ");
+        Ok(format!("{} ({list}) {}", render(syntax.head), render(syntax.options)))
+    }
+
+    /// Whether an index may read one of these columns, also through others that are generated.
+    pub fn index_reads(&self, index: &Index, columns: &[&Column]) -> bool {
+        let table = tokenize(&self.sql);
+        let Some(syntax) = TableSyntax::parse(&table) else { return true };
+        let mut pending: Vec<_> = tokenize(&index.sql).iter().map(Token::unquoted).collect();
+        let mut seen = Vec::new();
+        while let Some(name) = pending.pop() {
+            let Some(column) = self.column(&name).filter(|it| !seen.contains(it)) else { continue };
+            seen.push(column);
+            let expression = syntax.column(&name).and_then(|it| clauses(it, "AS").pop());
+            pending.extend(expression.into_iter().flatten().map(Token::unquoted));
+        }
+        seen.iter().any(|column| columns.contains(column))
+    }
+}
+
+impl Index {
+    /// Expressions that compute for a row all that the index does, as a list for `SELECT`.
+    pub fn expressions(&self) -> Result<String, Error> {
+        let tokens = tokenize(&self.sql);
+        let syntax = IndexSyntax::of(&tokens)?;
+        let condition = if syntax.condition.is_empty() { "1" } else { &render(syntax.condition) };
+        let term = |term| format!("CASE WHEN {condition} THEN {} END", render(term));
+        Ok(syntax.terms.iter().copied().map(term).collect::<Vec<_>>().join(", "))
+    }
+}

@@ -150,6 +150,8 @@ pub struct Stats {
     pub stuck: Option<String>,
     /// A read that has been held open on the file for so long that its WAL is growing.
     pub held_read: Option<String>,
+    /// Names each index and generated column that raises an error on some row.
+    pub uncomputable: Vec<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.

@@ -163,6 +163,7 @@ impl<'a> Writer<'a> {
         let mut stats = self.shared.stats.lock();
         stats.db_bytes = db_bytes.map_or_else(|_| on_disk(), i64::cast_unsigned);
         stats.log_bytes = self.replica.log.end() - self.replica.log.reader().start();
+        stats.uncomputable = self.replica.db.uncomputable().to_vec();
         let held = self.replica.db.wal_held_for().filter(|held| *held >= REPORT_HELD_READ);
         stats.held_read = held.map(|held| {
             format!(

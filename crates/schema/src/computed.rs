@@ -14,7 +14,7 @@ use rusqlite::{Connection, ErrorCode};
 
 use crate::change::Step;
 use crate::lexer::{Token, render, starts_with, tokenize};
-use crate::syntax::{IndexSyntax, TableSyntax, clauses};
+use crate::syntax::{IndexSyntax, TableSyntax};
 use crate::{Column, Error, Generated, Index, Table, quote};
 
 /// As a condition, this text is false.
@@ -171,19 +171,19 @@ impl Table {
         Ok(format!("{} ({list}) {}", render(syntax.head), render(syntax.options)))
     }
 
-    /// Whether an index may read one of these columns, also through others that are generated.
-    pub fn index_reads(&self, index: &Index, columns: &[&Column]) -> bool {
-        let table = tokenize(&self.sql);
-        let Some(syntax) = TableSyntax::parse(&table) else { return true };
-        let mut pending: Vec<_> = tokenize(&index.sql).iter().map(Token::unquoted).collect();
-        let mut seen = Vec::new();
+    /// The columns that `sql` may read, also through those that are generated.
+    pub fn columns_behind(&self, sql: &str) -> Vec<&Column> {
+        let mut pending: Vec<_> = tokenize(sql).iter().map(Token::unquoted).collect();
+        let mut found = Vec::new();
         while let Some(name) = pending.pop() {
-            let Some(column) = self.column(&name).filter(|it| !seen.contains(it)) else { continue };
-            seen.push(column);
-            let expression = syntax.column(&name).and_then(|it| clauses(it, "AS").pop());
-            pending.extend(expression.into_iter().flatten().map(Token::unquoted));
+            let Some(column) = self.column(&name).filter(|it| !found.contains(it)) else {
+                continue;
+            };
+            found.push(column);
+            let expression = self.generation(&name).unwrap_or_default();
+            pending.extend(tokenize(&expression).iter().map(Token::unquoted));
         }
-        seen.iter().any(|column| columns.contains(column))
+        found
     }
 }
 

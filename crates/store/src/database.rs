@@ -28,6 +28,7 @@ use crate::prepared::Prepared;
 use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
+use crate::uncomputable::Review;
 use crate::versions::Versions;
 use crate::{Error, Limits, Result, copy, file};
 
@@ -75,6 +76,7 @@ pub struct Database {
     replica: Replica,
     sandbox: Sandbox,
     statements: HashMap<&'static str, Prepared>,
+    review: Review,
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
     /// The pages of one that has no file.
@@ -111,6 +113,7 @@ impl Database {
             capture: Capture::install(&mut conn)?,
             replica: Replica::new(Versions::open(&conn)?),
             statements: HashMap::default(),
+            review: Review::default(),
             checkpointer,
             fork: None,
             conn,
@@ -153,6 +156,7 @@ impl Database {
 
     /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
     pub fn commit(&mut self) -> Result<()> {
+        self.review.run(&self.conn, &self.catalog).map_err(Error::blame_storage)?;
         self.replica.versions.flush().map_err(Error::blame_storage)?;
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
@@ -297,6 +301,11 @@ impl Database {
     pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row)
+    }
+
+    /// Which indexes and generated columns raise an error on some row, as of the last commit.
+    pub fn uncomputable(&self) -> &[String] {
+        &self.review.warnings
     }
 
     pub fn path(&self) -> &Path {

@@ -20,7 +20,12 @@ pub fn digest(conn: &Connection) -> Result<Digest> {
     let mut tables = BTreeMap::new();
     for name in list.query_map([], |row| row.get::<_, String>(0))? {
         let name = name?;
-        let table = scan(conn, &format!("SELECT * FROM main.{}", quote(&name)))?;
+        // Virtual columns follow from the others, and one may raise an error on some row.
+        let stored = "SELECT name FROM pragma_table_xinfo(?, 'main') WHERE hidden <> 2";
+        let mut stored = conn.prepare(stored)?;
+        let columns = stored.query_map([&name], |row| Ok(quote(&row.get::<_, String>(0)?)))?;
+        let columns = columns.collect::<Result<Vec<_>, _>>()?.join(", ");
+        let table = scan(conn, &format!("SELECT {columns} FROM main.{}", quote(&name)))?;
         tables.insert(name, table);
     }
     let schema = scan(conn, &format!("SELECT type, name, sql {USERS_OWN}"))?.hash;

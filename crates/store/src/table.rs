@@ -74,7 +74,8 @@ impl Table {
         }
         let mut run = |op, row: &[Cell]| {
             let part = |column: &Column| row.iter().find(|cell| cell.0 == column.id);
-            let key: Vec<_> = layout.key_columns().filter_map(part).map(|it| it.1.clone()).collect();
+            let key: Vec<_> =
+                layout.key_columns().filter_map(part).map(|it| it.1.clone()).collect();
             let cells = if op == Op::Insert { row } else { &[] };
             uncomputable::despite(conn, table, row, || {
                 // A statement that SQLite has compiled again has got its `CHECK`s back.

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use meshrow_core::rows::{Cell, Value};
 use meshrow_schema::computed::{self, blames_row};
-use meshrow_schema::{Catalog, Column, Table, all_of, quote};
+use meshrow_schema::{Catalog, Column, Generated, Table, all_of, quote};
 use rusqlite::{Connection, params_from_iter};
 
 use crate::prepared::Prepared;
@@ -23,8 +23,9 @@ pub(crate) fn despite<T>(
     row: &[Cell],
     write: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let generated: Vec<_> = table.columns.iter().filter(|it| it.generated.is_some()).collect();
-    // Each column is computed if it can be, together with those before it that could.
+    let mut generated: Vec<_> = table.columns.iter().filter(|it| it.generated.is_some()).collect();
+    // Each is tried after those that it reads, so that the blame falls on the right one.
+    generated.sort_by_cached_key(|it| table.columns_behind(&quote(&it.name)).len());
     let mut failing = generated.clone();
     for column in &generated {
         let others: Vec<_> = failing.iter().copied().filter(|it| it != column).collect();
@@ -33,11 +34,12 @@ pub(crate) fn despite<T>(
         }
     }
     let Some(copy) = copy_of(table, &failing, row)? else { return write() };
+    // A stored column will be NULL in this row, but a virtual one has no value at all.
+    let is_valueless =
+        |it: &&Column| it.generated == Some(Generated::Virtual) && failing.contains(it);
     for index in computed::indexes(conn, false)?.iter().filter(|it| it.table == table.name) {
-        // A virtual column has no value in this row, whereas a stored one will be NULL.
-        let is_virtual = |it: &&Column| it.generated == Some(meshrow_schema::Generated::Virtual);
-        let valueless: Vec<_> = failing.iter().copied().filter(is_virtual).collect();
-        if table.index_reads(index, &valueless) || !succeeds(copy.execute_batch(&index.sql))? {
+        let lacks_a_value = table.columns_behind(&index.sql).iter().any(is_valueless);
+        if lacks_a_value || !succeeds(copy.execute_batch(&index.sql))? {
             computed::suspend(conn, index)?;
         }
     }
@@ -53,7 +55,8 @@ fn copy_of(table: &Table, without: &[&Column], row: &[Cell]) -> Result<Option<Co
     copy.execute_batch("PRAGMA ignore_check_constraints = ON")?;
     copy.execute_batch(&table.sql_without(without)?)?;
     let cells = row.iter().filter_map(|(id, value)| Some((table.column_by_id(*id)?, value)));
-    let (names, values): (Vec<_>, Vec<_>) = cells.map(|(it, v)| (quote(&it.name), bound(v))).unzip();
+    let (names, values): (Vec<_>, Vec<_>) =
+        cells.map(|(it, v)| (quote(&it.name), bound(v))).unzip();
     let (marks, name) = (vec!["?"; names.len()].join(", "), quote(&table.name));
     let insert = format!("INSERT INTO {name} ({}) VALUES ({marks})", names.join(", "));
     Ok(succeeds(copy.execute(&insert, params_from_iter(values)))?.then_some(copy))
@@ -124,7 +127,8 @@ impl Review {
         }
         for (key, table) in failing_tables(conn, catalog)? {
             let before = warnings.len();
-            for (table, column) in table.iter().flat_map(|t| t.columns.iter().map(move |c| (t, c))) {
+            for (table, column) in table.iter().flat_map(|t| t.columns.iter().map(move |c| (t, c)))
+            {
                 let Some(expression) = table.generation(&column.name) else { continue };
                 let Some(cause) = look(table, expression)? else { continue };
                 warnings.push(format!(
@@ -180,7 +184,8 @@ fn find_witness(
     let select = format!("SELECT {expressions} {from}");
     if let Some(Witness { key, .. }) = last {
         let parts = names.iter().zip(&table.key);
-        let equal: Vec<_> = parts.map(|(it, k)| format!("{it} = ? COLLATE {}", k.collation)).collect();
+        let equal: Vec<_> =
+            parts.map(|(it, k)| format!("{it} = ? COLLATE {}", k.collation)).collect();
         let one = format!("{select} WHERE {}", all_of(&equal));
         if let Some((_, error)) = first_failure(conn, &one, &key)? {
             return Ok(Some(Witness { key, error }));
@@ -188,7 +193,8 @@ fn find_witness(
     }
     let Some((passed, error)) = first_failure(conn, &select, &[])? else { return Ok(None) };
     let key = format!("SELECT {} {from} LIMIT 1 OFFSET {passed}", names.join(", "));
-    let read = |row: &rusqlite::Row| (0..names.len()).map(|at| row.get_ref(at).map(owned)).collect();
+    let read =
+        |row: &rusqlite::Row| (0..names.len()).map(|at| row.get_ref(at).map(owned)).collect();
     Ok(Some(Witness { key: conn.query_row(&key, [], read)?, error }))
 }
 

@@ -40,6 +40,7 @@ impl Node {
                 .chain(disk.snapshot_error)
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
+                .chain(disk.uncomputable)
                 .collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {

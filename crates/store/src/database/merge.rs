@@ -9,7 +9,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use meshrow_core::rows::{Effect, TableId};
-use meshrow_schema::quote;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::types::Value;
 
@@ -92,7 +91,7 @@ impl Merge {
         })?;
         for row in &self.hidden {
             let Value::Text(name) = &row[2] else { continue };
-            db.conn.execute_batch(&format!("REINDEX main.{}", quote(name)))?;
+            meshrow_schema::computed::rebuild(&db.conn, name)?;
         }
         db.commit()
     }

@@ -6,10 +6,12 @@ mod merge;
 mod node;
 mod pages;
 mod pitfalls;
+mod poison;
 mod power;
 #[cfg(target_os = "linux")]
 mod power_install;
 mod property;
 mod readers;
 mod sandbox;
+mod uncomputable;
 mod workspace;

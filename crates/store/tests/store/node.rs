@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meshrow_api::{ApiError, Statement};
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::rows::{Effect, decode};
-use meshrow_store::{Database, Error, Limits, Local};
+use meshrow_store::{Database, Error, Judge, Limits, Local, Merge};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use tempfile::TempDir;
@@ -102,6 +102,19 @@ impl Node {
         for txn in txns {
             self.batch(|db| db.apply_rows(txn.stamp, &txn.rows)).unwrap();
         }
+    }
+
+    /// Merges another node's file into this one's, as catching up from a snapshot does.
+    pub fn absorb(&mut self, other: &Self, lacks: impl Fn(Stamp) -> bool + Copy) {
+        let mut stream = Vec::new();
+        meshrow_store::write_changes(other.db.connection(), lacks, &mut stream).unwrap();
+        let (mut merge, mut stream) = (Merge::begin(&mut self.db).unwrap(), &stream[..]);
+        let mut judge = Judge::new(self.db.connection()).unwrap();
+        while let Some(verdicts) = judge.next(self.db.connection(), &mut stream, lacks).unwrap() {
+            merge.carry_out(&mut self.db, &verdicts).unwrap();
+        }
+        drop(judge);
+        merge.finish(&mut self.db).unwrap();
     }
 
     pub fn prune(&mut self, point: u64) {

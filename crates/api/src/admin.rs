@@ -281,4 +281,17 @@ pub struct StrandedTransaction {
 pub struct StrandedOutcome {
     /// How many transactions were replayed or discarded.
     pub transactions: u64,
+    /// How many a replay left in the list, because they might undo what the fleet has done.
+    #[serde(default)]
+    pub skipped: u64,
+    /// The oldest 10,000 of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reasons: Vec<SkippedTransaction>,
+}
+
+/// A stranded transaction that was not replayed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SkippedTransaction {
+    pub token: String,
+    pub reason: String,
 }

@@ -235,9 +235,16 @@ impl Client {
         self.get("stranded", SLOW).await
     }
 
-    /// Writes the stranded transactions again, as new ones.
+    /// Writes the stranded transactions again, as new ones. It skips those that might overwrite a
+    /// newer value or revive a row.
     pub async fn replay_stranded(&self) -> Result<StrandedOutcome, Error> {
         self.call(self.http.post(self.url(&["stranded", "replay"], &[])), SLOW).await
+    }
+
+    /// Writes all the stranded transactions again, whatever the fleet has done since.
+    pub async fn force_stranded(&self) -> Result<StrandedOutcome, Error> {
+        let url = self.url(&["stranded", "replay"], &[flag("force", true)]);
+        self.call(self.http.post(url), SLOW).await
     }
 
     /// Forgets the stranded transactions for good.

@@ -8,7 +8,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Verdict;
 use meshrow_core::txn::Txn;
-use meshrow_store::{Limits, Local};
+use meshrow_store::Limits;
 
 use crate::aside::{self, Aside};
 use crate::queue::{BRIEF_ROWS, Job, Reply, Terms, Work, Write};
@@ -212,7 +212,7 @@ impl<'a> Batch<'a> {
                 let local = aside.finish().map_err(meshrow_store::Error::Client);
                 local.and_then(|local| db.adopt_local(local, stamp))
             }
-            Work::Rows(rows) => db.adopt_local(Local { rows, ..Local::default() }, stamp),
+            Work::Replay(replay) => replay.run(db, stamp)?,
         };
         let mut local = match local {
             Err(error @ meshrow_store::Error::Unappliable(_)) => {

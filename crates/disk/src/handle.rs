@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code, Statement, StrandedTransaction};
+use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::token::Token;
@@ -166,9 +166,10 @@ impl Disk {
         self.with_stranded(|stranded| Ok(stranded.list()?))
     }
 
-    /// Writes all stranded transactions again, and gives their number. This blocks.
-    pub fn replay_stranded(&self) -> Result<u64, ApiError> {
-        self.with_stranded(Stranded::replay)
+    /// Writes the stranded transactions again. Without `force` it skips those that might undo what
+    /// the fleet has done. This blocks.
+    pub fn replay_stranded(&self, force: bool) -> Result<StrandedOutcome, ApiError> {
+        self.with_stranded(|stranded| stranded.replay(force))
     }
 
     /// Forgets all stranded transactions, and gives their number. This blocks.

@@ -7,7 +7,6 @@ use std::iter::once;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::Control;
 use meshrow_core::ids::OriginId;
@@ -19,6 +18,7 @@ use tokio::sync::oneshot;
 pub use self::brief::BRIEF_ROWS;
 use crate::aside::Aside;
 use crate::replies::Key;
+use crate::stranded::Replay;
 use crate::writer::Writer;
 use crate::{Error, Written};
 
@@ -50,8 +50,7 @@ pub enum Work {
     /// The same, once it has been tried and was not brief.
     Heavy(Arc<Request>, Duration),
     Aside(Aside),
-    /// Encoded effects, to be written again under a new stamp.
-    Rows(Bytes),
+    Replay(Replay),
 }
 
 /// What a client asks of its transaction, besides its statements.
@@ -194,7 +193,7 @@ impl Queue {
         }
         let bytes = match &write.work {
             Work::Client(request, _) | Work::Heavy(request, _) => request.size(),
-            Work::Aside(_) | Work::Rows(_) => 0,
+            Work::Aside(_) | Work::Replay(_) => 0,
         };
         let full = self.writes.front().is_some_and(|(oldest, _)| {
             self.writes.len() >= MAX_WRITES

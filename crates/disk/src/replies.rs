@@ -21,6 +21,7 @@ use crate::{Error, Written};
 /// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
 pub const REPLIES_KEPT: i64 = 200_000;
 pub const MAX_KEY_BYTES: usize = 255;
+const REPLAY_PREFIX: &str = "meshrow-stranded-";
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +45,11 @@ impl Key {
         let json = serde_json::to_vec(statements)
             .map_err(|error| ApiError::new(Code::BadRequest, error))?;
         Ok(Self { text, fingerprint: xxh3_128(&json) })
+    }
+
+    /// The key under which a stranded transaction is written again.
+    pub fn of_replay(stranded: Stamp) -> Result<Self, ApiError> {
+        Self::new(format!("{REPLAY_PREFIX}{stranded}"), &[])
     }
 
     /// The answer for a request with this key, if the key was used before.
@@ -72,6 +78,10 @@ impl Key {
         if changed && !is_kept_by(ledger, token)
             || !changed && !ledger.covers(&written.client_token())
         {
+            let replayed = Self::of_replay(token).ok().map(|key| key.earlier_reply(db, ledger));
+            if let Some(Ok(replayed)) = replayed.transpose()?.flatten() {
+                return Ok(Some(Ok(Written { results: written.results, ..replayed })));
+            }
             let error = format!(
                 "the write with the Idempotency-Key {:?} is not part of the fleet's history, \
                  because this node started again as a new member: see `meshrow stranded list`, \
@@ -105,6 +115,11 @@ fn check_length(key: &str) -> Result<(), ApiError> {
     }
     let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
     Err(ApiError::new(Code::BadRequest, error))
+}
+
+/// Whether a log record with this note is a stranded transaction that was written again.
+pub fn is_of_replay(note: &[u8]) -> bool {
+    postcard::take_from_bytes::<Key>(note).is_ok_and(|(key, _)| key.text.starts_with(REPLAY_PREFIX))
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {

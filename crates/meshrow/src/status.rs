@@ -86,10 +86,6 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         let lost = count(status.lost_inserts, "insert");
         lines.push(("conflicts", format!("{lost} lost to a delete that the writer had not seen")));
     }
-    if status.stranded > 0 {
-        let stranded = count(status.stranded, "transaction");
-        lines.push(("stranded", format!("{stranded}; see `meshrow stranded list`")));
-    }
     lines
 }
 

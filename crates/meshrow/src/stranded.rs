@@ -22,8 +22,12 @@ pub struct Args {
 enum Verb {
     /// List the writes that this node held when it was retired, and the fleet lacks
     List,
-    /// Write them again as new transactions, which win over what was written since
-    Replay,
+    /// Write them again as new transactions, except those that might undo the fleet's writes
+    Replay {
+        /// Also replay those that might overwrite a newer value or revive a deleted row
+        #[arg(long)]
+        force: bool,
+    },
     /// Forget them for good
     Discard,
 }
@@ -32,13 +36,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
         let (done, outcome) = match args.verb {
             Verb::List => return list(client.stranded().await?, args.json),
-            Verb::Replay => ("replayed", client.replay_stranded().await?),
+            Verb::Replay { force: true } => ("replayed", client.force_stranded().await?),
+            Verb::Replay { .. } => ("replayed", client.replay_stranded().await?),
             Verb::Discard => ("discarded", client.discard_stranded().await?),
         };
         if args.json {
             return print_json(&outcome);
         }
         println!("{done} {}", count(outcome.transactions, "transaction"));
+        for skipped in &outcome.reasons {
+            println!("skipped {}: {}", skipped.token, skipped.reason);
+        }
+        if outcome.skipped > 0 {
+            let left = count(outcome.skipped, "transaction");
+            println!("{left} left: see `stranded list`, then `replay --force` or `discard`");
+        }
         Ok(())
     })
 }

@@ -61,7 +61,7 @@ impl Deleted {
         if self.retire && self.cut_off {
             let stranded = stage.status(absent, "/stranded")?;
             ensure!(stranded > 0, "the retired node shows no stranded writes");
-            stage.post(absent, "/v1/stranded/replay", &json!({}))?;
+            stage.post(absent, "/v1/stranded/replay?force=true", &json!({}))?;
             stage.say(format_args!("replayed {stranded} stranded writes"));
         }
         stage.wait_for_no_markers(&stage.nodes)?;

@@ -69,6 +69,12 @@ impl Ledger {
         writes
     }
 
+    /// For each origin that is remembered, a time after which it has changed no row.
+    pub fn write_times(&self) -> impl Iterator<Item = (OriginId, Micros)> {
+        let closed = self.decreed.closed.iter().map(|(id, end)| (*id, end.time));
+        self.origins.iter().map(|(id, origin)| (*id, origin.wrote.time)).chain(closed)
+    }
+
     /// What a transaction must depend on in order to follow every row change that this node holds.
     pub fn frontier(&self) -> Vec<Stamp> {
         let stamp = |(origin, wrote): (_, LastWrite)| Stamp { time: wrote.time, origin };

@@ -245,9 +245,13 @@ fn replace(
         return Ok(Err(Error::Storage(why.into())));
     }
     let local = replica.freeze()?;
-    let prepared = stranded::keep_from_file(writer.dir, &local, &staged.donor)
-        .and_then(|()| replies::copy(&local, &mut staged.db))
-        .and_then(|()| replica.prepare(&mut staged.db, &staged.donor));
+    let prepared = stranded::keep_from_replica(
+        writer.dir,
+        (&local, replica.log.reader(), &replica.ledger),
+        &staged.donor,
+    )
+    .and_then(|()| replies::copy(&local, &mut staged.db))
+    .and_then(|()| replica.prepare(&mut staged.db, &staged.donor));
     if prepared.is_err() {
         return Ok(prepared);
     }

@@ -1,30 +1,28 @@
 //! Writes that this node held and the fleet lacks, kept in `stranded.db` until an operator replays
 //! or discards them.
 //!
-//! They are taken from the versions in the SQLite file, which stay until the fleet has sealed
-//! them. So they do not depend on how much of the log is left.
+//! They are taken whole from the log. For those that the log no longer has, the SQLite file's
+//! versions give the changes that nothing has overwritten since.
 
 pub mod describe;
+mod replay;
+mod rivals;
 
 use std::collections::HashSet;
-use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use bytes::Bytes;
-use meshrow_api::{ApiError, Code, StrandedTransaction};
+use meshrow_api::StrandedTransaction;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
-use meshrow_core::rows::{self, Effect, EffectReader, EffectWriter};
+use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
-use meshrow_log::Log;
+use meshrow_log::{Log, Reader};
 use meshrow_schema::Catalog;
-use meshrow_store::Spool;
 use rusqlite::{Connection, OpenFlags, Row};
 
+pub use self::replay::Replay;
 use crate::directory::remove_if_there;
-use crate::queue::{Terms, Work};
-use crate::replies::Key;
 use crate::shared::Shared;
 use crate::snapshot::Context;
 use crate::{Directory, Error};
@@ -33,14 +31,14 @@ const FILE: &str = "stranded.db";
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS effects (
         time INTEGER NOT NULL, origin INTEGER NOT NULL, sql TEXT NOT NULL, effect BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS whole (
+        time INTEGER, origin INTEGER, PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
 /// Marks a set-aside folder that could not be read in full, and is left for the operator.
 const SALVAGED: &str = "salvaged";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
 const SHOWN: i64 = 10;
-/// Replayed transactions that may wait for the writer together.
-const REPLAY_GROUP: i64 = 256;
 
 fn path(shared: &Shared) -> PathBuf {
     shared.db_path.with_file_name(FILE)
@@ -74,10 +72,12 @@ fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
 
 type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 
-/// Durably keeps the effects that `find` adds, except those of transactions already kept.
+/// Durably keeps the effects that `find` adds, except those of transactions already kept. `are_whole`
+/// says that it adds all the effects of each.
 fn keep(
     dir: &Directory,
     catalog: &Catalog,
+    are_whole: bool,
     find: impl FnOnce(Add) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut conn = open(&dir.path().join(FILE))?;
@@ -87,14 +87,19 @@ fn keep(
     // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
     let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?)").map_err(plain)?;
+    let mut mark = txn.prepare("INSERT OR IGNORE INTO whole VALUES (?, ?)").map_err(plain)?;
+    let mut last = None;
     find(&mut |stamp, effect| {
         if earlier.contains(&stamp) {
             return Ok(());
         }
+        if are_whole && last.replace(stamp) != Some(stamp) {
+            mark.execute(columns(stamp)).map_err(plain)?;
+        }
         let ((time, origin), sql) = (columns(stamp), describe::effect(catalog, effect));
         insert.execute((time, origin, sql, rows::encode([effect.clone()]))).map(drop).map_err(plain)
     })?;
-    drop(insert);
+    drop((insert, mark));
     txn.execute_batch(SCHEMA).map_err(plain)?;
     txn.commit().map_err(plain)
 }
@@ -105,10 +110,22 @@ pub fn is_kept_by(fleet: &Ledger, stamp: Stamp) -> bool {
     fleet.holds(stamp) && fleet.version(stamp.origin) > 0
 }
 
-/// Keeps what a node's SQLite file holds and `fleet` does not.
-pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
+/// Keeps what a node holds and `fleet` does not, before its state is replaced.
+pub fn keep_from_replica(
+    dir: &Directory,
+    (file, log, own): (&Connection, &Reader, &Ledger),
+    fleet: &Ledger,
+) -> Result<(), Error> {
     let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
-    keep(dir, &catalog, |add| {
+    // The log may still have transactions that were stranded, and dealt with, the time before.
+    let is_stranded = |txn: &Txn| own.contains(txn.id()) && !is_kept_by(fleet, txn.stamp());
+    keep_logged(dir, &catalog, log, is_stranded)?;
+    keep_from_file(dir, file, fleet)
+}
+
+fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
+    let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
+    keep(dir, &catalog, false, |add| {
         let add = |stamp, effect: &Effect| {
             add(stamp, effect).map_err(|error| meshrow_store::Error::Storage(error.to_string()))
         };
@@ -123,12 +140,24 @@ fn keep_from_log(context: &Context, log: &Path, fleet: &Ledger) -> Result<bool, 
     };
     let live =
         Connection::open_with_flags(context.dir.db_path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    let mut whole = findings.damage.is_empty();
-    keep(context.dir, &Catalog::load(&live).unwrap_or_default(), |add| {
-        for record in log.reader().intact() {
+    let catalog = Catalog::load(&live).unwrap_or_default();
+    let is_stranded = |txn: &Txn| !is_kept_by(fleet, txn.stamp());
+    Ok(keep_logged(context.dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
+}
+
+/// Says whether every record could be read.
+fn keep_logged(
+    dir: &Directory,
+    catalog: &Catalog,
+    log: &Reader,
+    is_stranded: impl Fn(&Txn) -> bool,
+) -> Result<bool, Error> {
+    let mut whole = true;
+    keep(dir, catalog, true, |add| {
+        for record in log.intact() {
             let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
             whole &= txn.is_some();
-            let Some(txn) = txn.filter(|txn| !is_kept_by(fleet, txn.stamp())) else { continue };
+            let Some(txn) = txn.filter(&is_stranded) else { continue };
             let mut effects = EffectReader::new(txn.rows());
             while let Ok(Some(effect)) = effects.read() {
                 add(txn.stamp(), effect)?;
@@ -218,8 +247,10 @@ impl<'a> Stranded<'a> {
     fn forget(&self, stamps: &[Stamp]) -> rusqlite::Result<()> {
         let txn = self.conn.unchecked_transaction()?;
         for stamp in stamps {
-            let sql = "DELETE FROM effects WHERE time = ? AND origin = ?";
-            txn.prepare_cached(sql)?.execute(columns(*stamp))?;
+            for table in ["effects", "whole"] {
+                let sql = format!("DELETE FROM {table} WHERE time = ? AND origin = ?");
+                txn.prepare_cached(&sql)?.execute(columns(*stamp))?;
+            }
         }
         let count = "SELECT count(*) FROM (SELECT DISTINCT time, origin FROM effects)";
         let left = txn.query_row(count, [], |row| row.get(0).map(i64::cast_unsigned))?;
@@ -256,53 +287,5 @@ impl<'a> Stranded<'a> {
         let stamps = stamps(&self.conn, -1).map_err(plain)?;
         self.forget(&stamps).map_err(plain)?;
         Ok(stamps.len() as u64)
-    }
-
-    /// Writes each again as a new transaction, oldest first. An idempotency key keeps a crash from
-    /// making any count twice.
-    pub fn replay(self) -> Result<u64, ApiError> {
-        let mut replayed = 0;
-        loop {
-            let stamps = stamps(&self.conn, REPLAY_GROUP).map_err(plain)?;
-            if stamps.is_empty() {
-                return Ok(replayed);
-            }
-            let (mut answers, mut bytes) = (Vec::new(), 0);
-            for &stamp in &stamps {
-                let rows = self.rows(stamp)?;
-                bytes += rows.len();
-                let key = Key::new(format!("meshrow-stranded-{stamp}"), &[])?;
-                answers.push(
-                    self.shared
-                        .submit(Work::Rows(rows), Terms { key: Some(key), ..Terms::default() })?,
-                );
-                if bytes > 4 << 20 {
-                    break;
-                }
-            }
-            let unknown = || ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
-            let count = answers.len();
-            for answer in answers {
-                answer.blocking_recv().map_err(|_| unknown())??;
-            }
-            self.forget(&stamps[..count]).map_err(plain)?;
-            replayed += count as u64;
-        }
-    }
-
-    fn rows(&self, stamp: Stamp) -> Result<Bytes, Error> {
-        let sql = "SELECT effect FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
-        let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
-        let mut spool = Spool::new(self.shared.db_path.with_file_name("tmp"));
-        let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
-        for bytes in
-            select.query_map(columns(stamp), |row| row.get::<_, Vec<u8>>(0)).map_err(plain)?
-        {
-            let effects = rows::decode(&bytes.map_err(plain)?).map_err(io::Error::other)?;
-            effects.into_iter().for_each(|effect| writer.write(effect, &mut buffer));
-            spool.write_all(&buffer)?;
-            buffer.clear();
-        }
-        Ok(spool.finish()?)
     }
 }

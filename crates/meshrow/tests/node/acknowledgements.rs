@@ -1,1 +1,247 @@
-//! What a reply and its token promise.
+//! What a reply and its token promise, and what a stop or a retirement must not take back.
+
+use meshrow_fleet::Cut;
+use serde_json::json;
+
+use crate::harness::{Http, ITEMS, Reply, TestFleet, eventually, numbers};
+use crate::process::Process;
+
+const DELETE: &str = "DELETE FROM items WHERE id = 1";
+
+/// Silences the links between two groups, each a list with commas.
+fn cut(fleet: &TestFleet, from: &str, to: &str) {
+    let names = meshrow_fleet::split_names;
+    fleet.cut(Cut { from: names(from), to: names(to), one_way: false }).unwrap();
+}
+
+/// Five nodes that all had rows 1 and 2. Only n1 holds the delete of row 1, which the lost n0 made.
+fn with_a_delete_on_one_node() -> TestFleet {
+    let fleet = TestFleet::up(5, 1);
+    let rows = fleet.n(0).write("INSERT INTO items VALUES (1, 0), (2, 0)").token();
+    fleet.all().iter().for_each(|node| _ = node.rows_after(&rows, "SELECT 1"));
+    fleet.partition("n0,n1").unwrap();
+    let error = fleet.n(0).write_with("strict=true&timeout=0.3", DELETE);
+    let error = error.refused(504, "unconfirmed", "committed here");
+    fleet.n(1).rows_after(error["token"].as_str().unwrap(), "SELECT 1");
+    fleet.kill("n0").unwrap();
+    fleet
+}
+
+fn migrate_keyed(node: &Http, key: &str, ddl: &[&str]) -> Reply {
+    let request = node.agent.post(format!("{}/v1/migrations?timeout=60", node.url));
+    Reply::of(request.header("Idempotency-Key", key).send(json!(ddl).to_string()))
+}
+
+#[test]
+fn a_strict_write_that_changes_nothing_waits_for_copies_of_what_it_found() {
+    let fleet = with_a_delete_on_one_node();
+    let holder = fleet.n(1);
+    let token = holder.write(DELETE).token();
+    let early = fleet.n(2).query(&format!("after={token}&timeout=0.3"), "SELECT 1");
+    early.refused(504, "token_timeout", "did not reach");
+    holder.write_with("strict=true&timeout=0.5", DELETE).refused(504, "unconfirmed", "0 of the 2");
+
+    fleet.heal().unwrap();
+    holder.write_with("strict=true&timeout=90", DELETE).ok();
+    fleet.kill("n1").unwrap();
+    assert!((2..5).filter(|index| fleet.n(*index).count() == 1).count() >= 2);
+    assert_eq!(fleet.n(2).rows_after(&token, "SELECT id FROM items"), json!([[2]]));
+}
+
+#[test]
+fn a_write_that_changes_some_rows_also_covers_those_that_it_found_gone() {
+    let fleet = with_a_delete_on_one_node();
+    let reply = fleet.n(1).write("DELETE FROM items");
+    assert_eq!(reply.ok()["results"][0]["rows_affected"], 1);
+    let token = reply.token();
+    // A node that gets this write by a push, and the earlier delete only later, must not pass it.
+    let stamp = token.split_once('.').expect("a token that names more than its own write").0;
+    fleet.heal().unwrap();
+    for index in 2..5 {
+        assert_eq!(fleet.n(index).rows_after(&token, "SELECT count(*) FROM items"), json!([[0]]));
+        // This is the form of version 0.1.0's tokens.
+        fleet.n(index).rows_after(stamp, "SELECT 1");
+    }
+}
+
+#[test]
+fn a_token_outlives_a_node_that_was_cut_off_when_it_gave_it() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.partition("n2").unwrap();
+    let row = fleet.n(0).write("INSERT INTO items VALUES (1, 0)").token();
+    fleet.n(1).rows_after(&row, "SELECT 1");
+    fleet.partition("n1").unwrap();
+    let status = fleet.n(1).status();
+    // Its reports, which no peer gets, must not count towards the token.
+    let reported = |node: &Http| node.members().into_iter().find(|it| it["name"] == status["name"]);
+    let before = reported(&fleet.n(1)).unwrap()["last_report"].clone();
+    eventually("n1 has reported", || reported(&fleet.n(1)).unwrap()["last_report"] != before);
+    let token = fleet.n(1).write("INSERT OR IGNORE INTO items VALUES (1, 1)").token();
+    fleet.kill("n1").unwrap();
+    fleet.n(2).query(&format!("after={token}&timeout=0.2"), "SELECT 1").refused(
+        504,
+        "token_timeout",
+        "did not reach",
+    );
+    fleet.heal().unwrap();
+    let reply = fleet.n(2).query(&format!("after={token}&timeout=30"), "SELECT * FROM items");
+    assert_eq!(reply.rows(), json!([[1, 0]]));
+}
+
+#[test]
+fn a_write_made_after_a_token_is_never_seen_before_that_tokens_write() {
+    let fleet = TestFleet::up(4, 1);
+    cut(&fleet, "n0", "n2,n3");
+    let orphans = "SELECT count(*) FROM items WHERE id < 0 AND -id NOT IN (SELECT id FROM items)";
+    for id in 1..=20 {
+        let mut token = fleet.n(0).write(&format!("INSERT INTO items VALUES ({id}, 0)")).token();
+        if id % 2 == 0 {
+            token = fleet.n(0).write("DELETE FROM items WHERE id = 0").token();
+        }
+        let insert = format!("INSERT INTO items VALUES (-{id}, 0)");
+        let child = fleet.n(1).write_with(&format!("after={token}&timeout=90"), &insert).token();
+        assert_eq!(fleet.n(2).rows_after(&child, orphans), json!([[0]]));
+    }
+}
+
+/// A fleet on free ports, with one node for each list of arguments. It also gives the arguments
+/// with which a node joins.
+fn processes(dir: &std::path::Path, args: &[&[&str]]) -> (Vec<Process>, Vec<String>) {
+    let secret = dir.join("secret");
+    std::fs::write(&secret, "0123456789abcdef0123456789abcdef01234567").unwrap();
+    let mut shared = vec![format!("--secret-file={}", secret.display())];
+    let mut nodes: Vec<Process> = Vec::new();
+    for (index, own) in args.iter().enumerate() {
+        let (name, home) = (format!("--name=p{index}"), dir.join(format!("p{index}")));
+        let args: Vec<_> =
+            shared.iter().chain([&name]).map(String::as_str).chain(own.to_vec()).collect();
+        if index == 0 {
+            assert!(crate::process::meshrow("init", &home, &args).status().unwrap().success());
+        }
+        nodes.push(Process::start(&home, &args));
+        nodes[index].http.await_health();
+        if index == 0 {
+            shared.push(format!("--seed={}", nodes[0].peer));
+        }
+    }
+    let token = nodes[0].http.migrate(ITEMS).token();
+    for node in &nodes {
+        node.http.rows_after(&token, "SELECT 1");
+        eventually("every node knows every member", || node.http.members().len() == args.len());
+    }
+    (nodes, shared)
+}
+
+#[test]
+fn a_member_that_moves_to_another_address_is_still_one_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut nodes, shared) = processes(dir.path(), &[&[], &[], &[]]);
+    drop(nodes.pop());
+    let (writer, mover) = (nodes[0].http.clone(), nodes.pop().unwrap());
+    let insert = "INSERT INTO items VALUES (1, 0)";
+    let waiting = std::thread::spawn(move || writer.write_with("strict=true&timeout=8", insert));
+    eventually("p1 has the write", || mover.http.count() == 1);
+    // Its confirmation has left by the time that a write made after it has.
+    let later = mover.http.write("INSERT INTO items VALUES (2, 0)").token();
+    nodes[0].http.rows_after(&later, "SELECT 1");
+    drop(mover);
+    let args: Vec<_> = shared.iter().map(String::as_str).chain(["--name=p1"]).collect();
+    let moved = Process::start(&dir.path().join("p1"), &args);
+    moved.http.await_health();
+    waiting.join().unwrap().refused(504, "unconfirmed", "1 of the 2");
+}
+
+#[test]
+fn a_node_with_no_region_is_not_another_region() {
+    let dir = tempfile::tempdir().unwrap();
+    let here: &[&str] = &["--region=here"];
+    let (mut nodes, _) = processes(dir.path(), &[here, here, &[], &["--region=there"]]);
+    let write = |node: &Process, timeout| {
+        let params = format!("other_region=true&timeout={timeout}");
+        node.http.write_with(&params, "INSERT INTO items VALUES (random(), 0)")
+    };
+    write(&nodes[0], 90).ok();
+    write(&nodes[2], 90).refused(409, "conflict", "`--region`");
+    drop(nodes.pop());
+    write(&nodes[0], 1).refused(504, "unconfirmed", "committed here");
+}
+
+#[test]
+fn a_clean_stop_hands_over_its_writes_or_says_that_it_could_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut nodes, _) = processes(dir.path(), &[&[], &[], &[]]);
+    // This is too large to be pushed, so peers have to come and fetch it.
+    let large = format!("{} INSERT INTO items SELECT i, randomblob(2000) FROM n", numbers(20_000));
+    nodes[2].http.write(&large).ok();
+    assert!(nodes[2].terminate().success());
+    assert!(nodes[..2].iter().any(|node| node.http.count() == 20_000));
+
+    drop(nodes.remove(0));
+    nodes[0].http.write("INSERT INTO items VALUES (0, 0)").ok();
+    assert_eq!(nodes[0].terminate().code(), Some(1));
+    assert!(nodes[0].log.take().unwrap().join().unwrap().contains("no peer confirmed"));
+}
+
+#[test]
+fn a_running_member_is_retired_only_with_force() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(0).post("/v1/members/n2/retire", "").refused(409, "conflict", "n2 is running");
+    assert_eq!(fleet.n(0).members().len(), 3);
+    fleet.n(0).post("/v1/members/n2/retire?force=true", "").ok();
+}
+
+#[test]
+fn the_last_holder_of_a_strict_write_is_retired_only_with_force() {
+    let fleet = TestFleet::up(7, 1);
+    let voters = || fleet.n(0).members().iter().filter(|it| it["voter"] == true).count();
+    eventually("all seven vote", || voters() == 7);
+    fleet.partition("n4,n5,n6").unwrap();
+    let token =
+        fleet.n(6).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").token();
+    let retire = |name: &str| fleet.n(0).post(&format!("/v1/members/{name}/retire"), "");
+    eventually("n6 is retired", || retire("n6").status == 200);
+    eventually("n5 is retired", || retire("n5").status == 200);
+    retire("n4").refused(409, "conflict", "strict write");
+    fleet.heal().unwrap();
+    assert_eq!(fleet.n(0).rows_after(&token, "SELECT id FROM items"), json!([[1]]));
+}
+
+#[test]
+fn a_schema_reply_speaks_for_the_agreed_schema() {
+    let fleet = TestFleet::up(3, 1);
+    eventually("all vote", || fleet.n(2).members().iter().all(|it| it["voter"] == true));
+    fleet.partition("n2").unwrap();
+    let created = fleet.n(0).migrate("CREATE TABLE x (id INTEGER PRIMARY KEY)").token();
+    let (stale, path) = (fleet.n(2), "/v1/migrations?timeout=1");
+    for ddl in ["DROP TABLE IF EXISTS x", "DROP TABLE x"] {
+        stale.post(path, json!([ddl])).refused(503, "no_majority", "nothing changed");
+    }
+    stale.get("/v1/schema?agreed=true&timeout=1").refused(503, "no_majority", "nothing changed");
+    let old = stale.get("/v1/schema").ok()["version"].clone();
+
+    fleet.heal().unwrap();
+    let conditional = format!("/v1/migrations?timeout=60&if_version={old}");
+    stale.post(&conditional, json!(["DROP TABLE items"])).refused(409, "conflict", "version");
+    let dropped = stale.migrate("DROP TABLE IF EXISTS x").token();
+    let tables = "SELECT name FROM sqlite_schema WHERE name IN ('items', 'x')";
+    assert_eq!(fleet.n(0).rows_after(&format!("{created},{dropped}"), tables), json!([["items"]]));
+}
+
+#[test]
+fn a_migration_with_a_key_runs_once_on_whichever_node_it_is_retried() {
+    let fleet = TestFleet::up(3, 1);
+    let (rebuild, idle) = (["DROP TABLE items", ITEMS], ["DROP TABLE IF EXISTS x"]);
+    let first = migrate_keyed(&fleet.n(0), "rebuild", &rebuild).token();
+    migrate_keyed(&fleet.n(0), "idle", &idle).ok();
+    fleet.n(0).migrate("CREATE TABLE x (id INTEGER PRIMARY KEY)").ok();
+    fleet.n(0).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
+    fleet.kill("n0").unwrap();
+    fleet.start("n0").unwrap();
+    for node in fleet.all() {
+        node.await_health();
+        assert_eq!(migrate_keyed(&node, "rebuild", &rebuild).token(), first);
+        migrate_keyed(&node, "idle", &idle).ok();
+        assert_eq!((node.count(), node.rows("SELECT count(*) FROM x")), (1, json!([[0]])));
+        migrate_keyed(&node, "rebuild", &idle).refused(409, "conflict", "different statements");
+    }
+}

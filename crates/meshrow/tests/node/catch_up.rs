@@ -281,7 +281,10 @@ fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed()
     assert_eq!(node.status()["stranded"], 3);
     assert_eq!(node.rows("SELECT * FROM items"), json!([[2, "b"], [3, "c"]]));
     let listed = &node.get("/v1/stranded").ok()["transactions"];
-    assert_eq!((&listed[0]["token"], &listed[0]["rows"]), (&json!(first), &json!(2)));
+    assert_eq!(
+        (&listed[0]["token"], &listed[0]["rows"]),
+        (&json!(first.split('.').next()), &json!(2))
+    );
     assert_eq!(listed[0]["changes"][0], "UPDATE items SET value = 'it''s mine' WHERE id = 1");
     assert_eq!(listed[1]["changes"], json!(["INSERT INTO items (id, value) VALUES (4, x'04')"]));
 

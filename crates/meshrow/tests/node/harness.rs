@@ -168,7 +168,7 @@ impl Http {
 }
 
 impl Reply {
-    fn of(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Self {
+    pub fn of(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Self {
         let reply = response.and_then(|mut response| {
             let retry_after = response.headers().get("retry-after");
             Ok(Self {

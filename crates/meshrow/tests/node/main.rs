@@ -18,5 +18,6 @@ mod process;
 mod proxy;
 mod restarts;
 mod shapes;
+mod stranded;
 mod strict;
 mod unit;

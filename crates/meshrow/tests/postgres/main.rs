@@ -4,6 +4,7 @@
 
 mod commits;
 mod copy;
+mod migrations;
 mod programs;
 mod protocol;
 mod transactions;

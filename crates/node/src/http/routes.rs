@@ -157,8 +157,9 @@ async fn stranded(State(app): State<App>) -> Reply {
     Ok(json(&app.node.stranded().await?))
 }
 
-async fn replay_stranded(State(app): State<App>) -> Reply {
-    Ok(json(&app.node.replay_stranded().await?))
+async fn replay_stranded(State(app): State<App>, uri: Uri) -> Reply {
+    let force = Params::of(&uri, &["force"])?.flag("force")?.unwrap_or(false);
+    Ok(json(&app.node.replay_stranded(force).await?))
 }
 
 async fn discard_stranded(State(app): State<App>) -> Reply {

@@ -38,6 +38,7 @@ impl Node {
                 .chain(disk.divergence)
                 .chain(disk.mended)
                 .chain(disk.snapshot_error)
+                .chain(stranded_warning(disk.stranded))
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
                 .chain(disk.uncomputable)
@@ -166,4 +167,9 @@ fn members(running: &Running) -> Vec<Member> {
         }
     });
     members.collect()
+}
+
+fn stranded_warning(stranded: u64) -> Option<String> {
+    let stranded = (stranded > 0).then(|| meshrow_api::words::count(stranded, "transaction"))?;
+    Some(format!("the fleet lacks {stranded} that this node held: see `meshrow stranded list`"))
 }

@@ -11,14 +11,17 @@ impl Node {
         Ok(Stranded { transactions: unblock(move || disk.stranded()).await? })
     }
 
-    pub async fn replay_stranded(&self) -> Result<StrandedOutcome, ApiError> {
+    pub async fn replay_stranded(&self, force: bool) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
         let disk = self.0.disk.clone();
-        Ok(StrandedOutcome { transactions: unblock(move || disk.replay_stranded()).await? })
+        unblock(move || disk.replay_stranded(force)).await
     }
 
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         let disk = self.0.disk.clone();
-        Ok(StrandedOutcome { transactions: unblock(move || disk.discard_stranded()).await? })
+        Ok(StrandedOutcome {
+            transactions: unblock(move || disk.discard_stranded()).await?,
+            ..Default::default()
+        })
     }
 }

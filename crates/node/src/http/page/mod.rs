@@ -3,7 +3,7 @@
 mod chart;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use meshrow_api::words::{ago, count, size, span};
+use meshrow_api::words::{ago, size, span};
 use meshrow_api::{Peer, Region, State, Status};
 
 /// Lets the page load nothing, and no other site frame it.
@@ -93,12 +93,6 @@ fn attention(status: &Status) -> Markup {
             p.note.slow {
                 b { "Catching up" } (snapshot.progress)
                 progress value=(snapshot.done_bytes) max=(snapshot.total_bytes.max(1)) {}
-            }
-        }
-        @if status.stranded > 0 {
-            p.note.bad {
-                b { "Stranded" } (count(status.stranded, "transaction"))
-                ". See " code { "meshrow stranded list" }
             }
         }
         @for (tone, label, names) in lists.iter().filter(|list| !list.2.is_empty()) {

@@ -1,0 +1,146 @@
+//! Writes stranded transactions again, each as one new transaction.
+
+use std::io::{self, Write as _};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_api::{ApiError, Code, SkippedTransaction, StrandedOutcome};
+use meshrow_core::ids::Stamp;
+use meshrow_core::rows::{self, EffectWriter};
+use meshrow_core::txn::MAX_ROWS_BYTES;
+use meshrow_store::{Database, Local, Spool};
+use parking_lot::Mutex;
+
+use super::rivals::Rivals;
+use super::{LISTED, Stranded, columns, plain, stamps};
+use crate::Error;
+use crate::queue::{Terms, Work};
+use crate::replies::Key;
+
+/// How many transactions, and about how many bytes, may wait for the writer together.
+const GROUP: (usize, usize) = (256, 4 << 20);
+
+/// A stranded transaction on its way to the writer.
+pub struct Replay {
+    written: Stamp,
+    rows: Bytes,
+    /// `None` if it is forced.
+    rivals: Option<Arc<Mutex<Rivals>>>,
+}
+
+impl Replay {
+    /// Applies it under `stamp`, or refuses it as a conflict. Both happen on the writer, so that no
+    /// other write comes between the judgement and the change.
+    pub fn run(
+        self,
+        db: &mut Database,
+        stamp: Stamp,
+    ) -> Result<meshrow_store::Result<Local>, Error> {
+        if let Some(rivals) = self.rivals
+            && let Some(why) = rivals.lock().objection(db, (self.written, &self.rows), stamp)?
+        {
+            return Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))));
+        }
+        Ok(db.adopt_local(Local { rows: self.rows, ..Local::default() }, stamp))
+    }
+}
+
+impl Stranded<'_> {
+    /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
+    /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
+    pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
+        let all = stamps(&self.conn, -1).map_err(plain)?;
+        // What is left of a transaction that the log had lost is whole only with those that came later.
+        let unit = if self.count_whole().map_err(plain)? < all.len() { all.len() } else { 1 };
+        let mut units = all.chunks(unit.max(1)).peekable();
+        let rivals =
+            (!force).then(|| self.rivals()).transpose()?.map(|it| Arc::new(Mutex::new(it)));
+        let mut outcome = StrandedOutcome::default();
+        while units.peek().is_some() {
+            if let Some(rivals) = &rivals {
+                let (log, end, ledger) = self.shared.on_writer(|writer| {
+                    let replica = &writer.replica;
+                    Ok((replica.log.reader().clone(), replica.log.end(), replica.ledger.clone()))
+                })?;
+                rivals.lock().read(&log, end, &ledger)?;
+            }
+            let (mut answers, mut bytes) = (Vec::new(), 0);
+            while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
+                let replay =
+                    Replay { written: unit[0], rows: self.rows(unit)?, rivals: rivals.clone() };
+                bytes += replay.rows.len();
+                let terms = Terms {
+                    key: Some(Key::of_replay(unit[0])?),
+                    is_blind: true,
+                    after: Vec::new(),
+                };
+                answers.push((unit, self.shared.submit(Work::Replay(replay), terms)?));
+            }
+            let mut done = Vec::new();
+            for (unit, answer) in answers {
+                let unknown =
+                    |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
+                match answer.blocking_recv().map_err(unknown)? {
+                    Ok(_) => done.extend(unit),
+                    Err(error) if error.code == Code::Conflict => {
+                        note_skipped(&mut outcome, unit, &error)
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            self.forget(&done).map_err(plain)?;
+            outcome.transactions += done.len() as u64;
+        }
+        Ok(outcome)
+    }
+
+    fn count_whole(&self) -> rusqlite::Result<usize> {
+        let count: i64 = self.conn.query_row("SELECT count(*) FROM whole", [], |row| row.get(0))?;
+        Ok(count as usize)
+    }
+
+    fn rivals(&self) -> Result<Rivals, ApiError> {
+        let catalog = self.shared.on_writer(|writer| Ok(writer.replica.db.catalog().clone()))?;
+        let mut rivals = Rivals::new(catalog);
+        let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
+        for effect in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
+            rivals.watch(&effect.map_err(plain)?)?;
+        }
+        Ok(rivals)
+    }
+
+    fn rows(&self, unit: &[Stamp]) -> Result<Bytes, ApiError> {
+        let rows = self.spool(unit)?;
+        if rows.len() > MAX_ROWS_BYTES {
+            let error = "the stranded transactions are whole only together, and are too large for \
+                         one transaction: read them from stranded.db";
+            return Err(ApiError::new(Code::TooLarge, error));
+        }
+        Ok(rows)
+    }
+
+    fn spool(&self, unit: &[Stamp]) -> Result<Bytes, Error> {
+        let sql = "SELECT effect FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
+        let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
+        let mut spool = Spool::new(self.shared.db_path.with_file_name("tmp"));
+        let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
+        for &stamp in unit {
+            let found = select.query_map(columns(stamp), |row| row.get::<_, Vec<u8>>(0));
+            for bytes in found.map_err(plain)? {
+                let effects = rows::decode(&bytes.map_err(plain)?).map_err(io::Error::other)?;
+                effects.into_iter().for_each(|effect| writer.write(effect, &mut buffer));
+                spool.write_all(&buffer)?;
+                buffer.clear();
+            }
+        }
+        Ok(spool.finish()?)
+    }
+}
+
+fn note_skipped(outcome: &mut StrandedOutcome, unit: &[Stamp], why: &ApiError) {
+    outcome.skipped += unit.len() as u64;
+    let room = LISTED as usize - outcome.reasons.len();
+    let skipped =
+        |stamp: &Stamp| SkippedTransaction { token: stamp.to_string(), reason: why.error.clone() };
+    outcome.reasons.extend(unit.iter().take(room).map(skipped));
+}

@@ -1,0 +1,184 @@
+//! Finds out whether a stranded transaction might overwrite a newer value or revive a row.
+//!
+//! The tables' versions show what the fleet has changed since the node last pruned. For the time
+//! before that, the log shows it as far back as it is complete. Beyond both, anything might have
+//! changed.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_core::control::Control;
+use meshrow_core::ids::{Micros, OriginId, Stamp, TxnId};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
+use meshrow_core::txn::Txn;
+use meshrow_log::{Position, Reader};
+use meshrow_schema::Catalog;
+use meshrow_store::{Database, key_bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Error, replies};
+
+const OVERWRITES: &str = "the fleet has changed one of its rows since";
+const REVIVES: &str = "the fleet has deleted a row that it inserts";
+const UNKNOWN: &str = "this node no longer knows what the fleet has changed since";
+const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
+
+/// What the fleet has done to the rows of the stranded transactions.
+#[derive(Default)]
+pub struct Rivals {
+    catalog: Arc<Catalog>,
+    /// By a hash of the row's key.
+    rows: HashMap<u64, Changes>,
+    /// The latest unbroken versions of each origin in the log.
+    runs: HashMap<OriginId, Run>,
+    read_to: Position,
+    /// The log has every change after this time that the node held when it was read.
+    complete_after: Micros,
+    /// The node then held every change up to this time.
+    settled: Micros,
+    /// Replays, which are not the fleet's changes.
+    replays: HashSet<Stamp>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Changes {
+    changed: Stamp,
+    deleted: Stamp,
+    was_skipped: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Run {
+    /// Whatever is missing before it is older than this.
+    after: Micros,
+    last: u64,
+}
+
+impl Rivals {
+    pub fn new(catalog: Arc<Catalog>) -> Self {
+        Self { catalog, ..Self::default() }
+    }
+
+    /// Notes the rows of stranded effects. Call it for all before the log is read.
+    pub fn watch(&mut self, effects: &[u8]) -> Result<(), Error> {
+        for_each_row(&self.catalog, effects, |row, _| {
+            self.rows.entry(row).or_default();
+            Ok(())
+        })
+    }
+
+    /// Reads on, through all that `ledger` holds. The log ended at `end` with that ledger.
+    pub fn read(&mut self, log: &Reader, end: Position, ledger: &Ledger) -> Result<(), Error> {
+        // A part that cannot be read is a gap like any other.
+        let records = log.replay(self.read_to.max(log.start())).into_iter().flatten();
+        for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
+            let txn = Txn::decode(record.payload).ok().filter(|txn| ledger.contains(txn.id()));
+            let Some(txn) = txn else { continue };
+            if replies::is_of_replay(&record.note) {
+                self.replays.insert(txn.stamp());
+            }
+            self.note(txn.id(), txn.stamp(), txn.rows())?;
+            if let Some(Control::Decree { decree, .. }) = txn.control()
+                && let Some((_, Some(rows))) = decree.schema_change()
+            {
+                self.note(
+                    TxnId { origin: rows.stamp.origin, version: 1 },
+                    rows.stamp,
+                    &rows.effects,
+                )?;
+            }
+        }
+        let missing_until = |(origin, wrote): (OriginId, Micros)| {
+            let run = self.runs.get(&origin).filter(|run| run.last == ledger.version(origin));
+            run.map_or(wrote, |run| run.after.min(wrote))
+        };
+        self.complete_after = ledger.write_times().map(missing_until).max().unwrap_or(0);
+        (self.read_to, self.settled) = (end, ledger.report().settled.max(ledger.prune_point()));
+        Ok(())
+    }
+
+    fn note(&mut self, id: TxnId, stamp: Stamp, effects: &Bytes) -> Result<(), Error> {
+        let fresh = Run { after: if id.version == 1 { 0 } else { stamp.time }, last: id.version };
+        let run = self.runs.entry(id.origin).or_insert(fresh);
+        if id.version > run.last {
+            *run =
+                if id.version == run.last + 1 { Run { last: id.version, ..*run } } else { fresh };
+        }
+        if self.replays.contains(&stamp) {
+            return Ok(());
+        }
+        for_each_row(&self.catalog, effects, |row, effect| {
+            if let Some(changes) = self.rows.get_mut(&row) {
+                changes.changed = changes.changed.max(stamp);
+                if effect.op == Op::Delete {
+                    changes.deleted = changes.deleted.max(stamp);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Says why the effects written at `written` should not be replayed now under `stamp`, if so.
+    pub fn objection(
+        &mut self,
+        db: &mut Database,
+        (written, effects): (Stamp, &[u8]),
+        stamp: Stamp,
+    ) -> Result<Option<&'static str>, Error> {
+        let pruned = db.pruned();
+        // What came after the log was read may have been pruned already.
+        let known_after =
+            if pruned > self.settled { pruned } else { pruned.min(self.complete_after) };
+        let (mut objection, live) = (None, db.catalog().clone());
+        for_each_row(&live, effects, |row, effect| {
+            if objection.is_some() {
+                return Ok(());
+            }
+            let logged = self.rows.get(&row).copied().unwrap_or_default();
+            let versions = db.inspect(effect.table, &effect.key)?.1;
+            let is_rival = |stamp: &Stamp| !self.replays.contains(stamp);
+            let changed = versions.stamps().filter(is_rival).fold(logged.changed, Stamp::max);
+            let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
+            let deleted = deleted.max(logged.deleted);
+            // The time up to which its author knew of this key's deletes.
+            let knew = match effect.knew {
+                Knew::Delete(marker) if effect.op == Op::Insert => marker.time,
+                Knew::Nothing { pruned } if effect.op == Op::Insert => pruned,
+                _ => written.time,
+            };
+            objection = match () {
+                () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
+                () if changed > written => Some(OVERWRITES),
+                () if known_after > knew.min(written.time) => Some(UNKNOWN),
+                () => logged.was_skipped.then_some(FOLLOWS),
+            };
+            Ok(())
+        })?;
+        if objection.is_none() {
+            self.replays.insert(stamp);
+            return Ok(None);
+        }
+        for_each_row(&live, effects, |row, _| {
+            self.rows.entry(row).or_default().was_skipped = true;
+            Ok(())
+        })?;
+        Ok(objection)
+    }
+}
+
+/// Gives each effect on a table that exists, with a hash of its row's key.
+fn for_each_row(
+    catalog: &Catalog,
+    effects: &[u8],
+    mut visit: impl FnMut(u64, &Effect) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut effects = EffectReader::new(effects);
+    while let Some(effect) = effects.read().map_err(std::io::Error::other)? {
+        if let Some(table) = catalog.table_by_id(effect.table) {
+            visit(xxh3_64(&key_bytes(table, &effect.key)), effect)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! Replaying the writes of a node that was retired while it was cut off.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use serde_json::json;
+
+use crate::harness::{StopOnDrop, TestFleet, eventually, numbers};
+
+/// Three nodes with rows 1 to 10, each of value 0. Then n2 is cut off.
+fn with_n2_cut_off() -> TestFleet {
+    let fleet = TestFleet::up(3, 1);
+    let rows = fleet.n(0).write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(10)));
+    fleet.n(2).rows_after(&rows.token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    fleet
+}
+
+/// Retires n2, and lets it return once the fleet has pruned its versions and markers.
+fn strand(fleet: &TestFleet, transactions: u64) {
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let before = peer.status()["prune_point"].clone();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);
+    eventually("the fleet has pruned", || {
+        peer.status()["markers"] == 0 && peer.status()["prune_point"] != before
+    });
+    fleet.heal().unwrap();
+    eventually("its writes are stranded", || node.status()["stranded"] == transactions);
+    node.await_health();
+    assert!(node.status()["warnings"].to_string().contains("meshrow stranded list"));
+}
+
+/// Moves 10 between two rows, `count` times, so that the values always add up to zero.
+fn transfer(fleet: &TestFleet, count: u64) {
+    for step in 0..count {
+        let (from, to) = (1 + step % 10, 1 + (step * 3 + 1) % 7);
+        let change = |by, id| format!("UPDATE items SET value = value + {by} WHERE id = {id}");
+        fleet.n(2).post("/v1/transactions", json!([change(-10, from), change(10, to)])).ok();
+    }
+}
+
+/// Replays `count` transactions, while every state that n0 shows must add up to zero.
+fn replay_under_watch(fleet: &TestFleet, count: u64) {
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&done);
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                assert_eq!(
+                    fleet.n(0).rows("SELECT sum(value) FROM items WHERE id > 0"),
+                    json!([[0]])
+                );
+            }
+        });
+        assert_eq!(fleet.n(2).post("/v1/stranded/replay", "").ok()["transactions"], count);
+        fleet.converge();
+    });
+}
+
+#[test]
+fn each_transaction_is_kept_and_replayed_whole() {
+    let fleet = with_n2_cut_off();
+    transfer(&fleet, 100);
+    let balances = fleet.n(2).rows("SELECT * FROM items");
+    strand(&fleet, 100);
+    let listed = fleet.n(2).get("/v1/stranded").ok();
+    assert!(listed["transactions"].as_array().unwrap().iter().all(|it| it["rows"] == 2));
+    replay_under_watch(&fleet, 100);
+    assert_eq!(fleet.n(0).rows("SELECT * FROM items"), balances);
+}
+
+#[test]
+fn what_is_left_of_transactions_that_the_log_lost_is_replayed_as_one() {
+    let fleet = with_n2_cut_off();
+    transfer(&fleet, 100);
+    strand(&fleet, 100);
+    // A file of version 0.1.0 has only the changes that nothing overwrote, and marks none whole.
+    let file =
+        rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db")).unwrap();
+    let forget = "DROP TABLE whole; DELETE FROM effects WHERE rowid NOT IN
+                  (SELECT max(rowid) FROM effects GROUP BY substr(sql, instr(sql, 'WHERE')))";
+    file.execute_batch(forget).unwrap();
+    let left = fleet.n(2).get("/v1/stranded").ok()["transactions"].as_array().unwrap().len();
+    let version = || {
+        fleet.n(2).write_keyed(&fastrand::u64(..).to_string(), "", "SELECT 1").ok()["version"]
+            .as_u64()
+    };
+    let before = version().unwrap();
+    replay_under_watch(&fleet, left as u64);
+    assert!(left >= 5 && version().unwrap() - before < left as u64, "one transaction, and reports");
+}
+
+#[test]
+fn a_replay_skips_what_would_undo_the_fleets_writes_and_a_retry_claims_none_of_it() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let (revives, harmless) =
+        ("INSERT INTO items VALUES (11, 1)", "INSERT INTO items VALUES (12, 1)");
+    let token = node.write_keyed("revives", "", revives).token();
+    node.write("UPDATE items SET value = 1 WHERE id IN (1, 2)").ok();
+    node.write("UPDATE items SET value = value + 1 WHERE id = 2").ok();
+    node.write_keyed("harmless", "", harmless).ok();
+    peer.write("INSERT INTO items VALUES (11, 5)").ok();
+    peer.write("DELETE FROM items WHERE id = 11").ok();
+    peer.write("UPDATE items SET value = 5 WHERE id = 1").ok();
+    strand(&fleet, 4);
+    node.write_keyed("harmless", "", harmless).refused(409, "conflict", "stranded list");
+
+    let outcome = node.post("/v1/stranded/replay", "").ok();
+    assert_eq!((&outcome["transactions"], &outcome["skipped"]), (&json!(1), &json!(3)));
+    assert_eq!(outcome["reasons"][0]["token"], token);
+    for (index, words) in ["deleted a row", "changed one of its rows", "skipped"].iter().enumerate()
+    {
+        assert!(outcome["reasons"][index]["reason"].as_str().unwrap().contains(words), "{outcome}");
+    }
+    let replayed = node.write_keyed("harmless", "", harmless).token();
+    let changed = "SELECT * FROM items WHERE value <> 0";
+    assert_eq!(peer.rows_after(&replayed, changed), json!([[1, 5], [12, 1]]));
+    node.write_keyed("revives", "", revives).refused(409, "conflict", "stranded list");
+
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 3);
+    fleet.converge();
+    assert_eq!(peer.rows(changed), json!([[1, 1], [2, 2], [11, 1], [12, 1]]));
+}
+
+#[test]
+fn a_replay_skips_what_the_node_can_no_longer_judge() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    node.write("INSERT INTO items VALUES (11, 1)").ok();
+    peer.write("INSERT INTO items VALUES (11, 5)").ok();
+    peer.write("DELETE FROM items WHERE id = 11").ok();
+    // More than a snapshot brings of its donor's log.
+    for _ in 0..6 {
+        peer.write("UPDATE items SET value = randomblob(100000)").ok();
+    }
+    strand(&fleet, 1);
+    let outcome = node.post("/v1/stranded/replay", "").ok();
+    assert!(
+        outcome["reasons"][0]["reason"].as_str().unwrap().contains("no longer knows"),
+        "{outcome}"
+    );
+    assert_eq!(node.count(), 10);
+}

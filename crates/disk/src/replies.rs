@@ -11,7 +11,7 @@ use meshrow_core::ids::{Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_store::Database;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -20,8 +20,19 @@ use crate::{Error, Written};
 
 /// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
 pub const REPLIES_KEPT: i64 = 200_000;
+/// A note over this size is large.
+const SMALL_BYTES: usize = 512;
+/// Once this much of newer large notes has come, a large note is cut down to its key and token. The
+/// key stays, so that a late retry still does not run.
+const LARGE_BYTES_KEPT: i64 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
+
+const TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS _meshrow_replies (
+        number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS _meshrow_large_replies (
+        total INTEGER PRIMARY KEY, number INTEGER NOT NULL, cut BLOB NOT NULL)";
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,7 +46,7 @@ struct Note<K> {
     key: K,
     txn: Option<TxnId>,
     token: Stamp,
-    /// As JSON, which is the only form that results have.
+    /// As JSON, which is the only form that results have. Empty once they are no longer kept.
     results: String,
 }
 
@@ -73,7 +84,9 @@ impl Key {
             );
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
         }
-        let results = serde_json::from_str(&results).map_err(io::Error::from)?;
+        let is_cut = results.is_empty();
+        let results = serde_json::from_str(if is_cut { "[]" } else { &results });
+        let results = results.map_err(io::Error::from)?;
         let written = Written { results, txn, token, changed, found, repeated: true };
         if changed && !is_kept_by(ledger, token)
             || !changed && !ledger.covers(&written.client_token())
@@ -89,6 +102,15 @@ impl Key {
                 self.text
             );
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+        }
+        if is_cut {
+            let error = format!(
+                "the write with the Idempotency-Key {:?} has been committed already, and its reply \
+                 was too large to keep this long",
+                self.text
+            );
+            let token = changed.then(|| written.client_token().to_string());
+            return Ok(Some(Err(ApiError { token, ..ApiError::new(Code::Conflict, error) })));
         }
         Ok(Some(Ok(written)))
     }
@@ -123,10 +145,7 @@ pub fn is_of_replay(note: &[u8]) -> bool {
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {
-    Ok(db.connection().execute_batch(
-        "CREATE TABLE IF NOT EXISTS _meshrow_replies (
-             number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL)",
-    )?)
+    Ok(db.connection().execute_batch(TABLES)?)
 }
 
 /// Keeps a log record's note, if it has one, in the open batch.
@@ -144,20 +163,47 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
          WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
         vec![REPLIES_KEPT.into()],
     )?;
+    if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
+}
+
+/// Lists the newest note as large, under the total size of all such notes so far, and cuts down
+/// those that it pushes out.
+fn make_room_for(db: &mut Database, note: &[u8]) -> Result<(), Error> {
+    let (whole, rest) = postcard::take_from_bytes::<Note<Key>>(note)?;
+    let changed = rest.is_empty() || postcard::take_from_bytes(rest)?.0;
+    let cut = (Note { results: String::new(), ..whole }, changed, None::<()>);
+    db.execute(
+        "INSERT INTO _meshrow_large_replies
+         VALUES (coalesce((SELECT max(total) FROM _meshrow_large_replies), 0) + ?,
+                 (SELECT max(number) FROM _meshrow_replies), ?)",
+        vec![(note.len() as i64).into(), Value::Blob(postcard::to_stdvec(&cut)?)],
+    )?;
+    for sql in [
+        "REPLACE INTO _meshrow_replies
+         SELECT number, key, cut FROM _meshrow_large_replies CROSS JOIN _meshrow_replies USING (number)
+         WHERE total <= (SELECT max(total) FROM _meshrow_large_replies) - ?",
+        "DELETE FROM _meshrow_large_replies
+         WHERE total <= (SELECT max(total) FROM _meshrow_large_replies) - ?",
+    ] {
+        db.execute(sql, vec![LARGE_BYTES_KEPT.into()])?;
+    }
     Ok(())
 }
 
 pub fn forget_all(conn: &Connection) -> Result<(), Error> {
-    Ok(conn.execute_batch("DELETE FROM _meshrow_replies")?)
+    Ok(conn.execute_batch("DELETE FROM _meshrow_replies; DELETE FROM _meshrow_large_replies")?)
 }
 
 /// Gives a staged file this node's replies in place of its donor's.
 pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     let txn = to.connection().unchecked_transaction()?;
     forget_all(&txn)?;
-    let mut select = from.prepare("SELECT number, key, note FROM _meshrow_replies")?;
-    for reply in select.query_map([], |row| <(i64, String, Vec<u8>)>::try_from(row))? {
-        txn.prepare_cached("INSERT INTO _meshrow_replies VALUES (?, ?, ?)")?.execute(reply?)?;
+    for table in ["_meshrow_replies", "_meshrow_large_replies"] {
+        let mut select = from.prepare(&format!("SELECT * FROM {table}"))?;
+        let mut insert = txn.prepare(&format!("INSERT INTO {table} VALUES (?, ?, ?)"))?;
+        for row in select.query_map([], |row| <(i64, types::Value, Vec<u8>)>::try_from(row))? {
+            insert.execute(row?)?;
+        }
     }
     Ok(txn.commit()?)
 }

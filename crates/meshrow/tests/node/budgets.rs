@@ -246,6 +246,25 @@ async fn idle_sockets_leave_storage_its_descriptors_and_give_way_to_clients() {
 }
 
 #[test]
+fn saved_replies_are_limited_by_size_and_their_keys_still_stop_a_second_run() {
+    let node = Confined::start();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    let bump = "UPDATE items SET value = value + 1 RETURNING value, hex(zeroblob(1000000))";
+    let send = |number: u64| node.write_keyed(&format!("key {number}"), "", bump);
+    (1..=150).for_each(|number| assert_eq!(send(number).status, 200));
+    let file = node.status()["db_path"].as_str().unwrap().to_owned();
+    assert!(std::fs::metadata(file).unwrap().len() < 48 << 20);
+
+    assert_eq!(send(140).ok()["results"][0]["rows"][0][0], 140);
+    let late = send(1).refused(409, "conflict", "committed already");
+    assert_eq!(
+        node.rows_after(late["token"].as_str().unwrap(), "SELECT value FROM items")[0][0],
+        150
+    );
+    node.assert_unharmed();
+}
+
+#[test]
 #[ignore = "mounts a small disk"]
 fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
     let node = Confined::on_disk_of(200, &[]);

@@ -21,6 +21,8 @@ const USUAL_DESCENT: usize = 64 << 10;
 /// A statement gets this much however little is left. It gets as much again after a refusal, so
 /// that SQLite can roll it back.
 const GRANTED_BYTES: isize = 1 << 20;
+/// After a statement that took this much, the thread gives what it has freed back to the system.
+const USUAL_BYTES: isize = 8 << 20;
 /// Compiling may take this much, and [`COMPILED_FOR_BYTE`] for each byte of text.
 const COMPILED_BYTES: usize = 32 << 20;
 const COMPILED_FOR_BYTE: usize = 128;
@@ -41,6 +43,7 @@ struct Running {
     went_deep: Cell<bool>,
     /// What SQLite has allocated for it, less what it has freed.
     grown: Cell<isize>,
+    went_large: Cell<bool>,
     most: Cell<isize>,
     refusal: Cell<Option<Refusal>>,
 }
@@ -51,6 +54,7 @@ thread_local! {
             floor: Cell::new(0),
             went_deep: Cell::new(false),
             grown: Cell::new(0),
+            went_large: Cell::new(false),
             most: Cell::new(isize::MAX),
             refusal: Cell::new(None),
         }
@@ -92,6 +96,9 @@ pub fn confine<T>(work: impl FnOnce() -> T) -> Result<T, ApiError> {
     let outcome = work();
     if RUNNING.with(|running| running.went_deep.take()) {
         give_back_stack();
+    }
+    if RUNNING.with(|running| running.went_large.take()) {
+        crate::give_back();
     }
     refusal().map_or(Ok(outcome), Err)
 }
@@ -163,6 +170,7 @@ pub(crate) fn may_allocate(weight: isize) -> bool {
             return true;
         }
         let grown = running.grown.get() + weight;
+        running.went_large.update(|went| went || grown > USUAL_BYTES);
         let refusal = if grown > running.most.get() {
             Refusal::TooComplex
         } else if grown > GRANTED_BYTES && !heap::fits(grown.cast_unsigned(), 0) {

@@ -9,6 +9,7 @@ pub mod ids;
 pub mod ledger;
 pub mod overlay;
 pub mod rows;
+pub mod timeline;
 pub mod token;
 pub mod transfer;
 pub mod txn;

@@ -57,7 +57,7 @@ pub use snapshot::CatchUp;
 pub struct Options {
     /// Limits on one client's transaction.
     pub limits: Limits,
-    /// The machine's wall clock, uncorrected.
+    /// The engine's steady clock. It counts as the time of day until the engine sets a timeline.
     pub clock: Arc<dyn Fn() -> Micros + Send + Sync>,
     /// How much log to keep for peers. By default a quarter of the SQLite file's size, between
     /// 64 MiB and 1 GiB: replaying more than that is slower than a snapshot.

@@ -35,7 +35,7 @@ impl Run {
             Action::Author(draft) => {
                 self.enqueue(|queue| queue.push_replication(Job::Author(draft)))
             }
-            Action::CorrectClock(micros) => self.shared.clock_correction.store(micros, Relaxed),
+            Action::SetClock(timeline) => *self.shared.timeline.lock() = timeline,
             Action::Serve { request, wants, budget_bytes } => {
                 self.send(Errand::Serve { request, wants, budget_bytes });
             }

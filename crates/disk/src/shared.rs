@@ -1,13 +1,14 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::{Awaited, Ledger};
+use meshrow_core::timeline::Timeline;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
@@ -25,7 +26,7 @@ pub struct Shared {
     pub stats: Mutex<Stats>,
     /// When the writer began its present work; `None` while it waits for some.
     pub busy_since: Mutex<Option<Instant>>,
-    pub clock_correction: AtomicI64,
+    pub timeline: Mutex<Timeline>,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
     /// Held while the stranded transactions are listed, replayed or discarded.
@@ -61,7 +62,7 @@ impl Shared {
             committed: Mutex::default(),
             stats: Mutex::default(),
             busy_since: Mutex::default(),
-            clock_correction: AtomicI64::new(0),
+            timeline: Mutex::default(),
             is_ready: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
@@ -81,9 +82,9 @@ impl Shared {
         Ok(answer)
     }
 
-    /// The corrected wall clock.
+    /// The time for a new stamp.
     pub fn wall(&self) -> Micros {
-        (self.options.clock)().saturating_add_signed(self.clock_correction.load(Relaxed))
+        self.timeline.lock().stamp_time((self.options.clock)())
     }
 
     /// Tells the host that the engine with `origin`, or none, is to run from now on.

@@ -1,18 +1,15 @@
-//! The node's two clocks.
+//! The node's two clocks, and what it tells operators about wrong ones.
 
 use std::time::{Duration, Instant, SystemTime};
 
-use meshrow_core::engine::Now;
-use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_api::words::span;
+use meshrow_core::engine::{Engine, Now};
+use meshrow_core::ids::{Micros, SECOND};
+use meshrow_core::overlay::ClockWarning;
 use meshrow_net::Links;
-use parking_lot::Mutex;
 
 /// Stands for "never", and keeps sums with an `Instant` from overflowing.
 const FAR: Micros = Micros::MAX >> 16;
-/// A wall clock that gains this much on the steady one has jumped.
-const JUMP: Micros = 500 * MILLI;
-/// Time for the engine to compare a clock that has jumped with its peers', and correct it.
-const QUARANTINE: Micros = 3 * SECOND;
 
 #[derive(Clone)]
 pub(crate) struct Clock {
@@ -31,15 +28,12 @@ impl Clock {
         now.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_micros() as Micros)
     }
 
-    pub fn now(&self) -> Now {
-        Now { steady: self.started.elapsed().as_micros() as Micros, wall: self.wall() }
+    pub fn steady(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros
     }
 
-    /// The wall clock for stamps, which follows a forward jump only after a while. One stamp from
-    /// the future would move every later stamp of the fleet past it.
-    pub fn for_stamps(self) -> impl Fn() -> Micros {
-        let trusted = Mutex::new(Trusted { last: self.now(), jumped_at: None });
-        move || trusted.lock().wall(self.now())
+    pub fn now(&self) -> Now {
+        Now { steady: self.steady(), wall: self.wall() }
     }
 
     /// The moment at which the steady clock shows `steady`.
@@ -48,33 +42,31 @@ impl Clock {
     }
 }
 
-struct Trusted {
-    last: Now,
-    jumped_at: Option<Micros>,
-}
-
-impl Trusted {
-    fn wall(&mut self, now: Now) -> Micros {
-        let expected = self.last.wall + now.steady.saturating_sub(self.last.steady);
-        if now.wall > expected + JUMP
-            && now.steady < *self.jumped_at.get_or_insert(now.steady) + QUARANTINE
-        {
-            return expected;
+/// What is wrong with the clocks that the engine can see.
+pub(crate) fn warnings(engine: &Engine, steady: Micros) -> Vec<String> {
+    let about = |micros: u64| span((micros + SECOND / 2) / SECOND);
+    let off = |error: i64| {
+        format!("{} {}", about(error.unsigned_abs()), if error > 0 { "ahead of" } else { "behind" })
+    };
+    let describe = |warning| match warning {
+        ClockWarning::Overruled(error) => {
+            format!("this machine's clock is {} its peers', so the node goes by theirs", off(error))
         }
-        *self = Self { last: now, jumped_at: None };
-        now.wall
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn stamps_follow_a_forward_jump_late_and_a_backward_one_at_once() {
-        let at = |steady, wall| Now { steady: steady * SECOND, wall: wall * SECOND };
-        let mut trusted = Trusted { last: at(0, 100), jumped_at: None };
-        let readings = [at(1, 101), at(2, 902), at(4, 904), at(5, 905), at(6, 50)];
-        assert_eq!(readings.map(|now| trusted.wall(now) / SECOND), [101, 102, 104, 905, 50]);
-    }
+        ClockWarning::Unconfirmed(error) => format!(
+            "this machine's clock is {} the last time that the node knew, and no peer confirms \
+             it, so the node counts on from that time",
+            off(error)
+        ),
+        ClockWarning::Peer(address, error) => {
+            let member = engine.ledger().members().find(|(_, it)| it.card.address == address);
+            let name = member.map_or(address.to_string(), |(_, it)| it.card.name.clone());
+            format!("the clock of {name} is {} this node's", off(error))
+        }
+        ClockWarning::StampsAhead(lead) => format!(
+            "stamps are {} ahead of this node's clock, because some clock is or was wrong; they \
+             run at half speed until it has caught up",
+            about(lead)
+        ),
+    };
+    engine.clocks().warnings(steady).into_iter().map(describe).collect()
 }

@@ -1,12 +1,14 @@
 //! Lag as a node sees it: from a peer's transaction's stamp until it is committed here.
 //!
-//! It compares two machines' clocks, so it is only as good as they agree.
+//! It compares two machines' clocks, so it is only as good as they agree. A stamp from the future
+//! is left out.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use meshrow_api::Lag;
 use meshrow_core::ids::{MILLI, Micros, OriginId, SECOND};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
 
 const WINDOW: Micros = 5 * SECOND;
@@ -41,10 +43,17 @@ impl LagMeter {
         }
     }
 
-    pub fn record(&mut self, wall: Micros, txns: &[Txn], own: OriginId, ledger: &Ledger) {
-        self.roll(wall, ledger);
+    pub fn record(
+        &mut self,
+        clock: Timeline,
+        steady: Micros,
+        txns: &[Txn],
+        own: OriginId,
+        ledger: &Ledger,
+    ) {
+        self.roll(clock.time(steady), ledger);
         for txn in txns.iter().filter(|txn| txn.control().is_none() && txn.id().origin != own) {
-            let lag = wall.saturating_sub(txn.stamp().time);
+            let Some(lag) = clock.age(txn.stamp().time, steady) else { continue };
             self.histogram.observe(lag as f64 / SECOND as f64);
             // It grows to fit any value that is a clock's.
             let _ = self.open.record(lag / MILLI);

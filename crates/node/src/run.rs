@@ -157,7 +157,7 @@ fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
 
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
     let options = meshrow_disk::Options {
-        clock: Arc::new(clock.for_stamps()),
+        clock: Arc::new(move || clock.steady()),
         transfer: config.snapshot_budget,
         ..Default::default()
     };

@@ -10,6 +10,7 @@ use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
+use crate::timeline::Timeline;
 use crate::token::Position;
 use crate::txn::{Piece, Txn};
 
@@ -211,8 +212,8 @@ pub enum Action {
     },
     /// The state changed. It starts as `Waiting`.
     State(State),
-    /// Add this many microseconds to the wall clock before giving it to the `Author`.
-    CorrectClock(i64),
+    /// From now on, give the `Author` this timeline's time for a stamp.
+    SetClock(Timeline),
     /// `holders` other members have synced it, and `confirmed` says whether that was enough.
     Confirmed {
         request: u64,

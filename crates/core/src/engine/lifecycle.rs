@@ -25,8 +25,6 @@ const STARTING_CHORES: Micros = 50 * MILLI;
 const CHORE_TIMEOUT: Micros = 5 * SECOND;
 /// How long a request to be recorded or started is given before it is repeated.
 const ENTRY_RETRY: Micros = SECOND;
-/// A wall clock that is further than this from its peers' median is corrected.
-const CLOCK_TOLERANCE: u64 = 500 * MILLI;
 
 #[derive(Debug, Default)]
 pub struct Timers {
@@ -57,6 +55,7 @@ impl Engine {
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {
+            self.read_clock(now);
             self.inbox.expire(steady, self.repair.is_gaining(steady), &mut self.out);
             self.review_state(now);
             self.ask_to_reopen(steady);
@@ -92,7 +91,6 @@ impl Engine {
     }
 
     fn do_chores(&mut self, now: Micros) {
-        self.correct_clock();
         if self.durable.awaits_formats_of(self.origin) {
             self.out.act(Action::Author(Control::Understands(FORMAT)));
         }
@@ -125,17 +123,6 @@ impl Engine {
 
     fn has_started(&self) -> bool {
         self.durable.origins().contains_key(&self.origin)
-    }
-
-    /// Keeps a wild wall clock out of new stamps.
-    fn correct_clock(&mut self) {
-        let Some(ahead) = self.overlay.clock_offset() else { return };
-        let wanted =
-            if ahead.unsigned_abs() > CLOCK_TOLERANCE { ahead.saturating_neg() } else { 0 };
-        if wanted.abs_diff(self.clock_correction) > CLOCK_TOLERANCE / 4 {
-            self.clock_correction = wanted;
-            self.out.act(Action::CorrectClock(wanted));
-        }
     }
 
     /// Works out whether the node may answer, and takes the next step towards it.
@@ -203,7 +190,7 @@ impl Engine {
         if self.durable.member(self.member).is_some_and(|me| me.started.is_none()) {
             self.council.mark_new_member();
         }
-        self.correct_clock();
+        self.set_clock(now);
         let start = Control::Start { member: self.member, card: self.card.clone() };
         self.out.act(Action::Author(start));
     }

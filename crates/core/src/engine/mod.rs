@@ -5,6 +5,7 @@
 //! runs a writer, which owns the log, the tables, an `Author` and a ledger of its own.
 
 mod assembly;
+mod clock;
 mod frames;
 mod gate;
 mod inbox;
@@ -43,6 +44,7 @@ use crate::council::{self, Council, Refusal};
 use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
 use crate::overlay::{Health, Overlay};
+use crate::timeline::Timeline;
 use crate::txn::Txn;
 use crate::wire::{Hold, Message};
 
@@ -85,7 +87,8 @@ pub struct Engine {
     /// The members among them, and whether each is in another region.
     circle: Vec<(SocketAddr, bool)>,
     nearest_until: Micros,
-    clock_correction: i64,
+    /// What the writer was last told to stamp by.
+    timeline: Timeline,
     rng: fastrand::Rng,
     out: Outbox,
 }
@@ -118,7 +121,7 @@ impl Engine {
             nearest: Vec::new(),
             circle: Vec::new(),
             nearest_until: 0,
-            clock_correction: 0,
+            timeline: Timeline::default(),
             out: Outbox::new(ledger.fleet(), member),
             seeds: Vec::new(),
             durable: ledger,
@@ -127,6 +130,7 @@ impl Engine {
         };
         engine.set_seeds(seeds);
         engine.on_members_changed();
+        engine.read_clock(now);
         engine
     }
 

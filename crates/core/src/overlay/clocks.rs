@@ -1,49 +1,202 @@
-//! How far this node's wall clock is from its peers'.
+//! Which time of day this node goes by: its own wall clock's, unless there is reason to doubt that.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use crate::ids::{Micros, SECOND};
+use serde::{Deserialize, Serialize};
 
+use crate::ids::{MILLI, Micros, SECOND};
+use crate::timeline::{AGREEMENT, Timeline};
+
+/// A wall clock that moves this far at once has jumped, and one this far from its peers' is wrong.
+const TOLERANCE: u64 = AGREEMENT / 2;
+/// Unless a peer confirms the wall clock, it is followed only this far from the last known time.
+/// That is more than any time zone, and than most machines stay switched off.
+pub const JUMP_LIMIT: Micros = 48 * 3600 * SECOND;
+/// A jump is followed once peers have judged it, or have been silent for this long.
+const QUARANTINE: Micros = 3 * SECOND;
 const SAMPLE_LIFE: Micros = 120 * SECOND;
 /// A reading is uncertain by half its round trip, so slower ones are ignored.
 const MAX_ROUND_TRIP: Micros = 2 * SECOND;
+/// Smaller errors draw no warning, since a slow reading could explain them.
+const WORTH_A_WARNING: Micros = 2 * SECOND;
+/// Nothing can be done about stamps that are ahead, so the warning ends.
+const LEAD_WARNING_LIFE: Micros = 3600 * SECOND;
+/// The two clocks are not read at the same instant, so their difference wavers by less than this.
+const JITTER: u64 = MILLI / 5;
 
-/// Wall clocks, each kept as its lead over this node's timer, so that a jump of the local wall
-/// clock shows at once.
+/// What a node tells a peer of its clocks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// Its machine's clock, without correction.
+    wall: Micros,
+    /// While its stamps are ahead: the time of day that it goes by, and its [`Timeline::level_at`].
+    ahead: Option<(Micros, Micros)>,
+}
+
+/// Something that an operator should know. Errors are in microseconds, and positive when fast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockWarning {
+    /// This machine's clock differs from its peers' by this much, so the node goes by theirs.
+    Overruled(i64),
+    /// This machine's clock is this far from the last known time, so the node counts on from that.
+    Unconfirmed(i64),
+    /// A peer's clock differs by this much from the time that this node goes by.
+    Peer(SocketAddr, i64),
+    /// Stamps are this far ahead of the time of day.
+    StampsAhead(Micros),
+}
+
+/// Each wall clock is kept as its offset from this node's steady clock, so that a jump shows at once.
 #[derive(Default)]
 pub struct Clocks {
     own: i64,
+    /// Each peer's offset, and when it was read. All were read since this clock last jumped.
     peers: BTreeMap<SocketAddr, (i64, Micros)>,
     sorted: Vec<i64>,
+    /// How far peers last found this clock to be ahead, unless it has jumped since.
+    error: Option<i64>,
+    quarantine_until: Micros,
+    /// The offset that peers last confirmed, or that of a later stamp. A node that is its whole
+    /// fleet has none.
+    last_known: Option<i64>,
+    /// When stamps last leapt ahead.
+    leapt_at: Micros,
+    timeline: Timeline,
 }
 
 impl Clocks {
-    pub fn read_own(&mut self, now: Micros, wall: Micros) {
-        self.own = wall.wrapping_sub(now) as i64;
+    pub fn timeline(&self) -> Timeline {
+        self.timeline
     }
 
-    /// The wall clock, corrected by the peers'.
+    /// The time of day that this node goes by.
     pub fn wall(&self, now: Micros) -> Micros {
-        now.wrapping_add_signed(self.own.saturating_sub(self.offset().unwrap_or(0)))
+        self.timeline.time(now)
     }
 
-    pub fn read_peer(&mut self, now: Micros, peer: SocketAddr, wall: Micros, round_trip: Micros) {
-        if round_trip <= MAX_ROUND_TRIP {
-            self.peers.insert(peer, (wall.wrapping_sub(now - round_trip / 2) as i64, now));
-            self.peers.retain(|_, (_, read)| *read + SAMPLE_LIFE > now);
-            self.sorted = self.peers.values().map(|(lead, _)| *lead).collect();
-            self.sorted.sort_unstable();
+    pub fn read_own(&mut self, now: Micros, wall: Micros) {
+        let own = wall.wrapping_sub(now) as i64;
+        let moved = own.abs_diff(self.own);
+        if moved > TOLERANCE {
+            // The peers' clocks may have jumped too, so what they showed before says nothing.
+            let last_read = self.peers.values().map(|(_, read)| *read).max();
+            self.quarantine_until = last_read.map_or(0, |read| read + QUARANTINE);
+            (self.peers, self.sorted, self.error) = Default::default();
+        }
+        if moved > JITTER {
+            self.own = own;
+            self.choose(now);
         }
     }
 
-    /// This clock minus the median of all, its own included. Of two middle clocks the nearer
-    /// counts, so it takes a majority to overrule this one.
+    pub fn reading(&self, now: Micros, wall: Micros) -> Reading {
+        let ahead = (self.timeline.time(now), self.timeline.level_at);
+        Reading { wall, ahead: Some(ahead).filter(|(time, level_at)| time < level_at) }
+    }
+
+    pub fn read_peer(
+        &mut self,
+        now: Micros,
+        peer: SocketAddr,
+        theirs: Reading,
+        round_trip: Micros,
+    ) {
+        if round_trip > MAX_ROUND_TRIP {
+            return;
+        }
+        let read_at = now - round_trip / 2;
+        self.peers.insert(peer, (theirs.wall.wrapping_sub(read_at) as i64, now));
+        self.judge(now);
+        // Nodes that go by one time of day must level at one time, or their stamps would differ.
+        if let Some((time, level_at)) = theirs.ahead
+            && time.abs_diff(self.timeline.time(read_at)) <= AGREEMENT
+        {
+            self.move_stamps(now, |timeline| timeline.level_at = timeline.level_at.max(level_at));
+        }
+    }
+
+    /// Takes in the `newest` time that the node holds, and whether its fleet has other members.
+    pub fn follow(&mut self, now: Micros, newest: Micros, has_peers: bool) {
+        let newest_offset = newest.wrapping_sub(now) as i64;
+        if !has_peers {
+            self.last_known = None;
+        } else if self.error.is_none() {
+            self.last_known = self.last_known.max(Some(newest_offset));
+        }
+        self.judge(now);
+        self.move_stamps(now, |timeline| timeline.overtake(newest, now));
+    }
+
+    fn move_stamps(&mut self, now: Micros, change: impl FnOnce(&mut Timeline)) {
+        let before = self.timeline.lead(now);
+        change(&mut self.timeline);
+        if self.timeline.lead(now) > before + WORTH_A_WARNING {
+            self.leapt_at = now;
+        }
+    }
+
+    fn judge(&mut self, now: Micros) {
+        self.peers.retain(|_, (_, read)| *read + SAMPLE_LIFE > now);
+        self.sorted.clear();
+        self.sorted.extend(self.peers.values().map(|(offset, _)| *offset));
+        self.sorted.sort_unstable();
+        let agrees = self.sorted.iter().any(|peer| peer.abs_diff(self.own) <= TOLERANCE);
+        self.error = match self.offset() {
+            Some(error) if error.unsigned_abs() > TOLERANCE => Some(error),
+            None if !agrees => self.error,
+            _ => Some(0),
+        };
+        self.choose(now);
+    }
+
+    fn choose(&mut self, now: Micros) {
+        let offset = match (self.error, self.last_known) {
+            (Some(error), _) => *self.last_known.insert(self.own.saturating_sub(error)),
+            (None, _) if now < self.quarantine_until => self.timeline.offset,
+            (None, None) => self.own,
+            (None, Some(known)) => {
+                // One peer cannot overrule this clock. But where the two differ, the earlier does
+                // less harm, unless it is known to be slow.
+                let is_slow = |offset: &i64| offset.saturating_add_unsigned(AGREEMENT) < known;
+                let clocks = self.sorted.iter().copied().chain([self.own]);
+                let best = clocks.filter(|offset| !is_slow(offset)).min().unwrap_or(self.own);
+                if best.abs_diff(known) <= JUMP_LIMIT { best } else { known }
+            }
+        };
+        if offset.abs_diff(self.timeline.offset) > TOLERANCE {
+            // It was worked out for another time of day.
+            self.timeline.level_at = 0;
+        }
+        self.timeline.offset = offset;
+    }
+
+    /// This clock minus the median of all, its own included, once two peers' are known. Of two
+    /// middle clocks the nearer counts, so it takes a majority to overrule this one.
     pub fn offset(&self) -> Option<i64> {
         let peers = self.sorted.len();
         (peers >= 2).then(|| {
             let (low, high) = (self.sorted[peers / 2 - 1], self.sorted[peers.div_ceil(2)]);
             self.own.saturating_sub(self.own.clamp(low, high))
         })
+    }
+
+    pub fn warnings(&self, now: Micros) -> Vec<ClockWarning> {
+        let error_of = |offset: i64| {
+            let error = offset.saturating_sub(self.timeline.offset);
+            (error.unsigned_abs() > WORTH_A_WARNING).then_some(error)
+        };
+        let own = error_of(self.own).map(|error| match self.sorted.is_empty() {
+            true if self.error.is_none() => ClockWarning::Unconfirmed(error),
+            _ => ClockWarning::Overruled(error),
+        });
+        let peers = self.peers.iter().filter(|(_, (_, read))| *read + QUARANTINE > now);
+        let peers = peers.filter_map(|(peer, it)| Some(ClockWarning::Peer(*peer, error_of(it.0)?)));
+        let lead = Some(self.timeline.lead(now))
+            .filter(|lead| *lead > WORTH_A_WARNING && now < self.leapt_at + LEAD_WARNING_LIFE);
+        own.into_iter().chain(peers).chain(lead.map(ClockWarning::StampsAhead)).collect()
     }
 }

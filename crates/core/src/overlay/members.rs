@@ -132,7 +132,7 @@ impl Members {
         }
         let pong = Pong {
             sent: ping.sent,
-            wall,
+            clock: self.clocks.reading(now, wall),
             region: self.directory.region().to_string(),
             rumours: self.rumours.digest(),
             peers: if ping.wants_peers { self.introductions(&ping.region) } else { Vec::new() },
@@ -147,7 +147,7 @@ impl Members {
             return;
         }
         let sample = now - pong.sent;
-        self.clocks.read_peer(now, from, pong.wall, sample);
+        self.clocks.read_peer(now, from, pong.clock, sample);
         let contact = self.contacts.entry(from).or_default();
         contact.round_trip = Some(smooth(contact.round_trip, sample));
         contact.answered = Some(now);

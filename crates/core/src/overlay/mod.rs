@@ -16,6 +16,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use self::clocks::Reading;
+pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
 use self::members::Members;
 use self::push::Push;
 use crate::ids::Micros;
@@ -67,7 +69,7 @@ pub struct Ping {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pong {
     sent: Micros,
-    wall: Micros,
+    clock: Reading,
     region: String,
     /// A digest of the sender's rumours.
     rumours: u32,
@@ -227,6 +229,14 @@ impl Overlay {
     /// Whether a peer answers this node or, if this node does not probe it, those that do.
     pub fn is_alive(&self, addr: SocketAddr) -> bool {
         self.members.is_alive(addr)
+    }
+
+    pub fn clocks(&self) -> &Clocks {
+        &self.members.clocks
+    }
+
+    pub fn clocks_mut(&mut self) -> &mut Clocks {
+        &mut self.members.clocks
     }
 
     /// Microseconds by which this node's wall clock is ahead of the median clock, once two peers

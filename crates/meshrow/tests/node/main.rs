@@ -4,6 +4,7 @@ mod access;
 mod acknowledgements;
 mod budgets;
 mod catch_up;
+mod clocks;
 mod confined;
 mod disks;
 mod file;

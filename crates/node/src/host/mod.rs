@@ -17,7 +17,7 @@ use meshrow_net::{Events, Transport};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::link::{Input, Link};
-use crate::clock::Clock;
+use crate::clock::{self, Clock};
 use crate::gate::Gate;
 use crate::lag::LagMeter;
 use crate::{Node, Seed};
@@ -26,6 +26,7 @@ use crate::{Node, Seed};
 const BATCH: usize = 128;
 const BATCH_BYTES: usize = 256 << 10;
 const WARNING_GAP: Micros = 5 * SECOND;
+const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 
 pub(crate) struct Host {
     node: Node,
@@ -48,15 +49,30 @@ pub(crate) struct Running {
     pub lag: LagMeter,
     pub run: Run,
     clock: Clock,
+    next_clock_warning: Micros,
     confirming: Waiting<(bool, usize)>,
     deciding: Waiting<Result<u64, Refusal>>,
 }
 
 impl Running {
+    pub fn clock_warnings(&self) -> Vec<String> {
+        clock::warnings(&self.engine, self.clock.steady())
+    }
+
+    fn log_clock_warnings(&mut self, now: Micros) {
+        if now >= self.next_clock_warning {
+            let warnings = self.clock_warnings();
+            warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+            let gap = if warnings.is_empty() { SECOND / 2 } else { CLOCK_WARNING_GAP };
+            self.next_clock_warning = now + gap;
+        }
+    }
+
     fn handle(&mut self, event: Event) {
         let now = self.clock.now();
         if let Event::Committed(txns) = &event {
-            self.lag.record(now.wall, txns, self.origin, self.engine.ledger());
+            let timeline = self.engine.clocks().timeline();
+            self.lag.record(timeline, now.steady, txns, self.origin, self.engine.ledger());
         }
         self.engine.handle(now, event);
     }
@@ -153,7 +169,8 @@ impl Host {
         let (running, now) = (self.running.as_mut()?, self.clock.now());
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
-            running.lag.roll(now.wall, running.engine.ledger());
+            running.lag.roll(running.engine.clocks().wall(now.steady), running.engine.ledger());
+            running.log_clock_warnings(now.steady);
             self.perform_all();
         }
         let engine = &self.running.as_ref()?.engine;
@@ -222,6 +239,7 @@ impl Host {
             lag: LagMeter::new(),
             run,
             clock: self.clock.clone(),
+            next_clock_warning: 0,
             confirming: Waiting::new(),
             deciding: Waiting::new(),
         });

@@ -42,6 +42,7 @@ impl Node {
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
                 .chain(disk.uncomputable)
+                .chain(fleet.warnings)
                 .collect(),
             backlog: fleet.backlog + disk.queued,
             counters: Counters {
@@ -103,6 +104,7 @@ fn fleet_status(running: &Running, region: String) -> Status {
             overlay::Relay::Spare => Relay::Spare,
         }),
         holdings: holdings(ledger),
+        warnings: running.clock_warnings(),
         decree: ledger.decree_number(),
         format: ledger.format(),
         prune_point: ledger.prune_point(),

@@ -8,6 +8,7 @@ use meshrow_core::author::Author;
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FORKED, Found, Lane, Now, State};
 use meshrow_core::ids::{MILLI, Micros, OriginId, Stamp, TxnId};
+use meshrow_core::timeline::{AGREEMENT, Timeline};
 use meshrow_core::txn::{Piece, Txn};
 use meshrow_core::wire::Envelope;
 
@@ -29,7 +30,7 @@ pub struct Run {
     pub engine: Engine,
     pub author: Author,
     pub state: State,
-    pub correction: i64,
+    pub timeline: Timeline,
     /// Work that the writer has not synced. A sync is scheduled whenever there is any.
     pub jobs: Vec<Job>,
     pub staged: BTreeMap<TxnId, BTreeMap<u32, Bytes>>,
@@ -68,7 +69,7 @@ impl World {
             engine: Engine::new(boot, Now { steady: 0, wall: self.wall(host) }),
             author: Author::new(origin),
             state: State::Waiting,
-            correction: 0,
+            timeline: Timeline::default(),
             jobs: Vec::new(),
             staged: BTreeMap::new(),
             frozen: None,
@@ -224,9 +225,15 @@ impl World {
                 self.on_state(host, state);
                 self.tell_transfer(host, state);
             }
-            Action::CorrectClock(correction) => {
-                self.count("clock: corrected");
-                self.run_mut(host).correction = correction;
+            Action::SetClock(timeline) => {
+                let Now { steady, wall } = self.clocks(host);
+                if timeline.time(steady).abs_diff(wall) > AGREEMENT {
+                    self.count("clock: corrected");
+                }
+                if timeline.lead(steady) > 0 {
+                    self.count("clock: stamps are ahead");
+                }
+                self.run_mut(host).timeline = timeline;
             }
             Action::Confirmed { request, confirmed, .. } => {
                 self.on_confirmed(host, request, confirmed)

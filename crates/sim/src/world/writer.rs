@@ -81,7 +81,8 @@ impl World {
     pub(super) fn execute(&mut self, host: Host, jobs: Vec<Job>) -> Batch {
         let mut batch = Batch::default();
         for job in jobs {
-            let wall = self.wall(host).saturating_add_signed(self.run_mut(host).correction);
+            let steady = self.clocks(host).steady;
+            let wall = self.run_mut(host).timeline.stamp_time(steady);
             let txn = match job {
                 Job::Apply(txn) => {
                     (self.disk(host).ledger.check(&txn) == Verdict::Ready).then_some(txn)

@@ -1,0 +1,152 @@
+use super::*;
+
+const HOUR: i64 = 3600 * SECOND as i64;
+const YEAR: i64 = 365 * 24 * HOUR;
+const EPOCH: Micros = 1_800_000_000 * SECOND;
+
+/// Nodes that write once a second, and share one steady clock.
+struct Fleet {
+    now: Micros,
+    nodes: Vec<Node>,
+}
+
+#[derive(Default)]
+struct Node {
+    clocks: Clocks,
+    skew: i64,
+    newest: Micros,
+    is_cut_off: bool,
+}
+
+impl Fleet {
+    fn new(size: usize) -> Self {
+        let nodes = (0..size).map(|_| Node { newest: EPOCH, ..Node::default() }).collect();
+        let mut fleet = Self { now: SECOND, nodes };
+        fleet.run(5);
+        fleet
+    }
+
+    fn wall(&self, at: usize) -> Micros {
+        (EPOCH + self.now).saturating_add_signed(self.nodes[at].skew)
+    }
+
+    fn run(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += SECOND;
+            let (now, all) = (self.now, 0..self.nodes.len());
+            for at in all.clone() {
+                let (wall, node) = (self.wall(at), &mut self.nodes[at]);
+                node.clocks.read_own(now, wall);
+            }
+            for (to, from) in all.clone().flat_map(|to| all.clone().map(move |from| (to, from))) {
+                if to != from && !self.nodes[to].is_cut_off && !self.nodes[from].is_cut_off {
+                    let Node { clocks, newest, .. } = &self.nodes[from];
+                    let (reading, newest) = (clocks.reading(now, self.wall(from)), *newest);
+                    let node = &mut self.nodes[to];
+                    node.clocks.read_peer(now, ([10, 0, 0, from as u8], 1).into(), reading, 0);
+                    node.newest = node.newest.max(newest);
+                }
+            }
+            for node in &mut self.nodes {
+                node.clocks.follow(now, node.newest, true);
+                node.newest = node.clocks.timeline().stamp_time(now).max(node.newest + 1);
+            }
+        }
+    }
+
+    fn reboot_cut_off(&mut self, at: usize, skew: i64) {
+        let node = &mut self.nodes[at];
+        *node = Node { skew, newest: node.newest, is_cut_off: true, ..Node::default() };
+    }
+
+    /// How many seconds each node's stamps are ahead of the true time.
+    fn leads(&self) -> Vec<i64> {
+        let lead = |node: &Node| node.newest as i64 - (EPOCH + self.now) as i64;
+        self.nodes.iter().map(|node| lead(node) / SECOND as i64).collect()
+    }
+
+    fn warnings(&self, at: usize) -> Vec<ClockWarning> {
+        self.nodes[at].clocks.warnings(self.now)
+    }
+}
+
+#[test]
+fn one_clock_that_jumps_stays_out_of_stamps_and_draws_warnings() {
+    for (size, skew) in [2, 3, 4].into_iter().flat_map(|n| [HOUR, -HOUR, YEAR].map(|it| (n, it))) {
+        let mut fleet = Fleet::new(size);
+        fleet.nodes[0].skew = skew;
+        for _ in 0..200 {
+            fleet.run(1);
+            assert_eq!(fleet.leads(), vec![0; size], "{size} nodes, {skew}");
+        }
+        assert_eq!(fleet.warnings(0), [ClockWarning::Overruled(skew)]);
+        assert_eq!(fleet.warnings(1), [ClockWarning::Peer(([10, 0, 0, 0], 1).into(), skew)]);
+    }
+}
+
+#[test]
+fn a_cut_off_node_follows_no_jump_past_the_limit() {
+    for (reboots, skew) in [(true, YEAR), (false, YEAR), (true, -YEAR), (false, -YEAR)] {
+        let mut fleet = Fleet::new(3);
+        if reboots {
+            fleet.reboot_cut_off(0, skew);
+        }
+        (fleet.nodes[0].is_cut_off, fleet.nodes[0].skew) = (true, skew);
+        fleet.run(300);
+        assert!(fleet.leads().iter().all(|lead| lead.abs() <= 1), "{:?}", fleet.leads());
+        assert!(matches!(fleet.warnings(0)[..], [ClockWarning::Unconfirmed(_)]));
+    }
+}
+
+#[test]
+fn a_cut_off_node_goes_with_a_step_of_all_clocks() {
+    let mut fleet = Fleet::new(4);
+    fleet.nodes[0].is_cut_off = true;
+    fleet.run(3);
+    fleet.nodes.iter_mut().for_each(|node| node.skew = HOUR);
+    fleet.run(1);
+    assert_eq!(fleet.leads(), [3600; 4]);
+}
+
+#[test]
+fn stamps_that_were_taken_ahead_keep_in_step_and_come_back_to_the_time_of_day() {
+    let mut fleet = Fleet::new(4);
+    fleet.reboot_cut_off(0, HOUR);
+    fleet.run(5);
+    (fleet.nodes[0].skew, fleet.nodes[0].is_cut_off) = (0, false);
+    fleet.run(3);
+    assert!(matches!(fleet.warnings(1)[..], [ClockWarning::StampsAhead(_)]));
+
+    // A node that hears nothing still stamps a later edit later.
+    fleet.nodes[1].is_cut_off = true;
+    let earlier = fleet.nodes[2].newest;
+    fleet.run(8);
+    assert!(fleet.nodes[1].newest > earlier);
+    assert_eq!(fleet.nodes[1].clocks.timeline().age(earlier, fleet.now), Some(8 * SECOND));
+
+    fleet.run(2 * 3600);
+    assert_eq!((fleet.leads(), fleet.warnings(1)), (vec![0; 4], vec![]));
+}
+
+#[test]
+fn a_slow_clock_that_is_put_right_takes_no_stamps_ahead() {
+    let mut fleet = Fleet::new(3);
+    fleet.reboot_cut_off(0, -2 * HOUR);
+    fleet.run(20);
+    fleet.nodes[0].is_cut_off = false;
+    fleet.run(5);
+    assert_eq!(fleet.leads(), [0; 3]);
+}
+
+#[test]
+fn clocks_that_are_stepped_one_by_one_take_stamps_no_further_than_the_step() {
+    for step in [HOUR, -HOUR] {
+        let mut fleet = Fleet::new(6);
+        for at in 0..6 {
+            fleet.nodes[at].skew = step;
+            fleet.run(30);
+            assert!(fleet.leads().iter().all(|lead| *lead <= step.max(0) / SECOND as i64 + 1));
+        }
+        assert!(fleet.leads().windows(2).all(|pair| pair[0] == pair[1]), "{:?}", fleet.leads());
+    }
+}

@@ -1,0 +1,53 @@
+//! How a node turns its steady clock into the time of day, and into the time for a new stamp.
+//!
+//! A stamp must be later than all that its node has applied, so one stamp from the future takes
+//! the whole fleet's with it. If they then only counted up from there, they would no longer say
+//! which of two edits came later. So they run at half the clock's pace until it has caught up.
+
+use crate::ids::{Micros, SECOND};
+
+/// Two clocks that are both taken as right can differ by this much.
+pub const AGREEMENT: Micros = SECOND;
+
+/// The default one reads the steady clock as the time of day.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timeline {
+    /// The time of day less the steady clock.
+    pub offset: i64,
+    /// Stamps are ahead of the time of day until this time.
+    pub level_at: Micros,
+}
+
+impl Timeline {
+    /// The time of day, as well as the node knows it.
+    pub fn time(&self, steady: Micros) -> Micros {
+        steady.saturating_add_signed(self.offset)
+    }
+
+    /// How far stamps are ahead of the time of day.
+    pub fn lead(&self, steady: Micros) -> Micros {
+        self.level_at.saturating_sub(self.time(steady)) / 2
+    }
+
+    /// The time for a new stamp.
+    pub fn stamp_time(&self, steady: Micros) -> Micros {
+        self.time(steady) + self.lead(steady)
+    }
+
+    /// How long ago a peer stamped a transaction with `time`, unless that is yet to come.
+    pub fn age(&self, time: Micros, steady: Micros) -> Option<Micros> {
+        let (now, stamp_now) = (self.time(steady), self.stamp_time(steady));
+        match time {
+            _ if time > stamp_now + AGREEMENT => None,
+            _ if time > now + AGREEMENT => Some(2 * stamp_now.saturating_sub(time)),
+            _ => Some(now.saturating_sub(time)),
+        }
+    }
+
+    /// Takes new stamps past `newest`, the latest that the node holds.
+    pub fn overtake(&mut self, newest: Micros, steady: Micros) {
+        if newest > self.stamp_time(steady) + AGREEMENT {
+            self.level_at = newest.saturating_mul(2) - self.time(steady);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Wrong clocks on nodes that are cut off.
+
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use serde_json::json;
+
+use crate::harness::{Http, TestFleet, eventually};
+
+const HOUR_MS: i64 = 3_600_000;
+const VALUE: &str = "SELECT value FROM items WHERE id = 1";
+
+/// How many seconds a new stamp of this node is ahead of the real time.
+fn lead(node: &Http) -> i64 {
+    let token = node.write("INSERT OR REPLACE INTO items VALUES (0, 0)").token();
+    let micros = i64::from_str_radix(token.split(['-', '.']).nth(1).unwrap(), 16).unwrap();
+    micros / 1_000_000 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64
+}
+
+fn await_warning(node: &Http, words: &str) {
+    eventually(words, || node.status()["warnings"].to_string().contains(words));
+}
+
+/// A fleet that holds row 1, after n3 has written once while cut off with its clock ahead.
+fn after_a_boot_ahead(ahead_ms: i64, while_wrong: impl FnOnce(&Http)) -> TestFleet {
+    let fleet = TestFleet::up(4, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+    fleet.converge();
+    fleet.partition("n3").unwrap();
+    fleet.kill("n3").unwrap();
+    fleet.skew("n3", ahead_ms).unwrap();
+    fleet.start("n3").unwrap();
+    eventually("n3 writes", || fleet.n(3).write("REPLACE INTO items VALUES (3, 3)").status == 200);
+    while_wrong(&fleet.n(3));
+    fleet.skew("n3", 0).unwrap();
+    fleet.heal().unwrap();
+    fleet.converge();
+    fleet
+}
+
+/// Checks that the later of two concurrent edits wins, that lag is measured, and that markers go.
+fn assert_time_is_kept(fleet: &TestFleet) {
+    let seconds_of_lag = || {
+        let metrics = fleet.n(0).get("/metrics").body;
+        let sum = metrics.lines().find_map(|line| line.strip_prefix("meshrow_lag_seconds_sum "));
+        sum.unwrap().parse::<f64>().unwrap()
+    };
+    sleep(Duration::from_secs(2));
+    fleet.partition("n1").unwrap();
+    sleep(Duration::from_millis(500));
+    let before = seconds_of_lag();
+    for _ in 0..50 {
+        fleet.n(1).write("UPDATE items SET value = 'older' WHERE id = 1").ok();
+    }
+    sleep(Duration::from_secs(3));
+    fleet.n(2).write("UPDATE items SET value = 'newer' WHERE id = 1").ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows(VALUE), json!([["newer"]]));
+    let mean = (seconds_of_lag() - before) / 50.0;
+    assert!((2.5..600.0).contains(&mean), "writes that waited 3 s had a lag of {mean} s");
+
+    let token = fleet.n(0).write("DELETE FROM items").token();
+    fleet.n(1).rows_after(&token, VALUE);
+    eventually("the markers go", || fleet.n(1).status()["markers"] == 0);
+}
+
+#[test]
+fn a_cut_off_node_that_boots_a_year_ahead_warns_and_leaves_stamps_alone() {
+    let fleet = after_a_boot_ahead(365 * 24 * HOUR_MS, |node| {
+        await_warning(node, "365 days ahead of the last time");
+        assert!(lead(node) <= 1);
+    });
+    assert!(lead(&fleet.n(0)).abs() < 60);
+    assert_time_is_kept(&fleet);
+}
+
+#[test]
+fn stamps_that_a_cut_off_node_took_an_hour_ahead_still_order_edits_and_measure_lag() {
+    let fleet = after_a_boot_ahead(HOUR_MS, |_| ());
+    fleet.all().iter().for_each(|node| await_warning(node, "stamps are"));
+    assert_time_is_kept(&fleet);
+}
+
+#[test]
+fn a_cut_off_node_keeps_its_right_clock_when_all_clocks_are_stepped() {
+    let fleet = TestFleet::up(4, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+    fleet.converge();
+    sleep(Duration::from_secs(2));
+    fleet.partition("n3").unwrap();
+    fleet.skew("n0,n1,n2,n3", HOUR_MS).unwrap();
+    sleep(Duration::from_secs(5));
+    eventually("n0 goes by the new time", || lead(&fleet.n(0)) > 3000);
+    fleet.n(0).write("UPDATE items SET value = 'older' WHERE id = 1").ok();
+    sleep(Duration::from_secs(1));
+    fleet.n(3).write("UPDATE items SET value = 'newer' WHERE id = 1").ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows(VALUE), json!([["newer"]]));
+}
+
+#[test]
+fn a_wrong_clock_is_named_by_its_node_and_by_its_peers() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.skew("n1", -HOUR_MS / 6).unwrap();
+    await_warning(&fleet.n(1), "clock is 10 min behind its peers'");
+    await_warning(&fleet.n(0), "the clock of n1 is 10 min behind");
+    fleet.skew("n1", 0).unwrap();
+    for node in fleet.all() {
+        eventually("the warnings end", || !node.status()["warnings"].to_string().contains("clock"));
+    }
+}

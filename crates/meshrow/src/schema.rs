@@ -5,10 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meshrow_client::Client;
+use meshrow_client::api::Code;
 use meshrow_client::api::words::count;
 use meshrow_schema::{Catalog, diff, is_blank};
 
 use crate::target::{Target, read_text};
+
+const MAX_TRIES: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,14 +49,38 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 pub async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
-    Catalog::from_stored(&client.schema().await?.statements).context("cannot read the live schema")
+    read_schema(&client.schema().await?.statements)
+}
+
+fn read_schema(statements: &[String]) -> anyhow::Result<Catalog> {
+    Catalog::from_stored(statements).context("cannot read the live schema")
 }
 
 async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
     let file = read_text(&flags.file)?;
     // A failed export leaves such a file, and its plan would be to drop everything.
     ensure!(!is_blank(&file), "{} has no statements", flags.file.display());
-    let plan = diff(&live_schema(client).await?, &file);
+    let mut tries = 0;
+    loop {
+        let error = match try_to_apply(client, &flags, &file).await {
+            Ok(()) => return Ok(()),
+            Err(error) => error,
+        };
+        // Another change came first, or was being agreed. It may well be from the same file.
+        let code = error.downcast_ref().and_then(meshrow_client::Error::code);
+        tries += 1;
+        if tries == MAX_TRIES || !matches!(code, Some(Code::Conflict | Code::Overloaded)) {
+            return Err(error);
+        }
+        println!("-- Another change was under way. Comparing again.");
+    }
+}
+
+/// The node may not have heard of the latest change yet, so this asks for the agreed schema. The
+/// plan then takes effect only on that very schema.
+async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Result<()> {
+    let agreed = client.agreed_schema().await?;
+    let plan = diff(&read_schema(&agreed.statements)?, file);
     let plan = plan.with_context(|| flags.file.display().to_string())?;
     if plan.steps.is_empty() {
         println!("-- The schema already matches {}.", flags.file.display());
@@ -74,7 +101,7 @@ async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
         "nothing was changed, since the plan drops stored values. Pass --allow-destructive to go \
          ahead. To rename, first run `meshrow exec 'ALTER TABLE … RENAME …'`"
     );
-    let reply = client.migrate(&plan.ddl()).await?;
+    let reply = client.migrate_from(agreed.version, &plan.ddl()).await?;
     println!("-- Applied {}, token {}", count(plan.steps.len() as u64, "step"), reply.token);
     Ok(())
 }

@@ -70,6 +70,7 @@ fn import_copies_every_value_exactly_and_leaves_out_corrosions_bookkeeping() {
            CREATE TABLE "odd one__crsql_clock" (key); CREATE TABLE __corro_state (key);
            CREATE TABLE crsql_master (key);
            CREATE TRIGGER "odd one__crsql_itrig" AFTER INSERT ON "odd one" BEGIN SELECT 1; END;
+           CREATE TABLE crsql_notes (id PRIMARY KEY); INSERT INTO crsql_notes VALUES ('mine');
            CREATE TABLE keyless (a);"#,
         numbers(40_000)
     );
@@ -99,5 +100,6 @@ fn import_copies_every_value_exactly_and_leaves_out_corrosions_bookkeeping() {
         ["text", "FF00"]
     ]);
     assert_eq!(other.rows("SELECT * FROM kinds"), kinds);
-    assert!(!other.get("/v1/schema").body.contains("crsql"));
+    assert_eq!(other.rows("SELECT * FROM crsql_notes"), json!([["mine"]]));
+    assert!(!other.get("/v1/schema").body.replace("crsql_notes", "").contains("crsql"));
 }

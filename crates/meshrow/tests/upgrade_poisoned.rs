@@ -65,7 +65,7 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
         });
     }
     let numbered = nodes[0].write("INSERT INTO u (id) VALUES ('a')");
-    numbered.refused(400, "bad_sql", "last_insert_rowid");
+    numbered.refused(400, "forbidden", "last_insert_rowid");
     let schema = |words: &[&str]| {
         let mut command = Command::new(BINARY);
         let output = command.arg("schema").args(words).args(["--url", &nodes[0].url]).output();

@@ -4,7 +4,6 @@ use meshrow_schema::is_reserved;
 use meshrow_schema::lexer::tokenize;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
-use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext};
 
 const SCHEMA_CHANGE: &str = "schema changes need the fleet's agreement: \
@@ -36,17 +35,9 @@ const PRAGMAS: &[&str] = &[
 /// Built-in tables that show the node's pages, statements or triggers.
 const LOCAL_TABLES: &[&str] = &["dbstat", "sqlite_temp_master", "sqlite_temp_schema"];
 
-/// Sets up a connection that runs clients' SQL.
-pub(crate) fn configure(conn: &mut Connection) -> rusqlite::Result<()> {
-    // SQLite would take a quoted name that matches no column for a string.
-    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-    // The authorizer is not asked about a column's default, which an older schema may have.
-    for (name, reason) in [("last_insert_rowid", ROW_NUMBERS), ("total_changes", ALL_CHANGES)] {
-        conn.create_scalar_function(name, 0, FunctionFlags::SQLITE_UTF8, move |_| {
-            Err::<i64, _>(rusqlite::Error::UserFunctionError(reason.into()))
-        })?;
-    }
-    Ok(())
+/// SQLite would otherwise take a quoted name that matches no column for a string.
+pub(crate) fn require_known_names(conn: &Connection) -> rusqlite::Result<()> {
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false).map(drop)
 }
 
 fn among(names: &[&str], name: &str) -> bool {

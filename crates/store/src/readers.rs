@@ -147,7 +147,7 @@ impl Readers {
     pub fn connect(&self) -> Result<Connection> {
         budget::check_files().map_err(Error::Client)?;
         let mut conn = (self.0.connect)(&self.0.path)?;
-        policy::configure(&mut conn)?;
+        policy::require_known_names(&conn)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
             _ => Authorization::Allow,

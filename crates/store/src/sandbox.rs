@@ -105,7 +105,7 @@ impl Sandbox {
         let trigger_prefix = format!("{RESERVED_PREFIX}{:016x}", fastrand::u64(..));
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::pin::install_random(conn)?;
-        policy::configure(conn)?;
+        policy::require_known_names(conn)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)

@@ -10,8 +10,9 @@ use crate::{Error, recovery};
 const DB: &str = "data.db";
 pub(crate) const SCRATCH: &str = "tmp";
 const LOG: &str = "log";
-/// The SQLite file goes last, so that its WAL is never left beside another one.
-const STATE: [&str; 5] = [LOG, "data.db-patches", "data.db-shm", "data.db-wal", DB];
+/// The SQLite file goes after its WAL, which is thus never left beside another one, and before its
+/// fence.
+const STATE: [&str; 5] = [LOG, "data.db-patches", "data.db-wal", DB, "data.db-journal"];
 
 /// A data directory that only this process may use.
 #[derive(Debug)]
@@ -120,6 +121,7 @@ fn make_empty(dir: &Path) -> io::Result<()> {
 }
 
 fn move_state(from: &Path, to: &Path) -> io::Result<()> {
+    meshrow_store::disconnect_readers(&from.join(DB))?;
     for name in STATE {
         if_there(fs::rename(from.join(name), to.join(name)))?;
     }

@@ -23,11 +23,13 @@ use crate::{
     supervisor,
 };
 
+type WriterThread = JoinHandle<Result<(), Error>>;
+
 /// A running data directory. Clones share it.
 #[derive(Clone)]
 pub struct Disk {
     shared: Arc<Shared>,
-    writer: Arc<Mutex<Option<JoinHandle<()>>>>,
+    writer: Arc<Mutex<Option<WriterThread>>>,
 }
 
 impl Disk {
@@ -184,12 +186,12 @@ impl Disk {
         Stranded::open(&self.shared)?.map_or_else(|| Ok(T::default()), work)
     }
 
-    /// Refuses waiting writes, finishes the open batch, closes the files and unlocks them.
-    pub fn stop(&self) {
+    /// Refuses waiting writes, finishes the open batch, closes the files and unlocks them. After
+    /// a failure nothing is lost, and the next start recovers as from a crash.
+    pub fn stop(&self) -> Result<(), Error> {
         self.shared.queue.lock().close(Status::Stopping);
         self.shared.wake.notify_one();
-        if let Some(writer) = self.writer.lock().take() {
-            let _ = writer.join();
-        }
+        let Some(writer) = self.writer.lock().take() else { return Ok(()) };
+        writer.join().unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())))
     }
 }

@@ -67,6 +67,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options)?;
     replay(&mut replica)?;
+    replica.db.admit_readers()?;
 
     let doubt = match &identity {
         Some(identity) => identity.mismatch(dir, replica.log.id(), &replica.ledger)?,

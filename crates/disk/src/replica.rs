@@ -8,7 +8,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
 use meshrow_store::{Database, Graft};
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 
 use crate::saved_ledger::SavedLedger;
 use crate::{Error, replies};
@@ -153,7 +153,7 @@ impl Replica {
     /// Opens a read that another thread can keep while the writer goes on.
     pub fn freeze(&mut self) -> Result<Connection, Error> {
         self.save_ledger()?;
-        let conn = Connection::open_with_flags(self.db.path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let conn = meshrow_store::open_to_read(self.db.path())?;
         conn.execute_batch("BEGIN")?;
         meshrow_store::read_meta(&conn, APPLIED)?;
         Ok(conn)

@@ -22,8 +22,8 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 /// whole fleet must track, so it should not fail again at once.
 const ROOM: usize = 4 << 20;
 
-/// Runs on the writer's thread until the disk is stopped.
-pub fn run(dir: &Directory, shared: &Arc<Shared>) {
+/// Runs on the writer's thread until the disk is stopped. Fails if it was not left in order.
+pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
     let (mut failure, mut retry) = (None, FIRST_RETRY);
     let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
     loop {
@@ -31,7 +31,7 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) {
             full::await_room(dir, shared, room_to_start(dir, failure.is_some()));
         }
         if shared.is_stopping() {
-            return;
+            return failure.map_or(Ok(()), Err);
         }
         let began = Instant::now();
         let opened = open(dir, shared, failure.as_ref(), &mut readers);
@@ -131,5 +131,6 @@ fn serve(
         shared.queue.lock().close(failed.unwrap_or(Status::Opening));
         run.stop();
         outcome
-    })
+    })?;
+    Ok(writer.replica.db.close()?)
 }

@@ -112,7 +112,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
-    let pg = pg.inspect_err(|_| disk.stop())?.map(|task| clients.first.spawn(task));
+    let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));
     let shutdown = async {
         interrupted.await;
         node.change_gate(Gate::stop);
@@ -132,7 +132,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         Err(error) = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
         outcome = shutdown => outcome,
     };
-    disk.stop();
+    disk.stop().context("the data directory could not be synced, and is left as by a crash")?;
     tracing::info!("stopped");
     outcome
 }

@@ -21,7 +21,7 @@ use rusqlite::Connection;
 pub use self::merge::Merge;
 pub use self::rows::SORTED_BYTES;
 use crate::capture::Capture;
-use crate::durable::{Checkpointer, Pages};
+use crate::durable::{self, Checkpointer, Pages, Purpose};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::prepared::Prepared;
@@ -92,15 +92,41 @@ pub struct Database {
 }
 
 impl Database {
-    /// Opens the file at `path`, or creates it. After a power cut this also mends it.
+    /// Opens the file at `path`, or creates it. It mends the file after a power cut, and fails with
+    /// [`Error::Damaged`] unless every page is then right.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut conn = file::open(path)?;
-        let checkpointer = Checkpointer::start(&mut conn, path)?;
-        Self::on(conn, Some(checkpointer), path)
+        let mut repaired = durable::lock_and_repair(path, Purpose::Write)?;
+        if repaired.is_none() {
+            drop(file::open(path)?);
+            repaired = durable::lock_and_repair(path, Purpose::Write)?;
+        }
+        let no_wal = || Error::Storage("data.db cannot have a write-ahead log here".into());
+        let (repaired, mut conn) = (repaired.ok_or_else(no_wal)?, file::open(path)?);
+        let checkpointer = Checkpointer::start(&mut conn, path, repaired)?;
+        let database = Self::on(conn, Some(checkpointer), path)?;
+        // It may have had no seal.
+        durable::commit_nothing(&database.conn)?;
+        Ok(database)
+    }
+
+    /// After a crash, lets other programs connect again. Call it once the file has all that it had.
+    pub fn admit_readers(&mut self) -> Result<()> {
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.fence.admit())
+    }
+
+    /// Syncs the file, and leaves it as any SQLite would. Dropping it does the same, but cannot tell
+    /// of a failure, after which the next `open` is as after a crash.
+    pub fn close(mut self) -> Result<()> {
+        self.stop()
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        self.checkpointer.take().map_or(Ok(()), |it| it.close(&self.conn))
     }
 
     /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.
     pub fn open_scratch(path: &Path) -> Result<Self> {
+        durable::repair(path)?;
         let conn = file::open(path)?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
         Self::on(conn, None, path)
@@ -108,6 +134,7 @@ impl Database {
 
     fn on(mut conn: Connection, checkpointer: Option<Checkpointer>, path: &Path) -> Result<Self> {
         file::upgrade(&conn)?;
+        file::forget_statistics(&conn)?;
         let mut database = Self {
             sandbox: Sandbox::install(&mut conn, true)?,
             capture: Capture::install(&mut conn)?,
@@ -372,9 +399,7 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        let Some(checkpointer) = self.checkpointer.take() else { return };
-        // If this fails the journals stay, and the next `open` reads them as after a crash.
-        let closed = checkpointer.close().and_then(|()| file::empty_wal(&self.conn));
+        let closed = self.stop();
         closed.unwrap_or_else(|error| tracing::debug!("the file was not closed cleanly: {error}"));
     }
 }

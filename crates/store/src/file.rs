@@ -3,12 +3,13 @@
 use std::ffi::CString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicPtr, Ordering};
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
-use crate::{Error, Result, durable, versions, vfs};
+use crate::{Error, Result, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
@@ -37,10 +38,10 @@ pub fn keep_temporary_files_in(dir: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Opens the writer's connection, and creates the file if there is none.
+/// Opens the writer's connection, and creates the file if there is none. Repair it first.
 pub(crate) fn open(path: &Path) -> Result<Connection> {
-    durable::repair(path)?;
-    let conn = connect_unsynced(path)?;
+    let mut conn = connect_unsynced(path)?;
+    end_commits_with_first_page(&mut conn)?;
     let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
     let (id, format, file) = (number("application_id")?, number("user_version")?, path.display());
     let fresh = number("schema_version")? == 0;
@@ -76,6 +77,37 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     Ok(conn)
 }
 
+/// The seal can be made only once a commit's other pages are written. When none is left to write,
+/// SQLite ends the commit with the first page.
+#[allow(unsafe_code)]
+fn end_commits_with_first_page(conn: &mut Connection) -> Result<()> {
+    // SAFETY: the pointer is only kept.
+    let handle = AtomicPtr::new(unsafe { conn.handle() });
+    Ok(conn.commit_hook(Some(move || {
+        // SAFETY: the connection is the one that calls, and this changes none of its contents.
+        // After a failure the commit fails too, with the same error.
+        unsafe { ffi::sqlite3_db_cacheflush(handle.load(Ordering::Relaxed)) };
+        false
+    }))?)
+}
+
+/// Drops what another program's `ANALYZE` left in a file that had no seal. With it this node would
+/// plan queries in its own way, and give some rows in another order.
+pub(crate) fn forget_statistics(conn: &Connection) -> Result<()> {
+    let list = "SELECT group_concat('DROP TABLE ' || name, ';') FROM sqlite_schema
+                WHERE name GLOB 'sqlite_stat[1-4]'";
+    let Some(drops) = conn.query_row(list, [], |row| row.get::<_, Option<String>>(0))? else {
+        return Ok(());
+    };
+    Ok(conn.execute_batch(&format!("{drops}; PRAGMA writable_schema = RESET"))?)
+}
+
+/// A read-only connection to one of the node's files. It checks the pages of a file that is open, and
+/// passes the fence of one that has only been repaired.
+pub fn open_to_read(path: &Path) -> Result<Connection> {
+    vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+}
+
 /// Brings a file of an older format up to date, in one transaction.
 pub(crate) fn upgrade(conn: &Connection) -> Result<()> {
     let format = conn.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))?;
@@ -99,7 +131,7 @@ pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) 
     Ok(result)
 }
 
-/// A connection that neither syncs nor checkpoints by itself: [`durable`] does both.
+/// A connection that neither syncs nor checkpoints by itself: [`durable`](crate::durable) does both.
 pub(crate) fn connect_unsynced(path: &Path) -> Result<Connection> {
     let conn =
         vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;

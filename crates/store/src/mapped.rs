@@ -5,16 +5,18 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::mem::ManuallyDrop;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
 
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
+
+use crate::checksums::Checksums;
 
 const SMALLEST_MAP: usize = 1 << 30;
 
@@ -30,6 +32,20 @@ struct Shared {
     /// The file and the map at `start` are at least this long.
     len: AtomicUsize,
     sync_failed: AtomicBool,
+    checksums: Checksums,
+    locks: Locks,
+}
+
+/// Of a database.
+#[derive(Default)]
+pub(crate) struct Locks {
+    /// Whether it has a [`Fence`](crate::durable::Fence).
+    pub claimed: AtomicBool,
+    /// Whether that holds the checkpoint lock, on behalf of all the process's connections.
+    pub holds_checkpoints: AtomicBool,
+    /// Whether one of those has borrowed it.
+    pub checkpointing: AtomicBool,
+    index: Mutex<Option<Arc<File>>>,
 }
 
 #[derive(Clone)]
@@ -48,6 +64,8 @@ impl Mapped {
                 start: AtomicPtr::default(),
                 len: AtomicUsize::new(0),
                 sync_failed: AtomicBool::new(false),
+                checksums: Checksums::default(),
+                locks: Locks::default(),
             }),
         };
         open.insert(id, shared.clone());
@@ -58,11 +76,43 @@ impl Mapped {
         &self.0.file
     }
 
+    pub fn checksums(&self) -> &Checksums {
+        &self.0.checksums
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.0.locks
+    }
+
+    /// Opens or creates the index of this database's log. It stays open as long as the database
+    /// does, for the sake of SQLite's locks on it.
+    pub fn index_file(&self, path: &Path) -> io::Result<Arc<File>> {
+        let mut index = self.0.locks.index.lock();
+        let inode = |metadata: io::Result<Metadata>| metadata.ok().map(|it| it.ino());
+        if let Some(file) =
+            index.as_ref().filter(|it| inode(it.metadata()) == inode(path.metadata()))
+        {
+            return Ok(file.clone());
+        }
+        let mode = self.file().metadata()?.mode() & 0o777;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(mode)
+            .open(path)?;
+        Ok(index.insert(Arc::new(file)).clone())
+    }
+
     /// The file's bytes, unless it ends before they do. SQLite's locks must keep them from being
     /// changed or cut off while they are in use.
     pub fn bytes(&self, offset: usize, len: usize) -> io::Result<Option<&[u8]>> {
         if offset + len > self.0.len.load(Ordering::Acquire) && offset + len > self.measure()? {
             return Ok(None);
+        }
+        if len == 0 {
+            return Ok(Some(&[]));
         }
         // SAFETY: the range is inside the file and the map, which lasts as long as `self`.
         Ok(Some(unsafe {

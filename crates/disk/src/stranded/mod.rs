@@ -19,7 +19,7 @@ use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Reader};
 use meshrow_schema::Catalog;
-use rusqlite::{Connection, OpenFlags, Row};
+use rusqlite::{Connection, Row};
 
 pub use self::replay::Replay;
 use crate::directory::remove_if_there;
@@ -138,8 +138,7 @@ fn keep_from_log(context: &Context, log: &Path, fleet: &Ledger) -> Result<bool, 
     let Some((log, findings)) = Log::open(log, meshrow_log::Options::default())? else {
         return Ok(true);
     };
-    let live =
-        Connection::open_with_flags(context.dir.db_path(), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let live = meshrow_store::open_to_read(&context.dir.db_path())?;
     let catalog = Catalog::load(&live).unwrap_or_default();
     let is_stranded = |txn: &Txn| !is_kept_by(fleet, txn.stamp());
     Ok(keep_logged(context.dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
@@ -184,7 +183,7 @@ pub fn salvage(context: &Context) {
         let db = state.join("data.db");
         let file = match db.exists() {
             true => meshrow_store::repair(&db)
-                .and_then(|()| Ok(Connection::open(db)?))
+                .and_then(|()| meshrow_store::open_to_read(&db))
                 .map_err(Error::from)
                 .and_then(|conn| keep_from_file(dir, &conn, &fleet)),
             false => Ok(()),

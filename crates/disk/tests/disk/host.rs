@@ -147,7 +147,7 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
-        self.disk.stop();
+        let _ = self.disk.stop();
     }
 }
 

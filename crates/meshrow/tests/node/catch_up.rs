@@ -67,9 +67,11 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
             let health = receiver.get("/v1/health");
             health.status == 200 || health.body.contains("a snapshot")
         });
+        // Only a connection from before the kill can read after it.
+        let file = Connection::open(db_path(&fleet, "n1")).unwrap();
+        file.execute_batch("PRAGMA schema_version").unwrap();
         std::thread::sleep(wait);
         fleet.kill("n1").unwrap();
-        let file = Connection::open(db_path(&fleet, "n1")).unwrap();
         let check = file.query_row("PRAGMA integrity_check", [], |row| row.get(0));
         assert_eq!(check, Ok("ok".to_owned()));
         if file.table_exists(None, "items").unwrap() {
@@ -325,12 +327,11 @@ fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
     peer.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(6000))).ok();
     peer.write("INSERT INTO tags VALUES ('a', 1, 1), ('B', 1, 2), ('b', 2, 3)").ok();
     fleet.converge();
-    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
-    file.execute_batch(
+    fleet.tamper(
+        "n1",
         "UPDATE items SET value = 'wrong' WHERE id = 5000; DELETE FROM items WHERE id = 300;
          INSERT INTO items VALUES (9000, 'extra'); UPDATE tags SET name = 'A' WHERE name = 'a'",
-    )
-    .unwrap();
+    );
     let mut bumps = 0;
     eventually("the rows are mended", || {
         peer.write("UPDATE items SET value = value + 1 WHERE id <= 200").ok();
@@ -357,7 +358,7 @@ fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
         "UPDATE items SET value = 'wrong' WHERE id = 1; UPDATE items SET id = 3 WHERE id = 2";
     fleet.partition("n0").unwrap();
     for name in ["n1", "n2"] {
-        Connection::open(db_path(&fleet, name)).unwrap().execute_batch(fault).unwrap();
+        fleet.tamper(name, fault);
     }
     fleet.heal().unwrap();
     eventually("the rows are overwritten", || counter(&node, "rows_mended") == 3);
@@ -378,8 +379,7 @@ fn two_nodes_that_differ_say_so_and_change_nothing() {
     let fleet = TestFleet::up(2, 1);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
     fleet.converge();
-    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
-    file.execute("UPDATE items SET value = 'wrong'", []).unwrap();
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
     eventually("it is reported", || {
         fleet.n(0).status()["warnings"].to_string().contains("rows of items differ")
     });
@@ -394,14 +394,13 @@ fn a_transaction_that_one_node_cannot_apply_holds_up_no_other_origin() {
         &fleet.n(0).write("INSERT INTO items VALUES (1, 1), (2, 2)").token(),
         "SELECT 1",
     );
-    let file = Connection::open(db_path(&fleet, "n1")).unwrap();
-    file.execute_batch("CREATE UNIQUE INDEX in_the_way ON items (value)").unwrap();
+    fleet.tamper("n1", "CREATE UNIQUE INDEX in_the_way ON items (value)");
     let token = fleet.n(0).write("UPDATE items SET value = 1").token();
     eventually("health names it", || node.get("/v1/health").body.contains(&token));
     write_much(&fleet.n(2), 100, 8);
     eventually("the other origin's writes arrive", || node.count() == 802);
 
-    file.execute_batch("DROP INDEX in_the_way").unwrap();
+    fleet.n(2).write("DELETE FROM items WHERE id = 1").ok();
     assert_eq!(node.rows_after(&token, "SELECT value FROM items WHERE id = 2"), json!([[1]]));
     node.await_health();
 }
@@ -418,10 +417,12 @@ fn a_node_killed_while_it_installs_has_the_old_state_or_the_new() {
             let health = receiver.get("/v1/health");
             health.status == 200 || health.body.contains("installing")
         });
-        std::thread::sleep(wait);
-        fleet.kill("n1").unwrap();
+        // Only a connection from before the kill can read after it.
         let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
         let file = Connection::open_with_flags(db_path(&fleet, "n1"), flags).unwrap();
+        file.execute_batch("PRAGMA schema_version").unwrap();
+        std::thread::sleep(wait);
+        fleet.kill("n1").unwrap();
         let sql = "SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM items";
         let (rows, check): (i64, String) = file.query_row(sql, [], |row| row.try_into()).unwrap();
         // The pulls that show the need for a snapshot bring some whole transactions.

@@ -44,6 +44,16 @@ impl TestFleet {
         self.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect()
     }
 
+    /// Restarts a node, and meanwhile changes its file in a way that no checksum will show.
+    pub fn tamper(&self, name: &str, sql: &str) {
+        let node = Http::new(&self.node(name).unwrap().http);
+        let path = std::path::PathBuf::from(node.status()["db_path"].as_str().unwrap());
+        self.stop(name).unwrap();
+        meshrow_store::unseal(&path).unwrap();
+        rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+        self.start(name).unwrap();
+    }
+
     pub fn converge(&self) {
         let node = self.n(0);
         eventually("all nodes are identical", || {

@@ -55,9 +55,7 @@ fn verify_names_a_node_that_differs_and_one_that_is_silent() {
     let fleet = TestFleet::up(3, 1);
     fleet.converge();
     fleet.kill("n2").unwrap();
-    let file = fleet.n(1).status()["db_path"].as_str().unwrap().to_owned();
-    let tampering = rusqlite::Connection::open(file).unwrap();
-    tampering.execute("INSERT INTO items VALUES (1, 'behind its back')", []).unwrap();
+    fleet.tamper("n1", "INSERT INTO items VALUES (1, 'behind its back')");
 
     let verify = fleet.n(0).get("/v1/verify").ok();
     assert_eq!(verify["identical"], false);

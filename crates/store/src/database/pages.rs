@@ -26,8 +26,7 @@ impl Database {
 
     /// Like [`replace_with`](Self::replace_with), but it takes no longer for a larger file.
     pub fn commit_graft(&mut self, graft: Graft) -> Result<()> {
-        self.change_pages(|db| graft.commit(&db.path))?;
-        self.checkpointer.iter_mut().try_for_each(|it| it.after_graft(&self.conn))
+        self.change_pages(|db| graft.commit(&db.path))
     }
 
     /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,

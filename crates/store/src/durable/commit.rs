@@ -16,8 +16,7 @@ use super::index::Index;
 use super::still::Still;
 use super::wal::Wal;
 use crate::copy::WriteBehind;
-use crate::mapped::Mapped;
-use crate::{Error, Result, file};
+use crate::{Error, Result, file, seal};
 
 const LOT_BYTES: usize = 256 << 10;
 /// Where the first page says its size, the file's format and whose file it is.
@@ -62,13 +61,16 @@ impl<'a> RawCommit<'a> {
 
     /// Any page but the first.
     pub fn add(&mut self, page: u32, bytes: &[u8]) -> Result<()> {
-        self.frame(page, bytes, 0);
+        self.hold.main.checksums().on_frame(self.frames(), bytes);
+        self.frame(page, bytes, 0)?;
         if self.buffer.len() >= LOT_BYTES { self.write() } else { Ok(()) }
     }
 
-    fn frame(&mut self, page: u32, bytes: &[u8], commits: u32) {
+    fn frame(&mut self, page: u32, bytes: &[u8], commits: u32) -> Result<()> {
+        self.hold.main.checksums().on_frame_header(self.frames(), page, commits)?;
         self.sum = self.wal.encode(self.sum, page, commits, bytes, &mut self.buffer);
         self.pages.push(page);
+        Ok(())
     }
 
     fn frames(&self) -> u32 {
@@ -89,12 +91,19 @@ impl<'a> RawCommit<'a> {
         let mut first = first.to_vec();
         first[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
         first[JOURNAL_MODE].fill(2);
-        self.frame(1, &first, len);
+        first[seal::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
+        let checksums = self.hold.main.checksums();
+        checksums.seal(self.frames(), &mut first)?;
+        self.publish(&first, len).inspect_err(|_| checksums.on_failed_commit())?;
+        Ok(self.frames())
+    }
+
+    fn publish(&mut self, first: &[u8], len: u32) -> Result<()> {
+        self.frame(1, first, len)?;
         self.write()?;
         self.hold.file.sync()?;
         Index::of(&self.lock)?.append(&self.pages, len, self.sum)?;
-        self.lock.execute_batch("COMMIT")?;
-        Ok(self.frames())
+        Ok(self.lock.execute_batch("COMMIT")?)
     }
 }
 
@@ -124,7 +133,7 @@ impl Pages for Still {
 /// Commits the pages in which `new` differs from the file, and gives the frames that the log then
 /// has. Call it on the writer's thread, between transactions.
 pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Result<u32> {
-    let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
+    let hold = Hold::begin(writer, path)?;
     let (size, mut in_wal) = (hold.page_size, HashMap::default());
     let mut first = vec![0; size];
     new.read(0, &mut first)?;
@@ -139,7 +148,7 @@ pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Resu
         new.read(offset, &mut lot)?;
         for bytes in lot.chunks(size) {
             page += 1;
-            let in_file = || main.bytes((page as usize - 1) * size, size);
+            let in_file = || hold.main.bytes((page as usize - 1) * size, size);
             let old = || in_wal.get(&page).map_or_else(in_file, |old| Ok(Some(*old)));
             if page > hold.pages || !(new.is_free(page) || old()? == Some(bytes)) {
                 commit.add(page, bytes)?;

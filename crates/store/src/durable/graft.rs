@@ -28,6 +28,8 @@ pub struct Graft {
     head: Vec<u8>,
     head_len: usize,
     len: u64,
+    /// The start of a page whose end has not come.
+    partial: Vec<u8>,
     behind: WriteBehind,
     /// The file's length before, until the graft has taken.
     found_len: Option<u64>,
@@ -45,6 +47,7 @@ impl Graft {
             head: Vec::new(),
             head_len,
             len: 0,
+            partial: Vec::new(),
             behind: WriteBehind::default(),
         })
     }
@@ -54,6 +57,7 @@ impl Graft {
         let (head, mut rest) = bytes.split_at(bytes.len().min(self.head_len - self.head.len()));
         self.head.extend_from_slice(head);
         self.len += head.len() as u64;
+        self.note_checksums(rest);
         while let Some(part) = rest.split_off(..self.next_write().min(rest.len()))
             && !part.is_empty()
         {
@@ -61,6 +65,20 @@ impl Graft {
             self.len += part.len() as u64;
         }
         self.main.synced(self.behind.follow(self.main.file(), self.len))
+    }
+
+    /// These bytes are about to go into the file.
+    fn note_checksums(&mut self, mut bytes: &[u8]) {
+        let size = self.hold.page_size;
+        for page in (self.len / size as u64) as u32 + 1.. {
+            let wanted = size - self.partial.len();
+            self.partial.extend(bytes.split_off(..wanted.min(bytes.len())).unwrap_or_default());
+            if self.partial.len() < size {
+                break;
+            }
+            self.main.checksums().on_graft(page, &self.partial);
+            self.partial.clear();
+        }
     }
 
     fn next_write(&self) -> usize {

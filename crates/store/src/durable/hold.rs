@@ -13,6 +13,7 @@ use crate::{Error, Result, file};
 /// file is not cut to the database's length.
 pub(super) struct Hold {
     _read: Connection,
+    pub main: Mapped,
     pub file: Mapped,
     /// The log's length when it began. The last of these frames is the first page.
     pub frames: u32,
@@ -30,6 +31,7 @@ impl Hold {
         commit_nothing(writer)?;
         Ok(Self {
             _read: read,
+            main: Mapped::open(path)?,
             file: Mapped::open(&beside(path, "-wal"))?,
             frames: committed_frames(writer)?,
             page_size: number("page_size")? as usize,
@@ -53,8 +55,8 @@ impl Hold {
     }
 }
 
-/// Adds one frame to the log: the first page, unchanged.
-pub(super) fn commit_nothing(writer: &Connection) -> Result<()> {
+/// Adds one frame to the log: the first page, with a new seal.
+pub(crate) fn commit_nothing(writer: &Connection) -> Result<()> {
     let id: u32 = writer.pragma_query_value(None, "application_id", |row| row.get(0))?;
     Ok(writer.pragma_update(None, "application_id", id)?)
 }

@@ -18,7 +18,10 @@ const HASH_FACTOR: usize = 383;
 /// The first region's words begin with two copies of the header, and the readers' marks.
 const HEADER_WORDS: usize = 12;
 const RESERVED_WORDS: usize = 34;
+pub(super) const HEADER_BYTES: usize = 2 * HEADER_WORDS * size_of::<u32>();
 /// The header's words.
+const VERSION: usize = 0;
+const IS_MADE: usize = 3;
 const CHANGES: usize = 2;
 const FRAMES: usize = 4;
 const PAGES: usize = 5;
@@ -78,8 +81,7 @@ impl<'a> Index<'a> {
         header[CHANGES] = header[CHANGES].wrapping_add(1);
         (header[FRAMES], header[PAGES]) = (header[FRAMES] + pages.len() as u32, len);
         header[FRAME_SUM..][..2].copy_from_slice(&sum);
-        let own = checksum([0, 0], header[..OWN_SUM].as_chunks().0.iter().copied());
-        header[OWN_SUM..].copy_from_slice(&own);
+        sum_up(&mut header);
         // Readers take the copies in the other order, and try again if they differ.
         for copy in [HEADER_WORDS, 0] {
             fence(Release);
@@ -91,6 +93,19 @@ impl<'a> Index<'a> {
     fn word(&self, at: usize) -> &AtomicU32 {
         &self.first.words[at]
     }
+}
+
+/// Both copies of a sound header in a version that no SQLite knows, and so will not replace.
+pub(super) fn unusable_header() -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_WORDS];
+    (header[VERSION], header[IS_MADE]) = (u32::MAX, u32::from_ne_bytes([1, 0, 0, 0]));
+    sum_up(&mut header);
+    std::array::from_fn(|at| header[at / 4 % HEADER_WORDS].to_ne_bytes()[at % 4])
+}
+
+fn sum_up(header: &mut [u32; HEADER_WORDS]) {
+    let own = checksum([0, 0], header[..OWN_SUM].as_chunks().0.iter().copied());
+    header[OWN_SUM..].copy_from_slice(&own);
 }
 
 /// The region and the word for the frame with this number, from 0.

@@ -41,8 +41,7 @@ impl Folder {
         Self(beside(database, "-patches"))
     }
 
-    /// A second name for the write-ahead log. A program that opens the file after a crash may
-    /// checkpoint that log and delete it, and a repair must still know what it held.
+    /// Where the first release kept a second name for the write-ahead log.
     pub fn wal_link(&self) -> PathBuf {
         self.0.join("wal")
     }
@@ -62,14 +61,9 @@ impl Folder {
         Ok(numbers)
     }
 
-    pub fn create(&self, wal: &Path) -> io::Result<()> {
+    pub fn create(&self) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
-        let fresh = self.0.join("wal.new");
-        if_there(fs::remove_file(&fresh))?;
-        fs::hard_link(wal, &fresh)?;
-        fs::rename(&fresh, self.wal_link())?;
-        // Renaming one name of a file to another leaves both.
-        if_there(fs::remove_file(&fresh))?;
+        if_there(fs::remove_file(self.wal_link()))?;
         self.0.parent().filter(|dir| *dir != Path::new("")).map_or(Ok(()), sync_dir)
     }
 

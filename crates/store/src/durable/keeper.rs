@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use rusqlite::Connection;
 
 use super::journal::{Folder, Journal, Mark};
-use super::repair::settle;
+use super::repair::{settle, write_again};
 use super::still::Stills;
 use super::wal::{Wal, beside};
 use crate::mapped::{Mapped, prefetch};
@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_micros(50);
 
 pub(super) struct Keeper {
     /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
-    /// read, not even another program's.
+    /// read.
     pins: [Connection; 2],
     /// Runs checkpoints, which a connection cannot do while it reads.
     conn: Connection,
@@ -35,6 +35,8 @@ pub(super) struct Keeper {
     journal: Journal,
     /// What earlier runs left in their journals.
     inherited_bytes: u64,
+    /// The pages that those name.
+    unsynced: Vec<u32>,
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log.
     frames: HashMap<u32, u32>,
@@ -49,7 +51,7 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn start(path: &Path, stills: Stills) -> Result<Self> {
+    pub fn start(path: &Path, stills: Stills, unsynced: Vec<u32>) -> Result<Self> {
         let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
         pin(&pins[0])?;
         let page_size =
@@ -61,15 +63,13 @@ impl Keeper {
             inherited_bytes += folder.path(number).metadata()?.len().max(1 << 20);
         }
         if inherited_bytes == 0 {
-            // With no journal to rewrite pages from, a failed sync can only be tried again.
-            [&main, &wal].into_iter().for_each(Mapped::forget_sync_failure);
             settle(&folder, &main, Some(&wal))?;
         }
         if main.file().metadata()?.len() > u64::from(pages) * u64::from(page_size) {
             // Patches may come to build on what an unfinished graft left there.
             main.sync()?;
         }
-        folder.create(&beside(path, "-wal"))?;
+        folder.create()?;
         let mut keeper = Self {
             journal: Journal::create(&folder)?,
             mark: Mark { page_size: page_size as usize, pages, ..Mark::default() },
@@ -79,6 +79,7 @@ impl Keeper {
             wal,
             folder,
             inherited_bytes,
+            unsynced,
             frames: HashMap::default(),
             shrunk_to: u32::MAX,
             flush: None,
@@ -87,8 +88,6 @@ impl Keeper {
             failure: None,
         };
         keeper.write_record(true)?;
-        // The journal now has whatever the log's last sync may have lost.
-        keeper.wal.forget_sync_failure();
         Ok(keeper)
     }
 
@@ -124,6 +123,10 @@ impl Keeper {
         self.hurry.store(true, Ordering::Relaxed);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
+        if self.main.checksums().met_damage() {
+            return Err(damaged());
+        }
+        write_again(&self.main, self.unsynced.drain(..))?;
         settle(&self.folder, &self.main, Some(&self.wal))
     }
 
@@ -200,8 +203,10 @@ impl Keeper {
     fn start_flush(&mut self) -> Result<()> {
         let (main, wal, folder) = (self.main.clone(), self.wal.clone(), self.folder.clone());
         let (current, hurry) = (self.journal.number, self.hurry.clone());
+        let page_size = self.mark.page_size as u64;
+        let unsynced = std::mem::take(&mut self.unsynced);
         self.flush = Some(std::thread::Builder::new().name("flush".into()).spawn(move || {
-            main.synced(trickle(&main, &hurry))?;
+            main.synced(trickle(&main, &unsynced, page_size, &hurry))?;
             main.sync()?;
             wal.sync()?;
             folder.remove_before(current)
@@ -240,11 +245,21 @@ fn add_patches(journal: &mut Journal, pages: &[(Option<&[u8]>, &[Version<'_>])])
 }
 
 /// Writes the file's dirty pages a few at a time, so that the node's log never syncs behind many.
-fn trickle(main: &Mapped, hurry: &AtomicBool) -> io::Result<()> {
+fn trickle(main: &Mapped, unsynced: &[u32], page_size: u64, hurry: &AtomicBool) -> io::Result<()> {
     const STEP: u64 = 1 << 20;
-    let steps = (0..main.file().metadata()?.len()).step_by(STEP as usize);
-    let mut steps = steps.take_while(|_| !hurry.load(Ordering::Relaxed));
-    steps.try_for_each(|offset| crate::copy::write_out(main.file(), offset, STEP, true))
+    let mut unsynced = unsynced.iter().copied().peekable();
+    for offset in (0..main.file().metadata()?.len()).step_by(STEP as usize) {
+        let is_in_step = |page: &u32| u64::from(*page) * page_size <= offset + STEP;
+        write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step)))?;
+        if !hurry.load(Ordering::Relaxed) {
+            crate::copy::write_out(main.file(), offset, STEP, true)?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn damaged() -> Error {
+    Error::Damaged("a page does not match its checksum".into())
 }
 
 pub(super) fn pin(conn: &Connection) -> Result<()> {

@@ -4,13 +4,15 @@
 //! twenty bytes costs two whole pages of disk writes. Here SQLite syncs neither. Before pages are
 //! copied into the file, the bytes in which they differ go into a synced [`journal`]. After a power
 //! cut the file holds some mix of its pages' versions, and [`repair`] patches them to the last.
-//! Now and then the file is synced in the background, and the journal starts again.
+//! Now and then the file is synced in the background, and the journal starts again. The [`fence`]
+//! keeps other programs from reading the mix.
 //!
 //! The log starts over only when a write begins with all of it copied, and a thread that runs
 //! beside a busy writer never gets that far. So the thread makes passes that each leave less, and
 //! the writer copies the last few pages itself.
 
 mod commit;
+mod fence;
 mod graft;
 mod hold;
 mod index;
@@ -18,6 +20,7 @@ mod journal;
 mod keeper;
 mod patch;
 mod repair;
+mod state;
 mod still;
 mod wal;
 
@@ -32,12 +35,16 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::commit::{Pages, replace};
+pub(crate) use self::fence::Fence;
+pub use self::fence::disconnect_readers;
 pub use self::graft::Graft;
+pub(crate) use self::hold::commit_nothing;
 use self::keeper::Keeper;
-pub use self::repair::repair;
+pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
+pub use self::repair::{repair, unseal};
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, Still};
-pub(crate) use self::wal::{FRAME_HEADER, beside};
+pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
 use crate::mapped::Mapped;
 use crate::{Error, Result};
 
@@ -56,6 +63,8 @@ const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 pub(crate) struct Checkpointer {
     pub stills: Stills,
+    pub fence: Fence,
+    main: Mapped,
     keeper: Arc<Mutex<Keeper>>,
     wal: Mapped,
     /// Frames in the log after the last commit.
@@ -73,7 +82,12 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn start(writer: &mut Connection, path: &Path) -> Result<Self> {
+    pub fn start(writer: &mut Connection, path: &Path, repaired: Repaired) -> Result<Self> {
+        let Repaired { mut fence, unsynced } = repaired;
+        if !fence.is_up() {
+            fence.admit()?;
+            fence.raise()?;
+        }
         let frames = Arc::new(AtomicU32::new(0));
         let shared = frames.clone();
         // This takes the place of SQLite's own checkpoints.
@@ -82,7 +96,7 @@ impl Checkpointer {
             Ok(())
         }))?;
         let stills = Stills::default();
-        let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone())?));
+        let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone(), unsynced)?));
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
         let shared = keeper.clone();
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
@@ -90,6 +104,8 @@ impl Checkpointer {
         })?;
         Ok(Self {
             stills,
+            fence,
+            main: Mapped::open(path)?,
             keeper,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,
@@ -122,22 +138,11 @@ impl Checkpointer {
         self.frames.store(frames, Ordering::Relaxed);
     }
 
-    /// Takes the commits from before a graft off the disk, unless a reader is in the way.
-    ///
-    /// A later pass through the log might be torn so that only those are left. A program that
-    /// checkpointed them would cut off the grafted pages, which no journal has. A pass of one frame
-    /// leaves all of the old pass or none.
-    pub fn after_graft(&mut self, writer: &Connection) -> Result<()> {
-        if self.keeper.lock().finish()? {
-            self.started_over();
-            hold::commit_nothing(writer)?;
-            self.make_durable()?;
-        }
-        Ok(())
-    }
-
     /// Called by the writer between transactions.
     pub fn tend(&mut self) -> Result<()> {
+        if self.main.checksums().met_damage() {
+            return Err(keeper::damaged());
+        }
         let frames = self.frames.load(Ordering::Relaxed);
         if self.running {
             let copied = match self.copied.try_recv() {
@@ -187,10 +192,14 @@ impl Checkpointer {
         (self.start_at, self.held_since, self.reported) = (START_FRAMES, None, false);
     }
 
-    /// Stops, and syncs the file so that it needs no journal.
-    pub fn close(mut self) -> Result<()> {
+    /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
+    pub fn close(mut self, writer: &Connection) -> Result<()> {
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
-        self.keeper.lock().close()
+        self.keeper.lock().close()?;
+        // Its reads would be in the way.
+        drop(self.keeper);
+        self.fence.lower()?;
+        crate::file::empty_wal(writer)
     }
 }

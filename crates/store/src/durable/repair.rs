@@ -1,9 +1,10 @@
 //! Brings the file back to a commit, before SQLite opens it.
 //!
-//! It does not ask whether the power failed. It checks each page that the journals name against its
-//! hash, and mends those that differ. After a mere crash none does, and nothing is written.
+//! It does not ask whether the power failed, or who has touched the file since. The file could be
+//! taken as it is or mended from the journals, and with its write-ahead log or without. Of those
+//! four states it takes the newest that its seal proves whole. If none is, it changes nothing.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -11,32 +12,109 @@ use std::path::Path;
 use memmap2::Mmap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::fence::{self, Fence};
 use super::journal::{self, Folder, Mark, Patch, if_there};
 use super::patch;
-use super::wal::{Wal, beside};
+use super::state::{State, Verdict};
+use super::wal::{Frame, Wal, beside};
+use crate::checksums::{self, Found, checksum};
 use crate::mapped::Mapped;
-use crate::{Error, Result};
+use crate::{Error, Result, file, seal};
 
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;
-/// Both copies of the header in SQLite's index of its log.
-const WAL_INDEX_HEADER: usize = 96;
 
-/// How the write-ahead log that was found stands to the journals.
-enum Found {
-    /// It has no header.
-    Nothing,
-    /// It ends before they do, so replaying it would undo their work.
-    Behind,
-    /// It carries on from them. Has its frames' pages, and the database's length after them.
-    Ahead(Vec<u32>, u32),
+type Record<'a> = (Mark, &'a [u8]);
+
+/// A whole file, whose every read is checked from now on.
+pub(crate) struct Repaired {
+    pub fence: Fence,
+    /// The pages that earlier runs' journals name, in order. A sync that such a run saw fail left
+    /// them clean in the kernel's cache, so they must be written again before those journals go.
+    pub unsynced: Vec<u32>,
 }
 
-/// Makes the SQLite file at `path` whole after a crash or a power cut. [`Database::open`] does
-/// this, and any other code must before it first opens the file.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// A file that needs no mending is not written to, so a full disk is no obstacle.
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy)]
+struct Choice {
+    mended: bool,
+    with_wal: bool,
+}
+
+/// Makes the SQLite file at `path` whole after a crash or a power cut, or finds it damaged.
+/// [`Database::open`] does this, and any other code must before it first opens the file.
 ///
 /// [`Database::open`]: crate::Database::open
 pub fn repair(path: &Path) -> Result<()> {
+    let main = if_there(Mapped::open(path))?;
+    let is_sealed = header(main.as_ref())?.is_some_and(seal::is_sealed);
+    if is_sealed || !Folder::of(path).list()?.is_empty() {
+        lock_and_repair(path, Purpose::Read)?;
+    }
+    Ok(())
+}
+
+/// Makes a closed file an ordinary one, which any SQLite may write to and which the node next takes
+/// as it is. It is repaired first if it can be.
+pub fn unseal(path: &Path) -> Result<()> {
+    match repair(path) {
+        Ok(()) | Err(Error::Damaged(_)) => {}
+        Err(error) => return Err(error),
+    }
+    let main = Mapped::open(path)?;
+    let wal = if_there(Mapped::open(&beside(path, "-wal")))?;
+    settle(&Folder::of(path), &main, wal.as_ref())?;
+    file::empty_wal(&file::connect_unsynced(path)?)?;
+    if if_there(beside(path, "-wal").metadata())?.is_some_and(|wal| wal.len() > 0) {
+        return Err(Error::Storage("another program is reading data.db".into()));
+    }
+    if let Some(mut header) = header(Some(&main))?.map(<[u8]>::to_vec) {
+        seal::remove(&mut header);
+        main.file().write_all_at(&header, 0)?;
+    }
+    main.sync()?;
+    Ok(fence::remove(path)?)
+}
+
+fn header(main: Option<&Mapped>) -> io::Result<Option<&[u8]>> {
+    Ok(main.map(|main| main.bytes(0, seal::HEADER_BYTES)).transpose()?.flatten())
+}
+
+/// Gives `None` if there is no file with a write-ahead log at `path` yet.
+pub(crate) fn lock_and_repair(path: &Path, purpose: Purpose) -> Result<Option<Repaired>> {
+    let (main, folder) = (if_there(Mapped::open(path))?, Folder::of(path));
+    let header = header(main.as_ref())?;
+    let page_size = header.and_then(seal::page_size_in_wal_mode);
+    let has_journals = header.is_some() && !folder.list()?.is_empty();
+    let Some(main) = main.as_ref().filter(|_| has_journals || page_size.is_some()) else {
+        folder.remove()?;
+        fence::remove(path)?;
+        return Ok(None);
+    };
+    let fence = Fence::lock(path)?;
+    if has_journals {
+        fence.raise()?;
+    }
+    match bring_back(path, main, &fence, page_size, purpose) {
+        Ok(unsynced) => Ok(Some(Repaired { fence, unsynced })),
+        Err(error @ Error::Damaged(_)) => fence.raise().map_err(Error::from).and(Err(error)),
+        Err(error) => Err(error),
+    }
+}
+
+fn bring_back(
+    path: &Path,
+    main: &Mapped,
+    fence: &Fence,
+    size: Option<usize>,
+    purpose: Purpose,
+) -> Result<Vec<u32>> {
     let folder = Folder::of(path);
     let journals = folder.list()?.into_iter().map(|number| map(&folder.path(number)));
     let journals = journals.collect::<io::Result<Vec<_>>>()?;
@@ -44,44 +122,153 @@ pub fn repair(path: &Path) -> Result<()> {
     for journal in &journals {
         records.extend(journal::records(journal)?);
     }
-    let main = if_there(Mapped::open(path))?;
-    let (Some(main), Some(&(last, _))) = (main, records.last()) else {
-        return Ok(folder.remove()?);
+    let page_size = records.last().map(|(mark, _)| mark.page_size).or(size).ok_or_else(broken)?;
+    let wal_file = open_wal(path, &folder)?;
+    let wal = wal_file.as_ref().map(Wal::open).transpose()?.flatten();
+    let frames = wal.as_ref().map(Wal::recoverable).transpose()?.unwrap_or_default();
+    if frames.first().is_some_and(|frame| frame.bytes.len() != page_size) {
+        return Err(broken());
+    }
+    let in_wal: Vec<_> = frames.iter().map(|frame| checksum(frame.bytes)).collect();
+
+    let (hashes, mut found) = (last_hashes(&records), State::scan(main, page_size)?);
+    let named: Vec<_> = (0..).zip(&hashes).filter_map(|(page, it)| Some((page, (*it)?))).collect();
+    let mut journalled = found.clone();
+    named.iter().for_each(|(page, hash)| journalled.set(*page, checksums::from_hash(*hash)));
+    if journalled.get(1) != found.get(1) {
+        journalled.first = mended(main, &[1], &records, &hashes, page_size)?;
+    }
+    let state = |Choice { mended, with_wal }| {
+        let frames = if with_wal { &frames[..] } else { &[] };
+        if mended { &journalled } else { &found }.with(frames, &in_wal)
     };
-    let wal = if_there(Mapped::open(&beside(path, "-wal")))?;
-    let (found, in_place) = match examine(wal.as_ref(), &records)? {
-        Found::Nothing => {
-            let link = if_there(Mapped::open(&folder.wal_link()))?;
-            (examine(link.as_ref(), &records)?, false)
+    let unsealed = || unsealed_choice(wal.as_ref(), &frames, &records, &found, &journalled);
+    let choice = newest_whole(|choice| state(choice).verdict())
+        .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed))
+        .ok_or_else(broken)?;
+    let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });
+
+    let mut in_frames = vec![false; hashes.len()];
+    for frame in &frames[..kept] {
+        in_frames.get_mut(frame.page as usize).into_iter().for_each(|it| *it = true);
+    }
+    let is_wrong = |page: &u32| !in_frames[*page as usize] && found.get(*page) != latest.get(*page);
+    let wrong: Vec<_> = named.iter().map(|(page, _)| *page).filter(is_wrong).collect();
+    for lot in wrong.chunks(MEND_BYTES / page_size) {
+        let pages = mended(main, lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
+        for (page, bytes) in lot.iter().zip(pages.chunks(page_size)) {
+            main.file().write_all_at(bytes, u64::from(page - 1) * page_size as u64)?;
+            found.set(*page, latest.get(*page));
         }
-        found => (found, true),
-    };
-    let mut hashes = last_hashes(&records, last.pages);
-    if let Found::Ahead(pages, len) = &found {
-        hashes.truncate(if *len > 0 { *len as usize + 1 } else { usize::MAX });
-        pages.iter().for_each(|page| _ = hashes.get_mut(*page as usize).map(Option::take));
-    }
-    let wrong = wrong_pages(&main, &hashes, last.page_size)?;
-    let began_empty = records.iter().any(|(mark, _)| mark.generation == 0);
-    if !wrong.is_empty() && matches!(found, Found::Nothing) && !began_empty {
-        return Err(changed_outside());
-    }
-    for lot in wrong.chunks(MEND_BYTES / last.page_size) {
-        mend(&main, lot, &records, &hashes, last.page_size)?;
     }
     if !wrong.is_empty() {
         tracing::info!(pages = wrong.len(), "mended data.db, whose last writes were lost");
     }
-    main.forget_sync_failure();
-    // The journals carry on, unless the log is not theirs to carry on from.
-    if in_place && matches!(found, Found::Ahead(..)) {
-        return Ok(());
+
+    let first = latest.first.as_deref().ok_or_else(broken)?;
+    main.checksums().start(&Found {
+        page_size,
+        in_file: &found.checksums,
+        latest: &latest.checksums,
+        frames: &in_wal[..kept],
+        len: seal::pages(first),
+        commits: seal::commits(first),
+    });
+    if let Some(wal) = wal_file.as_ref().filter(|_| kept < frames.len()) {
+        wal.shrink(0, || wal.file().set_len(0))?;
+        wal.file().sync_data()?;
+        fence.forget_index()?;
     }
-    if let Some(wal) = wal.as_ref().filter(|_| in_place && matches!(found, Found::Behind)) {
-        main.sync()?;
-        discard_wal(path, wal)?;
+    if purpose == Purpose::Read {
+        return Ok(Vec::new());
     }
-    settle(&folder, &main, wal.as_ref())
+    // All that a failed sync may have lost is written again, now or before the journals go.
+    wal_file.iter().chain([main]).for_each(Mapped::forget_sync_failure);
+    if let Some((file, wal)) = wal_file.as_ref().zip(wal.as_ref()).filter(|_| kept > 0) {
+        write_wal_again(file, wal.offset(kept as u32))?;
+    }
+    if fence.is_up() || kept > 0 {
+        fence.forget_index()?;
+    }
+    if journals.is_empty() || choice.mended && journalled.verdict() != Verdict::Broken {
+        return Ok(named.into_iter().map(|(page, _)| page).collect());
+    }
+    // The journals are damaged, or another program has checkpointed past them.
+    write_again(main, 1..found.checksums.len() as u32)?;
+    settle(&folder, main, wal_file.as_ref())?;
+    Ok(Vec::new())
+}
+
+fn newest_whole(verdict: impl Fn(Choice) -> Verdict) -> Option<Choice> {
+    let mut best: Option<(Choice, u32)> = None;
+    // Among equals, the first lets the journals and the log carry on.
+    for (mended, with_wal) in [(true, true), (true, false), (false, true), (false, false)] {
+        let choice = Choice { mended, with_wal };
+        if let Verdict::Whole(commits) = verdict(choice)
+            && best.is_none_or(|(_, most)| commits.wrapping_sub(most).cast_signed() > 0)
+        {
+            best = Some((choice, commits));
+        }
+    }
+    best.map(|(choice, _)| choice)
+}
+
+/// For a file that has no seal yet, the journals say how the log stands to them.
+fn unsealed_choice(
+    wal: Option<&Wal<'_>>,
+    frames: &[Frame<'_>],
+    records: &[Record<'_>],
+    found: &State,
+    journalled: &State,
+) -> Option<Choice> {
+    let last_of = |generation| records.iter().rposition(|(mark, _)| mark.generation == generation);
+    let Some(wal) = wal else {
+        // Unless the log began empty, another program has checkpointed and emptied it.
+        let is_explained = found.checksums == journalled.checksums || last_of(0).is_some();
+        return is_explained.then_some(Choice { mended: true, with_wal: false });
+    };
+    // The log is synced before any journal goes, so a generation that none names is a newer one.
+    let is_behind = last_of(wal.generation())
+        .is_some_and(|at| at + 1 < records.len() || frames.len() < records[at].0.frames as usize);
+    Some(Choice { mended: true, with_wal: !is_behind })
+}
+
+/// The first release kept a second name for the log, in case another program deleted it.
+fn open_wal(path: &Path, folder: &Folder) -> io::Result<Option<Mapped>> {
+    let (wal, link) = (beside(path, "-wal"), folder.wal_link());
+    let len = |path: &Path| if_there(path.metadata()).map(|it| it.map_or(0, |it| it.len()));
+    if len(&wal)? == 0 && len(&link)? > 0 {
+        fs::copy(&link, &wal)?;
+    }
+    if_there(Mapped::open(&wal))
+}
+
+/// Writes the log's first `bytes` over themselves.
+fn write_wal_again(wal: &Mapped, bytes: usize) -> io::Result<()> {
+    const STEP: usize = 1 << 16;
+    let steps = (0..).step_by(STEP).zip(wal.bytes(0, bytes)?.unwrap_or_default().chunks(STEP));
+    let mut copy = Vec::new();
+    for (at, part) in steps {
+        part.clone_into(&mut copy);
+        wal.file().write_all_at(&copy, at)?;
+    }
+    Ok(())
+}
+
+/// Writes pages of the file over themselves, so that the next sync is sure to take them to the disk.
+pub(super) fn write_again(main: &Mapped, pages: impl Iterator<Item = u32>) -> io::Result<()> {
+    let (checksums, mut copy) = (main.checksums(), Vec::new());
+    let Some(size) = checksums.page_size() else { return Ok(()) };
+    for page in pages {
+        let (_writing, at) = (checksums.writing.lock(), (page as usize - 1) * size);
+        let Some(bytes) = main.bytes(at, size)? else { continue };
+        bytes.clone_into(&mut copy);
+        if !checksums.check_page(page, Some(&copy)) {
+            return Err(io::Error::other(format!("page {page} does not match its checksum")));
+        }
+        main.file().write_all_at(&copy, at as u64)?;
+    }
+    Ok(())
 }
 
 /// Makes the file and its log stand alone, as any SQLite leaves them, and removes the journals.
@@ -100,25 +287,15 @@ fn map(journal: &Path) -> io::Result<Mmap> {
     unsafe { Mmap::map(&file) }
 }
 
-fn examine(file: Option<&Mapped>, records: &[(Mark, &[u8])]) -> io::Result<Found> {
-    let Some(wal) = file.map(Wal::open).transpose()?.flatten() else { return Ok(Found::Nothing) };
-    let (pages, len) = wal.recoverable()?;
-    // The log is synced before any journal goes, so a generation that none names is a newer one.
-    let behind = match records.iter().rposition(|(mark, _)| mark.generation == wal.generation()) {
-        Some(at) => at + 1 < records.len() || pages.len() < records[at].0.frames as usize,
-        None => false,
-    };
-    Ok(if behind { Found::Behind } else { Found::Ahead(pages, len) })
-}
-
-fn patches<'a>(records: &[(Mark, &'a [u8])]) -> impl Iterator<Item = Patch<'a>> {
+fn patches<'a>(records: &[Record<'a>]) -> impl Iterator<Item = Patch<'a>> {
     records
         .iter()
         .flat_map(|&(_, mut rest)| std::iter::from_fn(move || journal::take_patch(&mut rest)))
 }
 
 /// By page number.
-fn last_hashes(records: &[(Mark, &[u8])], pages: u32) -> Vec<Option<u64>> {
+fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
+    let pages = records.last().map_or(0, |(mark, _)| mark.pages);
     let mut hashes = vec![None; pages as usize + 1];
     for patch in patches(records).filter(|patch| patch.page <= pages) {
         hashes[patch.page as usize] = Some(patch.hash);
@@ -126,51 +303,33 @@ fn last_hashes(records: &[(Mark, &[u8])], pages: u32) -> Vec<Option<u64>> {
     hashes
 }
 
-fn wrong_pages(main: &Mapped, hashes: &[Option<u64>], page_size: usize) -> io::Result<Vec<usize>> {
-    let (mut wrong, rewrite_all) = (Vec::new(), main.has_failed_to_sync());
-    for (page, hash) in hashes.iter().enumerate().filter(|(_, hash)| hash.is_some()) {
-        if rewrite_all || main.bytes((page - 1) * page_size, page_size)?.map(xxh3_64) != *hash {
-            wrong.push(page);
-        }
-    }
-    Ok(wrong)
-}
-
-/// Writes nothing unless all of the pages come out right.
-fn mend(
+/// These pages, which are in order, with their patches. Gives `None` unless all come out right.
+fn mended(
     main: &Mapped,
-    pages: &[usize],
-    records: &[(Mark, &[u8])],
+    pages: &[u32],
+    records: &[Record<'_>],
     hashes: &[Option<u64>],
     page_size: usize,
-) -> Result<()> {
+) -> io::Result<Option<Vec<u8>>> {
     let mut buffer = vec![0; pages.len() * page_size];
     let mut copies: Vec<_> = buffer.chunks_exact_mut(page_size).collect();
     for (page, copy) in pages.iter().zip(&mut copies) {
-        main.bytes((page - 1) * page_size, page_size)?.inspect(|bytes| copy.copy_from_slice(bytes));
+        let bytes = main.bytes((*page as usize - 1) * page_size, page_size)?;
+        bytes.inspect(|bytes| copy.copy_from_slice(bytes));
     }
     let range = pages[0]..=pages[pages.len() - 1];
-    for patch in patches(records).filter(|patch| range.contains(&(patch.page as usize))) {
-        if let Ok(at) = pages.binary_search(&(patch.page as usize)) {
-            patch::apply(patch.runs, copies[at]).ok_or_else(changed_outside)?;
+    for patch in patches(records).filter(|patch| range.contains(&patch.page)) {
+        if let Ok(at) = pages.binary_search(&patch.page)
+            && patch::apply(patch.runs, copies[at]).is_none()
+        {
+            return Ok(None);
         }
     }
-    if pages.iter().zip(&copies).any(|(page, copy)| Some(xxh3_64(copy)) != hashes[*page]) {
-        return Err(changed_outside());
-    }
-    for (page, copy) in pages.iter().zip(&copies) {
-        main.file().write_all_at(copy, ((page - 1) * page_size) as u64)?;
-    }
-    Ok(())
+    let mut pairs = pages.iter().zip(&copies);
+    let are_right = pairs.all(|(page, copy)| Some(xxh3_64(copy)) == hashes[*page as usize]);
+    Ok(are_right.then_some(buffer))
 }
 
-fn discard_wal(path: &Path, wal: &Mapped) -> io::Result<()> {
-    wal.shrink(0, || wal.file().set_len(0))?;
-    // A program that opened the file first has indexed that log. This makes it look again.
-    let index = if_there(File::options().write(true).open(beside(path, "-shm")))?;
-    index.map_or(Ok(()), |index| index.write_all_at(&[0; WAL_INDEX_HEADER], 0))
-}
-
-fn changed_outside() -> Error {
-    Error::Damaged("it does not match its journal: the disk or another program changed it".into())
+fn broken() -> Error {
+    Error::Damaged("its pages do not match their checksum, and cannot be mended".into())
 }

@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::hold::Hold;
-use crate::Result;
+use crate::checksums::{Checksum, checksum};
 use crate::mapped::Mapped;
+use crate::{Error, Result, alarm, seal};
 
 const WRITE_BYTES: usize = 256 << 10;
 /// The place of a page that holds nothing. It reads as zeros, which cost nothing to send.
@@ -30,6 +31,8 @@ pub struct Still {
     page_size: usize,
     /// For each page, its place in `aside` from 1, or 0 while the file itself has it.
     places: Box<[AtomicU32]>,
+    /// For each page. A scratch file has none.
+    checksums: Box<[Checksum]>,
     aside: File,
     /// The pages in `aside`.
     count: AtomicU32,
@@ -39,8 +42,10 @@ pub struct Still {
 impl Still {
     fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
+        let main = Mapped::open(path)?;
         Ok(Self {
-            main: Mapped::open(path)?,
+            checksums: main.checksums().of_last_commit(),
+            main,
             page_size: number("page_size")? as usize,
             places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),
             aside: tempfile::tempfile_in(scratch)?,
@@ -78,7 +83,8 @@ impl Still {
         u64::from(self.count.load(SeqCst)) * self.page_size as u64
     }
 
-    /// Fills `out` with whole pages, from the one at `offset`.
+    /// Fills `out` with whole pages, from the one at `offset`. They are those of a file with no
+    /// seal. One that does not match its checksum gives [`io::ErrorKind::InvalidData`].
     pub fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         // The file comes first: a page that a checkpoint was writing meanwhile is aside by now.
         read_or_zero(self.main.file(), offset, out)?;
@@ -90,7 +96,30 @@ impl Still {
                 at => self.aside.read_exact_at(page, u64::from(at - 1) * self.page_size as u64)?,
             }
         }
-        self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
+        self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))?;
+        let first = (offset / self.page_size as u64) as u32 + 1;
+        for (page, bytes) in (first..).zip(out.chunks_exact_mut(self.page_size)) {
+            let expected = self.checksums.get(page as usize - 1).filter(|it| **it != 0);
+            if !self.is_free(page) && expected.is_some_and(|it| *it != checksum(bytes)) {
+                alarm::raise();
+                let message = format!("page {page} does not match its checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            if page == 1 {
+                seal::remove(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every page that is in use. `pause` is called after each part, and may end the check
+    /// by giving false.
+    pub fn verify(&self, mut pause: impl FnMut() -> bool) -> Result<()> {
+        let mut part = vec![0; WRITE_BYTES];
+        for offset in (0..self.bytes()).step_by(WRITE_BYTES).take_while(|_| pause()) {
+            self.read(offset, &mut part).map_err(damage_or_failure)?;
+        }
+        Ok(())
     }
 
     /// Sets aside the file's version of these pages, unless they have one aside.
@@ -173,8 +202,15 @@ impl Exposure {
         }
         lot.write(&self.still)?;
         drop(self.hold);
-        self.still.blank_free_pages()?;
+        self.still.blank_free_pages().map_err(damage_or_failure)?;
         Ok(self.still)
+    }
+}
+
+fn damage_or_failure(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => Error::Damaged(error.to_string()),
+        _ => error.into(),
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use crate::mapped::Mapped;
 
-const HEADER: usize = 32;
+pub(crate) const WAL_HEADER: usize = 32;
 pub(crate) const FRAME_HEADER: usize = 24;
 const MAGIC: u32 = 0x377f_0682;
 
@@ -21,7 +21,7 @@ pub(crate) fn beside(database: &Path, suffix: &str) -> PathBuf {
 
 pub(super) struct Wal<'a> {
     file: &'a Mapped,
-    header: [u8; HEADER],
+    header: [u8; WAL_HEADER],
     page_size: usize,
 }
 
@@ -40,7 +40,8 @@ fn word(bytes: &[u8], at: usize) -> u32 {
 impl<'a> Wal<'a> {
     /// Gives `None` unless the file starts with a valid header.
     pub fn open(file: &'a Mapped) -> io::Result<Option<Self>> {
-        let Some(header) = file.bytes(0, HEADER)?.and_then(|bytes| bytes.try_into().ok()) else {
+        let Some(header) = file.bytes(0, WAL_HEADER)?.and_then(|bytes| bytes.try_into().ok())
+        else {
             return Ok(None);
         };
         let wal = Self { file, header, page_size: 0 };
@@ -65,27 +66,27 @@ impl<'a> Wal<'a> {
         }))
     }
 
-    /// The page of each frame that SQLite would recover, and the database's length after them.
-    pub fn recoverable(&self) -> io::Result<(Vec<u32>, u32)> {
+    /// The frames that SQLite would recover.
+    pub fn recoverable(&self) -> io::Result<Vec<Frame<'a>>> {
         let mut sum = [24, 28].map(|at| word(&self.header, at));
-        let (mut pages, mut committed, mut len) = (Vec::new(), 0, 0);
-        while let Some(frame) = self.frame(pages.len() as u32)? {
+        let (mut frames, mut committed) = (Vec::new(), 0);
+        while let Some(frame) = self.frame(frames.len() as u32)? {
             sum = self.checksum(self.checksum(sum, &frame.header[..8]), frame.bytes);
             if frame.page == 0 || sum != frame.sum() {
                 break;
             }
-            pages.push(frame.page);
             if frame.commits > 0 {
-                (committed, len) = (pages.len(), frame.commits);
+                committed = frames.len() + 1;
             }
+            frames.push(frame);
         }
-        pages.truncate(committed);
-        Ok((pages, len))
+        frames.truncate(committed);
+        Ok(frames)
     }
 
     /// Where the frame with this number begins.
     pub fn offset(&self, number: u32) -> usize {
-        HEADER + number as usize * (FRAME_HEADER + self.page_size)
+        WAL_HEADER + number as usize * (FRAME_HEADER + self.page_size)
     }
 
     /// Adds to `out` a frame that follows one with the checksum `sum`, and gives its own.
@@ -121,7 +122,7 @@ impl Frame<'_> {
     }
 }
 
-pub(super) fn checksum(sum: [u32; 2], pairs: impl Iterator<Item = [u32; 2]>) -> [u32; 2] {
+pub(crate) fn checksum(sum: [u32; 2], pairs: impl Iterator<Item = [u32; 2]>) -> [u32; 2] {
     pairs.fold(sum, |[a, b], [x, y]| {
         let a = a.wrapping_add(x).wrapping_add(b);
         [a, b.wrapping_add(y).wrapping_add(a)]

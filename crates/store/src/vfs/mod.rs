@@ -1,5 +1,7 @@
-//! SQLite's own file layer, with far fewer system calls. It changes nothing on disk.
+//! SQLite's own file layer, with checksums and far fewer system calls.
 //!
+//! - Each page of a live file is checked whenever it is read, and each commit is sealed.
+//! - The node's own connections pass the fence that stops other programs.
 //! - Pages are read from a map that lasts. SQLite's own is thrown away by every reader after every
 //!   commit, stops at 2 GB, and does not cover the write-ahead log.
 //! - A commit's frames reach the log in one write, not two each.
@@ -13,14 +15,16 @@ macro_rules! real {
     };
 }
 
+mod checked;
 mod pending;
 mod savepoints;
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::ptr;
 use std::sync::Once;
-use std::{ptr, slice};
+use std::sync::atomic::Ordering::SeqCst;
 
 use rusqlite::config::DbConfig;
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
@@ -28,13 +32,12 @@ use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
 use crate::Result;
-use crate::mapped::{Mapped, prefetch};
+use crate::mapped::Mapped;
 
 const NAME: &CStr = c"meshrow";
 const UNSHARED_NAME: &CStr = c"meshrow-unshared";
-/// SQLite may read this far past the end of a damaged page.
-const OVERREAD: usize = 256;
 const WRITE_LOCK: c_int = 0;
+const CHECKPOINT_LOCK: c_int = 1;
 
 pub(crate) fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     connect_through(NAME, path, flags)
@@ -57,6 +60,7 @@ fn connect_through(layer: &CStr, path: &Path, flags: OpenFlags) -> Result<Connec
             let vfs = sqlite3_vfs {
                 zName: name.as_ptr(),
                 xOpen: Some(open),
+                xAccess: Some(access),
                 xCurrentTimeInt64: Some(crate::pin::current_time),
                 ..*default_vfs()
             };
@@ -81,9 +85,17 @@ struct State {
     methods: sqlite3_io_methods,
     real: &'static sqlite3_io_methods,
     mapped: Mapped,
+    /// The database, which for a log is another file.
+    main: Mapped,
+    is_wal: bool,
     /// The same connection's log, for a database, and the other way round. Null while it has none.
     twin: *mut sqlite3_file,
     pending: Pending,
+    /// Where the first page is sealed.
+    first_page: Vec<u8>,
+    in_checkpoint: bool,
+    /// Whether it has borrowed the fence's checkpoint lock.
+    has_borrowed: bool,
 }
 
 /// # Safety
@@ -118,16 +130,17 @@ unsafe extern "C" fn open(
         let real = &*(*file).pMethods;
         let mut methods = *real;
         methods.xClose = Some(close);
-        methods.xRead = Some(read);
+        methods.xRead = Some(checked::read);
         methods.xTruncate = Some(truncate);
-        let mut twin = ptr::null_mut();
-        if flags & ffi::SQLITE_OPEN_WAL != 0 {
-            methods.xWrite = Some(write_frames);
+        let (mut twin, is_wal) = (ptr::null_mut(), flags & ffi::SQLITE_OPEN_WAL != 0);
+        if is_wal {
+            methods.xWrite = Some(checked::write_frames);
             methods.xSync = Some(sync);
             twin = ffi::sqlite3_database_file_object(name);
             state(twin).twin = file;
         } else {
-            methods.xFetch = Some(fetch);
+            methods.xWrite = Some(checked::write_page);
+            methods.xFetch = Some(checked::fetch);
             methods.xUnfetch = Some(unfetch);
             methods.xFileControl = Some(control);
             methods.xShmLock = Some(lock);
@@ -135,9 +148,38 @@ unsafe extern "C" fn open(
                 methods.xLock = Some(lock_as_reader);
             }
         }
-        let state = State { methods, real, mapped, twin, pending: Pending::default() };
+        let state = State {
+            methods,
+            real,
+            main: if is_wal { &state(twin).mapped } else { &mapped }.clone(),
+            mapped,
+            is_wal,
+            twin,
+            pending: Pending::default(),
+            first_page: Vec::new(),
+            in_checkpoint: false,
+            has_borrowed: false,
+        };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();
         SQLITE_OK
+    }
+}
+
+/// The fence is no journal.
+unsafe extern "C" fn access(
+    _: *mut sqlite3_vfs,
+    name: *const c_char,
+    flags: c_int,
+    out: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite gives a name and a place for the answer, which are passed on as they came.
+    unsafe {
+        let (vfs, path) = (default_vfs(), CStr::from_ptr(name).to_bytes());
+        if path.ends_with(b"-journal") && Path::new(OsStr::from_bytes(path)).is_dir() {
+            *out = 0;
+            return SQLITE_OK;
+        }
+        (*vfs).xAccess.map_or(ffi::SQLITE_IOERR, |access| access(vfs, name, flags, out))
     }
 }
 
@@ -154,38 +196,6 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     }
 }
 
-unsafe extern "C" fn read(file: *mut sqlite3_file, out: *mut c_void, len: c_int, at: i64) -> c_int {
-    // SAFETY: SQLite gives room for `len` bytes, and holds the locks that keep them still.
-    unsafe {
-        let code = flush(file);
-        let (state, is_page) = (state(file), len >= 512 && len.count_ones() == 1);
-        match is_page.then(|| state.mapped.bytes(at as usize, len as usize)) {
-            _ if code != SQLITE_OK => code,
-            Some(Ok(Some(bytes))) => {
-                ptr::copy_nonoverlapping(bytes.as_ptr(), out.cast(), bytes.len());
-                SQLITE_OK
-            }
-            _ => real!(state, xRead(file, out, len, at)),
-        }
-    }
-}
-
-unsafe extern "C" fn fetch(
-    file: *mut sqlite3_file,
-    at: i64,
-    len: c_int,
-    out: *mut *mut c_void,
-) -> c_int {
-    // SAFETY: SQLite only reads the page, and lets go of it before it closes the file. A null
-    // pointer makes it call `read` instead.
-    unsafe {
-        let bytes = state(file).mapped.bytes(at as usize, len as usize + OVERREAD);
-        let bytes = bytes.ok().flatten().inspect(|bytes| prefetch(&bytes[..len as usize]));
-        *out = bytes.map_or(ptr::null_mut(), |bytes| bytes.as_ptr().cast_mut().cast());
-    }
-    SQLITE_OK
-}
-
 extern "C" fn unfetch(_: *mut sqlite3_file, _: i64, _: *mut c_void) -> c_int {
     SQLITE_OK
 }
@@ -195,7 +205,12 @@ unsafe extern "C" fn control(file: *mut sqlite3_file, op: c_int, argument: *mut 
         return ffi::SQLITE_NOTFOUND;
     }
     // SAFETY: SQLite's arguments are passed on as they came.
-    unsafe { real!(state(file), xFileControl(file, op, argument)) }
+    unsafe {
+        if matches!(op, ffi::SQLITE_FCNTL_CKPT_START | ffi::SQLITE_FCNTL_CKPT_DONE) {
+            state(file).in_checkpoint = op == ffi::SQLITE_FCNTL_CKPT_START;
+        }
+        real!(state(file), xFileControl(file, op, argument))
+    }
 }
 
 /// Frames still buffered when the write lock goes were rolled back, and their place may be taken.
@@ -211,7 +226,24 @@ unsafe extern "C" fn lock(
         if first == WRITE_LOCK && flags & ffi::SQLITE_SHM_UNLOCK != 0 && !wal.is_null() {
             state(wal).pending.clear();
         }
-        real!(state(file), xShmLock(file, first, count, flags))
+        let real = |first, count| match count {
+            0 => SQLITE_OK,
+            _ => real!(state(file), xShmLock(file, first, count, flags)),
+        };
+        let (locks, takes) = (state(file).main.locks(), flags & ffi::SQLITE_SHM_LOCK != 0);
+        let borrows =
+            if takes { locks.holds_checkpoints.load(SeqCst) } else { state(file).has_borrowed };
+        if first != CHECKPOINT_LOCK || !borrows {
+            return real(first, count);
+        }
+        if takes && locks.checkpointing.swap(true, SeqCst) {
+            return ffi::SQLITE_BUSY;
+        }
+        let code = real(first + 1, count - 1);
+        let holds = takes && code == SQLITE_OK;
+        locks.checkpointing.store(holds, SeqCst);
+        state(file).has_borrowed = holds;
+        code
     }
 }
 
@@ -228,6 +260,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
             // Every full checkpoint asks for this, and the kernel would stop page faults for it.
             (SQLITE_OK, state) if has_len(state.mapped.file(), len) => SQLITE_OK,
             (SQLITE_OK, state) => {
+                let _writing = state.main.checksums().writing.lock();
                 state.mapped.shrink(len as usize, || real!(state, xTruncate(file, len)))
             }
             (code, _) => code,
@@ -246,19 +279,6 @@ unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
             SQLITE_OK => real!(state(file), xSync(file, flags)),
             code => code,
         }
-    }
-}
-
-unsafe extern "C" fn write_frames(
-    file: *mut sqlite3_file,
-    bytes: *const c_void,
-    len: c_int,
-    at: i64,
-) -> c_int {
-    // SAFETY: SQLite gives `len` readable bytes.
-    unsafe {
-        let (bytes, out) = (slice::from_raw_parts(bytes.cast(), len as usize), writer(file));
-        state(file).pending.write(bytes, at, out).err().unwrap_or(SQLITE_OK)
     }
 }
 

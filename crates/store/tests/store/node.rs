@@ -15,7 +15,7 @@ use tempfile::TempDir;
 pub struct Node {
     pub db: Database,
     pub origin: OriginId,
-    dir: TempDir,
+    pub dir: TempDir,
 }
 
 #[derive(Clone, Debug)]

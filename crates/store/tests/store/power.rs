@@ -13,6 +13,7 @@ use crate::node::{Node, fleet, seeds};
 pub const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
 pub const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
 const PATCHES: &str = "data.db-patches";
+pub const FENCE: &str = "data.db-journal";
 const SECTOR: usize = 512;
 
 pub type Image = [Vec<u8>; 2];
@@ -43,7 +44,7 @@ pub fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
     }
 }
 
-/// A directory with these files and `from`'s journals, unless one of those has just been removed.
+/// A directory with these files and `from`'s fence and journals, unless one has just been removed.
 pub fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
     let dir = tempfile::tempdir().unwrap();
     let patches = dir.path().join(PATCHES);
@@ -54,7 +55,9 @@ pub fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> 
     for (name, bytes) in UNSYNCED.iter().zip(disk) {
         fs::write(dir.path().join(name), bytes).unwrap();
     }
-    fs::hard_link(dir.path().join(UNSYNCED[1]), patches.join("wal")).unwrap();
+    if from.join(FENCE).is_dir() {
+        fs::create_dir(dir.path().join(FENCE)).unwrap();
+    }
     Some(dir)
 }
 
@@ -88,11 +91,12 @@ pub fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
     };
     let still_open = match rng.u8(..3) {
         0 => Some(peek(OpenFlags::SQLITE_OPEN_READ_ONLY)),
-        // Closing it checkpoints whatever log it found, and deletes that.
+        // But for the fence, closing it would checkpoint whatever log it found, and delete that.
         1 => peek(OpenFlags::SQLITE_OPEN_READ_WRITE).close().map(|()| None).unwrap(),
         _ => None,
     };
     let mut db = Database::open(&path).unwrap();
+    db.admit_readers().unwrap();
     db.begin().and_then(|()| db.put_meta("next", &[])).and_then(|()| db.commit()).unwrap();
     let conn = still_open.as_ref().unwrap_or(db.connection());
     let check: String = conn.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
@@ -179,10 +183,15 @@ fn a_file_that_does_not_belong_to_its_journal_is_called_damaged() {
     let rng = &mut Rng::with_seed(0);
     let (dir, _) = crashed(rng);
     let path = dir.path().join(UNSYNCED[0]);
-    Connection::open(&path)
-        .unwrap()
-        .execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
-        .unwrap();
+    // Its first journal had every page whole, and could mend anything.
+    drop(Database::open(&path).unwrap());
+    let db = Database::open(&path).unwrap();
+    let dir = after_cut(dir.path(), &journals(dir.path()), &image(dir.path())).unwrap();
+    drop(db);
+    let (path, (other, _)) = (dir.path().join(UNSYNCED[0]), crashed(rng));
+    let ([mut ours, _], [theirs, _]) = (image(dir.path()), image(other.path()));
+    ours[1 << 19..1 << 20].copy_from_slice(&theirs[1 << 19..1 << 20]);
+    fs::write(&path, ours).unwrap();
     let before = fs::read(&path).unwrap();
     assert!(matches!(Database::open(&path), Err(Error::Damaged(_))));
     assert!(fs::read(&path).unwrap() == before, "it is left as it was found");

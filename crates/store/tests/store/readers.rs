@@ -121,7 +121,7 @@ fn the_digest_shows_a_write_made_behind_the_node_s_back() {
     let digest = |node: &Node| Readers::open(&node.path()).digest().unwrap();
     assert_eq!(digest(&a), digest(&b));
     assert_eq!(digest(&a).tables.keys().collect::<Vec<_>>(), ["t"]);
-    Connection::open(b.path()).unwrap().execute("UPDATE t SET a = 1.0 WHERE k = 1", []).unwrap();
+    b.db.connection().execute("UPDATE t SET a = 1.0 WHERE k = 1", []).unwrap();
     assert_ne!(digest(&a).tables, digest(&b).tables);
     b.migrate("CREATE INDEX by_a ON t (a)");
     assert_ne!(digest(&a).schema, digest(&b).schema);
@@ -132,8 +132,10 @@ fn a_newer_or_foreign_file_is_refused() {
     for (pragma, reason) in [("user_version", "has format 99"), ("application_id", "not Meshrow's")]
     {
         let [a] = fleet(T);
+        let path = a.path();
         a.db.connection().pragma_update(None, pragma, 99).unwrap();
-        let error = Database::open(&a.path()).map(drop).unwrap_err();
+        a.db.close().unwrap();
+        let error = Database::open(&path).map(drop).unwrap_err();
         assert!(error.to_string().contains(reason), "{error}");
     }
 }

@@ -1,0 +1,238 @@
+//! The checksum of every page of a live file, and of every frame of its write-ahead log.
+//!
+//! They are kept only in memory. Each commit stores their total in the file's [`seal`], and opening
+//! the file works them out again and checks them against that.
+
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::seal;
+
+/// Zero stands for a page that nothing is known of.
+pub(crate) type Checksum = u32;
+
+/// SQLite never uses the page that holds this byte of the file.
+pub(crate) const LOCK_BYTE: usize = 1 << 30;
+
+pub(crate) fn checksum(page: &[u8]) -> Checksum {
+    from_hash(xxh3_64(page))
+}
+
+pub(crate) fn from_hash(hash: u64) -> Checksum {
+    (hash as u32).max(1)
+}
+
+/// What a page adds to the total. The first adds nothing, since it holds the total.
+fn share(page: u32, checksum: Checksum, page_size: usize) -> u64 {
+    match page == 1 || is_lock_page(page, page_size) {
+        true => 0,
+        false => xxh3_64_with_seed(&checksum.to_le_bytes(), page.into()),
+    }
+}
+
+fn is_lock_page(page: u32, page_size: usize) -> bool {
+    (page as usize - 1) * page_size == LOCK_BYTE
+}
+
+/// The total of a database's first `len` pages. `checksums` is by page number.
+pub(crate) fn total(checksums: &[Checksum], len: u32, page_size: usize) -> u64 {
+    let share = |page| share(page, checksums.get(page as usize).copied().unwrap_or(0), page_size);
+    (1..=len).map(share).fold(0, u64::wrapping_add)
+}
+
+/// An array that grows while other threads read it. Each part is twice as long as the last.
+#[derive(Default)]
+struct Table([OnceLock<Box<[AtomicU32]>>; 21]);
+
+impl Table {
+    const FIRST_BITS: u32 = 12;
+
+    fn place(index: u32) -> (usize, usize) {
+        let at = index as usize + (1 << Self::FIRST_BITS);
+        ((at.ilog2() - Self::FIRST_BITS) as usize, at - (1 << at.ilog2()))
+    }
+
+    fn get(&self, index: u32) -> Checksum {
+        let (part, at) = Self::place(index);
+        self.0[part].get().map_or(0, |part| part[at].load(Relaxed))
+    }
+
+    fn set(&self, index: u32, checksum: Checksum) {
+        let (part, at) = Self::place(index);
+        let zeros = || (0..1u64 << Self::FIRST_BITS << part).map(|_| AtomicU32::new(0)).collect();
+        self.0[part].get_or_init(zeros)[at].store(checksum, Relaxed);
+    }
+}
+
+/// SQLite's own locks order each change here before the reads that depend on it.
+#[derive(Default)]
+pub(crate) struct Checksums {
+    /// Zero for a file that is not checked, such as a scratch file.
+    page_size: AtomicUsize,
+    /// By page number, for the bytes in the file itself.
+    in_file: Table,
+    /// By page number, as of the last commit.
+    latest: Table,
+    /// By frame number, from 0.
+    frames: Table,
+    commits: Mutex<Commits>,
+    damaged: AtomicBool,
+    /// Held while the file is written or cut.
+    pub writing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Commits {
+    count: u32,
+    total: u64,
+    /// The database's length in pages.
+    len: u32,
+    /// The log's committed frames, and the page of each frame after those.
+    frames: u32,
+    uncommitted: Vec<u32>,
+    /// The last seal's commit is not known to be in the log. If it failed, no other may follow.
+    in_doubt: bool,
+}
+
+/// The checksums of a file that was found whole. Both lists of pages are by page number.
+pub(crate) struct Found<'a> {
+    pub page_size: usize,
+    pub in_file: &'a [Checksum],
+    pub latest: &'a [Checksum],
+    pub frames: &'a [Checksum],
+    pub len: u32,
+    pub commits: u32,
+}
+
+impl Checksums {
+    /// Checks every read from now on.
+    pub fn start(&self, found: &Found<'_>) {
+        let Found { page_size, in_file, latest, frames, len, commits: count } = *found;
+        for (table, list) in
+            [(&self.in_file, in_file), (&self.latest, latest), (&self.frames, frames)]
+        {
+            (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
+        }
+        let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
+        *self.commits.lock() = Commits { count, total, len, frames, ..Commits::default() };
+        self.page_size.store(page_size, Relaxed);
+        self.damaged.store(false, Relaxed);
+    }
+
+    /// `None` if the file is not checked.
+    pub fn page_size(&self) -> Option<usize> {
+        Some(self.page_size.load(Relaxed)).filter(|size| *size > 0)
+    }
+
+    /// Whether any read has failed its check.
+    pub fn met_damage(&self) -> bool {
+        self.damaged.load(Relaxed)
+    }
+
+    /// Checks a page of the file itself, which is `None` if the file ends before it.
+    pub fn check_page(&self, page: u32, bytes: Option<&[u8]>) -> bool {
+        let (expected, found) = (self.in_file.get(page), bytes.map(checksum));
+        // Once the file is closed, another program may checkpoint it under the readers that stay.
+        self.judge(expected == 0 || found == Some(expected) || found == Some(self.latest.get(page)))
+    }
+
+    pub fn check_frame(&self, frame: u32, bytes: Option<&[u8]>) -> bool {
+        self.judge(bytes.map(checksum) == Some(self.frames.get(frame)))
+    }
+
+    fn judge(&self, is_sound: bool) -> bool {
+        if !is_sound {
+            self.damaged.store(true, Relaxed);
+            crate::alarm::raise();
+        }
+        is_sound
+    }
+
+    /// Each page's checksum at the last commit, from the first page. Call it on the writer's thread.
+    pub fn of_last_commit(&self) -> Box<[Checksum]> {
+        let (len, size) = (self.commits.lock().len, self.page_size.load(Relaxed));
+        let of = |page| if is_lock_page(page, size) { 0 } else { self.latest.get(page) };
+        (1..=len).map(of).collect()
+    }
+
+    pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {
+        self.in_file.set(page, checksum(bytes));
+    }
+
+    /// A page past the database's end has gone straight into the file.
+    pub fn on_graft(&self, page: u32, bytes: &[u8]) {
+        let checksum = checksum(bytes);
+        [&self.in_file, &self.latest].into_iter().for_each(|table| table.set(page, checksum));
+    }
+
+    /// The log starts over.
+    pub fn on_wal_header(&self) {
+        let mut commits = self.commits.lock();
+        commits.frames = 0;
+        commits.uncommitted.clear();
+    }
+
+    /// A frame gets its bytes, which are not the first page's.
+    pub fn on_frame(&self, frame: u32, bytes: &[u8]) {
+        self.frames.set(frame, checksum(bytes));
+    }
+
+    /// A frame gets its header, which says its page, and the database's length if it ends a commit.
+    /// SQLite may write a commit's headers a second time.
+    pub fn on_frame_header(&self, frame: u32, page: u32, len: u32) -> io::Result<()> {
+        let mut commits = self.commits.lock();
+        let Some(at) = frame.checked_sub(commits.frames) else { return Ok(()) };
+        let ends_commit = (page, len) == (1, commits.len);
+        if commits.in_doubt != ends_commit || !ends_commit && (page == 1 || len > 0) {
+            return Err(cannot_seal());
+        }
+        if ends_commit {
+            (commits.frames, commits.in_doubt) = (frame + 1, false);
+            commits.uncommitted.clear();
+        } else {
+            // Any after it were rolled back.
+            commits.uncommitted.truncate(at as usize);
+            commits.uncommitted.push(page);
+        }
+        Ok(())
+    }
+
+    /// A commit could not be written, so the checksums may be ahead of the file.
+    pub fn on_failed_commit(&self) {
+        self.commits.lock().in_doubt = true;
+    }
+
+    /// Seals the first page, which is about to end a commit as this frame.
+    pub fn seal(&self, frame: u32, first: &mut [u8]) -> io::Result<()> {
+        let (commits, size, len) = (&mut *self.commits.lock(), first.len(), seal::pages(first));
+        let changed = frame.checked_sub(commits.frames).filter(|_| !commits.in_doubt);
+        commits.in_doubt = true;
+        let changed = changed.and_then(|count| commits.uncommitted.get(..count as usize));
+        let share = |page| share(page, self.latest.get(page), size);
+        let mut total = commits.total;
+        for (frame, &page) in (commits.frames..).zip(changed.ok_or_else(cannot_seal)?) {
+            let old = share(page);
+            self.latest.set(page, self.frames.get(frame));
+            if page <= commits.len {
+                total = total.wrapping_sub(old).wrapping_add(share(page));
+            }
+        }
+        total = (commits.len + 1..=len).map(share).fold(total, u64::wrapping_add);
+        total = (len + 1..=commits.len).map(share).fold(total, u64::wrapping_sub);
+        (commits.total, commits.len, commits.count) = (total, len, commits.count.wrapping_add(1));
+        seal::put(first, total, commits.count);
+        let checksum = checksum(first);
+        self.frames.set(frame, checksum);
+        self.latest.set(1, checksum);
+        Ok(())
+    }
+}
+
+fn cannot_seal() -> io::Error {
+    io::Error::other("a commit cannot be sealed")
+}

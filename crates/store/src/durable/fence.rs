@@ -1,0 +1,152 @@
+//! Keeps other programs from harming the file, or reading it when it may be torn or old.
+//!
+//! The fence is a directory with the name of SQLite's rollback journal. A new connection looks for
+//! such a journal unless some process holds the file's RESERVED lock, and fails if it cannot read it.
+//! So the fence stops nobody while the node holds that lock, and everybody after a crash or a power
+//! cut. A connection from before a crash goes on reading what the node last showed.
+//!
+//! The locks here belong to a descriptor and not to the process, so SQLite's own do not undo them.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use super::index;
+use super::journal::if_there;
+use super::wal::beside;
+use crate::checksums::LOCK_BYTE;
+use crate::file::BUSY_WAIT;
+use crate::mapped::Mapped;
+use crate::{Error, Result};
+
+/// The bytes that stand for SQLite's locks, as a start and a length. The last is in the log's index.
+const RESERVED: (usize, usize) = (LOCK_BYTE + 1, 1);
+const SHARED: (usize, usize) = (LOCK_BYTE + 2, 510);
+const CHECKPOINT: (usize, usize) = (121, 1);
+
+/// While it lives, no other program checkpoints the file or deletes its log.
+pub(crate) struct Fence {
+    main: Mapped,
+    index: Option<Arc<File>>,
+    dir: PathBuf,
+    admits: bool,
+}
+
+impl Fence {
+    /// Takes the locks, and leaves the directory as it is.
+    pub fn lock(path: &Path) -> Result<Self> {
+        let main = Mapped::open(path)?;
+        if main.locks().claimed.swap(true, SeqCst) {
+            return Err(Error::Storage(format!("{} is open already", path.display())));
+        }
+        let mut fence = Self { main, index: None, dir: beside(path, "-journal"), admits: false };
+        // The last connection to close would checkpoint, and delete the log and its index.
+        wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
+        let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
+        wait_for(index, libc::F_WRLCK, CHECKPOINT)?;
+        fence.main.locks().holds_checkpoints.store(true, SeqCst);
+        Ok(fence)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.dir.is_dir()
+    }
+
+    /// Call it before the file can become torn.
+    pub fn raise(&self) -> io::Result<()> {
+        if !self.is_up() {
+            // Another program may have left an empty journal while the file was in another mode.
+            if_there(fs::remove_file(&self.dir))?;
+            fs::create_dir(&self.dir)?;
+        }
+        self.sync_parent()
+    }
+
+    /// Lets new connections in, for as long as this lives.
+    pub fn admit(&mut self) -> Result<()> {
+        wait_for(self.main.file(), libc::F_WRLCK, RESERVED)?;
+        self.admits = true;
+        Ok(())
+    }
+
+    /// Call it when the file is synced. The fence stays unless the file was fit to be read.
+    pub fn lower(&self) -> io::Result<()> {
+        if !self.admits {
+            return Ok(());
+        }
+        if_there(fs::remove_dir_all(&self.dir))?;
+        self.sync_parent()
+    }
+
+    /// Makes connections build the log's index again, from the log as it now is.
+    pub fn forget_index(&self) -> io::Result<()> {
+        self.index.iter().try_for_each(|file| overwrite_header(file, [0; index::HEADER_BYTES]))
+    }
+
+    fn sync_parent(&self) -> io::Result<()> {
+        let parent = self.dir.parent().filter(|dir| *dir != Path::new(""));
+        File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    }
+}
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        self.main.locks().holds_checkpoints.store(false, SeqCst);
+        for file in self.index.as_deref().into_iter().chain([self.main.file()]) {
+            // Unlocking all of an open file cannot fail.
+            let _ = set_lock(file, libc::F_UNLCK, (0, 0));
+        }
+        self.main.locks().claimed.store(false, SeqCst);
+    }
+}
+
+/// Takes away the fence of a file that is gone, or that is to be taken as it is.
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    let dir = beside(path, "-journal");
+    if dir.is_dir() { fs::remove_dir_all(dir) } else { Ok(()) }
+}
+
+/// Makes every read fail on the connections that have this closed file open. Call it before another
+/// file takes its name, or they would go on showing this one.
+pub fn disconnect_readers(path: &Path) -> io::Result<()> {
+    let path = beside(path, "-shm");
+    let Some(file) = if_there(File::options().write(true).open(&path))? else { return Ok(()) };
+    overwrite_header(&file, index::unusable_header())?;
+    fs::remove_file(path)
+}
+
+/// An index that is shorter than its header is in use by nobody.
+fn overwrite_header(file: &File, header: [u8; index::HEADER_BYTES]) -> io::Result<()> {
+    let is_in_use = file.metadata()?.len() >= header.len() as u64;
+    if is_in_use { file.write_all_at(&header, 0) } else { Ok(()) }
+}
+
+fn wait_for(file: &File, kind: impl Into<i32> + Copy, bytes: (usize, usize)) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        match set_lock(file, kind, bytes) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            other => return Ok(other?),
+        }
+        if started.elapsed() > BUSY_WAIT {
+            return Err(Error::Storage("another program has locked data.db".into()));
+        }
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_lock(file: &File, kind: impl Into<i32>, (start, len): (usize, usize)) -> io::Result<()> {
+    // SAFETY: zeros are a valid `flock`, the call reads that one struct, and the descriptor is open.
+    let code = unsafe {
+        let (l_type, l_start, l_len) = (kind.into() as _, start as _, len as _);
+        let lock = libc::flock { l_type, l_start, l_len, ..std::mem::zeroed() };
+        libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock)
+    };
+    if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

@@ -1,0 +1,79 @@
+//! A state that the file could be brought to, and whether its seal shows it to be one whole commit.
+
+use std::io;
+use std::num::NonZero;
+
+use super::wal::Frame;
+use crate::checksums::{self, Checksum, checksum};
+use crate::mapped::Mapped;
+use crate::seal;
+
+/// A scan of a smaller file is not worth a thread.
+const PAGES_PER_THREAD: usize = 16_384;
+const MAX_THREADS: usize = 4;
+
+#[derive(Clone)]
+pub(super) struct State {
+    /// By page number.
+    pub checksums: Vec<Checksum>,
+    /// The first page, if it is known.
+    pub first: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Verdict {
+    /// It is exactly the commit with this number.
+    Whole(u32),
+    /// It has no seal, as in a backup or a file of an earlier release.
+    Unsealed,
+    Broken,
+}
+
+impl State {
+    /// The file's own pages, without its log.
+    pub fn scan(main: &Mapped, page_size: usize) -> io::Result<Self> {
+        let pages = main.file().metadata()?.len() as usize / page_size;
+        let bytes = main.bytes(0, pages * page_size)?.unwrap_or_default();
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let each = pages.div_ceil(cores.min(MAX_THREADS)).max(PAGES_PER_THREAD);
+        let mut checksums = vec![0; pages + 1];
+        std::thread::scope(|scope| {
+            for (sums, part) in checksums[1..].chunks_mut(each).zip(bytes.chunks(each * page_size))
+            {
+                let pairs = sums.iter_mut().zip(part.chunks(page_size));
+                let work = || pairs.for_each(|(sum, page)| *sum = checksum(page));
+                std::thread::Builder::new().name("scan".into()).spawn_scoped(scope, work)?;
+            }
+            io::Result::Ok(())
+        })?;
+        Ok(Self { checksums, first: bytes.get(..page_size).map(<[u8]>::to_vec) })
+    }
+
+    pub fn get(&self, page: u32) -> Checksum {
+        self.checksums.get(page as usize).copied().unwrap_or(0)
+    }
+
+    pub fn set(&mut self, page: u32, checksum: Checksum) {
+        self.checksums.resize(self.checksums.len().max(page as usize + 1), 0);
+        self.checksums[page as usize] = checksum;
+    }
+
+    /// What SQLite would show with these frames in the log. Each comes with its checksum.
+    pub fn with(&self, frames: &[Frame<'_>], checksums: &[Checksum]) -> Self {
+        let mut state = self.clone();
+        frames.iter().zip(checksums).for_each(|(frame, checksum)| state.set(frame.page, *checksum));
+        let first = frames.iter().rfind(|frame| frame.page == 1);
+        Self { first: first.map(|frame| frame.bytes.to_vec()).or(state.first), ..state }
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let Some(first) = &self.first else { return Verdict::Broken };
+        let len = seal::pages(first);
+        let total = || checksums::total(&self.checksums, len, first.len());
+        match (len as usize) < self.checksums.len() {
+            true if !seal::is_sealed(first) => Verdict::Unsealed,
+            true if seal::matches(first, total()) => Verdict::Whole(seal::commits(first)),
+            _ => Verdict::Broken,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The seal in the first page's header, laid out in `docs/formats.md`.
+//!
+//! Each commit ends with the first page, whose seal sums up every page. So the file proves by itself
+//! that it is exactly one commit, whoever checkpointed it. The seal also marks the file read-only for
+//! any other SQLite. The node's own connections are shown the page without it.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::durable::wal_checksum;
+
+const MAGIC: &[u8] = b"SQLite format 3\0";
+pub(crate) const HEADER_BYTES: usize = 100;
+/// SQLite only reads a file whose write version is over 2.
+const WRITE_VERSION: usize = 18;
+const READ_VERSION: usize = 19;
+const WAL_MODE: u8 = 2;
+const READ_ONLY: u8 = 3;
+pub(crate) const PAGE_COUNT: Range<usize> = 28..32;
+/// These three fill the bytes that SQLite's header keeps for expansion.
+const DIGEST: Range<usize> = 72..80;
+const COMMITS: Range<usize> = 80..84;
+const FILLER: Range<usize> = 84..92;
+/// Counters that SQLite's backup call changes in a copy.
+const COUNTERS: [Range<usize>; 3] = [24..28, 40..44, 92..100];
+
+/// No other page begins so, in a file of under 2 TB.
+pub(crate) fn is_first_page(page: &[u8]) -> bool {
+    page.starts_with(MAGIC)
+}
+
+/// The page size of a database that has a write-ahead log.
+pub(crate) fn page_size_in_wal_mode(header: &[u8]) -> Option<usize> {
+    let size = usize::from(u16::from_be_bytes([header[16], header[17]]));
+    let is_valid = is_first_page(header) && size >= 512 && size.is_power_of_two();
+    (is_valid && header[READ_VERSION] == WAL_MODE).then_some(size)
+}
+
+/// The database's length in pages.
+pub(crate) fn pages(first: &[u8]) -> u32 {
+    number(first, PAGE_COUNT) as u32
+}
+
+/// A count that grows by one with each commit, and wraps.
+pub(crate) fn commits(first: &[u8]) -> u32 {
+    number(first, COMMITS) as u32
+}
+
+pub(crate) fn is_sealed(header: &[u8]) -> bool {
+    header[DIGEST.start..COMMITS.end].iter().any(|byte| *byte != 0)
+}
+
+/// Whether the seal is that of a database whose other pages have this total.
+pub(crate) fn matches(first: &[u8], total: u64) -> bool {
+    number(first, DIGEST) == digest(first, total)
+}
+
+/// SQLite has summed the page for its frame already. The filler keeps that sum as it was, which two
+/// words can do whatever came before the page, because the sum is linear.
+pub(crate) fn put(first: &mut [u8], total: u64, commits: u32) {
+    let sum = |first: &[u8]| {
+        let pairs = first[..FILLER.start + 4].as_chunks().0.as_chunks().0.iter();
+        wal_checksum([0, 0], pairs.map(|pair| pair.map(u32::from_ne_bytes)))
+    };
+    let before = sum(first);
+    let last = u32::from_ne_bytes(std::array::from_fn(|at| first[FILLER.start + 4 + at]));
+    first[WRITE_VERSION] = READ_ONLY;
+    first[COMMITS].copy_from_slice(&commits.to_be_bytes());
+    let digest = digest(first, total);
+    first[DIGEST].copy_from_slice(&digest.to_be_bytes());
+    first[FILLER].fill(0);
+    let after = sum(first);
+    let [a, b] = [0, 1].map(|at| before[at].wrapping_sub(after[at]));
+    first[FILLER].copy_from_slice([b, last.wrapping_add(a)].map(u32::to_ne_bytes).as_flattened());
+}
+
+/// Makes it an ordinary database's header.
+pub(crate) fn remove(header: &mut [u8]) {
+    header[WRITE_VERSION] = header[READ_VERSION];
+    header[DIGEST.start..FILLER.end].fill(0);
+}
+
+fn digest(first: &[u8], total: u64) -> u64 {
+    let mut header = [0; HEADER_BYTES];
+    header.copy_from_slice(&first[..HEADER_BYTES]);
+    COUNTERS.into_iter().chain([DIGEST, FILLER]).for_each(|range| header[range].fill(0));
+    total.wrapping_add(xxh3_64(&header)).wrapping_add(xxh3_64(&first[HEADER_BYTES..]))
+}
+
+fn number(bytes: &[u8], range: Range<usize>) -> u64 {
+    bytes[range].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}

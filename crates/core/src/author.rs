@@ -71,15 +71,16 @@ impl Author {
         match &control {
             Control::Start { member, .. } => {
                 let record = ledger.member(*member)?;
-                let earlier = ledger.origins().iter().filter(|(_, held)| held.member == *member);
+                // A copy may hold writes that it made under another id, which must come first.
+                let is_first = record.started.is_none();
+                let is_copy = is_first && ledger.admitted(*member).is_some_and(|it| it.has_data);
+                let earlier =
+                    ledger.origins().iter().filter(|it| is_copy || it.1.member == *member);
                 deps.extend(earlier.map(|(&origin, held)| Stamp { time: held.time, origin }));
                 deps.push(record.joined);
+                deps.extend(is_first.then(|| ledger.decree_stamp()));
             }
-            Control::Join { member, .. } if ledger.member(*member).is_some() => return None,
-            // The newcomer then knows every decree that its sponsor's reports followed.
-            Control::Join { .. } => deps.push(ledger.decree_stamp()),
-            Control::Understands(_) if !ledger.awaits_formats_of(self.origin) => return None,
-            Control::Report(report) => deps.extend(ledger.vouched(report.heard)),
+            Control::Report(_) => deps.extend(ledger.vouched()),
             Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
             Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {
                 return None;

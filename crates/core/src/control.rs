@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{FleetId, MemberId, Micros, Stamp};
+use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp};
 
 /// What a member tells the fleet about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum Control {
         member: MemberId,
         card: Card,
     },
-    /// A sponsor records a new member, so that pruning waits for it from here on.
+    /// How version 0.1.0 recorded a new member. [`Decree::Admit`] does that now.
     Join {
         member: MemberId,
         card: Card,
@@ -80,7 +80,7 @@ impl Control {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The number of the latest decree that the author knew. `heard` counts until the next
-    /// retirement or reopening, and `settled` until the next of those or a seal.
+    /// retirement or readmission, and `settled` until the next of those or a seal.
     pub decree: u64,
     /// The author holds a transaction this late from every member.
     pub heard: Micros,
@@ -106,8 +106,7 @@ pub enum Decree {
         heir: MemberId,
     },
     Seal(Seal),
-    /// Voids all reports, so that members may take transactions that they had promised not to.
-    /// It ends the term that decree number `after` began.
+    /// Voids all reports. Only version 0.1.0 proposed it.
     Reopen {
         after: u64,
     },
@@ -115,6 +114,26 @@ pub enum Decree {
     Format(u32),
     /// A schema change that has an idempotency key, or rows that must appear with it.
     Migration(Box<Migration>),
+    /// Makes nodes members. Pruning waits for them from here on.
+    Admit(Vec<Admission>),
+}
+
+/// A node that asks for a place in the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub member: MemberId,
+    pub card: Card,
+    /// The run that asks.
+    pub origin: OriginId,
+    /// Its directory is a copy, or has otherwise held data before this run.
+    pub has_data: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub candidate: Candidate,
+    /// The members with its name and address. It takes any seat that they have among the voters.
+    pub replaces: Vec<MemberId>,
 }
 
 /// The most bytes of row effects that a [`Migration`] may carry. A vote must fit in one frame.

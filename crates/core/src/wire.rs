@@ -1,12 +1,13 @@
 //! What peers say to each other. A later version may add messages, but sends them only once the
 //! fleet has decreed a [format](crate::ledger::FORMAT) that has them.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::control::Card;
+use crate::control::Candidate;
 use crate::engine::{Channel, Want};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
@@ -36,22 +37,30 @@ impl Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     Overlay(overlay::Message),
-    /// With `ask`, the receiver sends its own back, with that number as `echo`. The number names
-    /// the asker's run, so a starting node can tell an answer from a frame that was long on its way.
+    /// With `ask`, the receiver sends its own back, with a `reply`.
     Summary {
         summary: Summary,
-        ask: Option<u32>,
-        echo: Option<u32>,
+        ask: Option<Tag>,
+        reply: Option<Reply>,
     },
     Pull(Pull),
     Pulled(Pulled),
-    /// Asks a sponsor to record the sender as a member.
-    Join(Card),
+    /// Asks the voters for an admission. A member passes it on to them.
+    Join(Candidate),
     /// Asks for `Holding` once the receiver has synced all of this.
     Hold(Hold),
     /// The ticket of a `Hold`.
     Holding(u64),
-    Council(council::Message),
+    Council {
+        to: MemberId,
+        message: council::Message,
+    },
+    /// Answers a council's question to `voter`: the directory at its address has none of its votes.
+    Vacant {
+        voter: MemberId,
+        name: String,
+        nonce: u64,
+    },
     Host(Channel, Bytes),
     /// Answers a summary from `member`, which the sender knows to be retired, or else to have
     /// passed other decrees than the sender.
@@ -59,28 +68,43 @@ pub enum Message {
         member: MemberId,
         retired: bool,
     },
-    Withheld(Withheld),
-    /// Answers `Withheld`: the sender holds this much of those origins, and has kept its promises.
-    /// So no seal of that term can leave that out.
-    Vouch {
-        term: u64,
-        held: Vec<(OriginId, u64)>,
-    },
 }
 
-/// Tells a peer that it holds what the sender has promised not to take, and that no decree has
-/// come to release it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Withheld {
-    pub term: u64,
-    pub promise: Micros,
-    pub origins: Vec<OriginId>,
-    /// The peer, as the sender took it to be.
-    pub member: MemberId,
-    /// What the sender holds of that member's origins, if it knows the member.
-    pub known: Option<Vec<(OriginId, u64)>>,
-    /// Nobody has vouched for them either, so a peer that cannot must start again.
-    pub is_final: bool,
+/// Marks a request for a summary, and its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    /// Names the asker's run, so that it can tell an answer from a frame that was long on its way.
+    run: u32,
+    pub purpose: Purpose,
+}
+
+impl Tag {
+    pub fn new(asker: OriginId, purpose: Purpose) -> Self {
+        Self { run: asker.0 as u32, purpose }
+    }
+
+    pub fn is_of(self, asker: OriginId) -> bool {
+        self == Self::new(asker, self.purpose)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Exchange,
+    /// The asker reached the receiver under this seed address, which may not be its own.
+    Seed(SocketAddr),
+    /// The asker waits for this very peer. A newcomer asks so only once it is admitted.
+    Witness,
+}
+
+/// What a summary's sender makes of the summary that it answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub tag: Tag,
+    /// What it holds of the asker's member.
+    pub yours: Vec<(OriginId, u64)>,
+    /// How many of the asker's transactions it lacks that could be late, if the asker holds any.
+    pub lacks: Option<u64>,
 }
 
 /// What a peer is asked to have synced.
@@ -96,7 +120,7 @@ pub struct Hold {
 /// How far a summary's sender can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// Not a member.
+    /// Not a member, or one that has never started.
     Outsider,
     /// A member that has not caught up since it started.
     Starting,

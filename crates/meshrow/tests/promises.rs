@@ -14,8 +14,9 @@ use tempfile::TempDir;
 /// The fleet comes last, so that it stops before its directory goes.
 fn fleet() -> (TempDir, Fleet) {
     let dir = TempDir::new().unwrap();
-    let fleet =
-        Fleet::up(Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(4, 2)).unwrap();
+    let mut options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(4, 2);
+    options.node_args = vec!["--replaced-grace-seconds=10".into()];
+    let fleet = Fleet::up(options).unwrap();
     (dir, fleet)
 }
 

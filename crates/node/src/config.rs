@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
+use meshrow_core::engine::REPLACED_GRACE;
 use meshrow_core::transfer::Budget;
 use serde::Deserialize;
 
@@ -77,9 +78,14 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub strict: Option<bool>,
 
-    /// Retire a member once it has been down this long. This can strand its writes
-    #[arg(long, env = "MESHROW_RETIRE_AFTER_SECONDS", value_name = "SECONDS")]
-    pub retire_after_seconds: Option<NonZeroU32>,
+    /// How long pruning waits for the old disk of a node that started empty or as a copy [default: 3600]
+    #[arg(long, env = "MESHROW_REPLACED_GRACE_SECONDS", value_name = "SECONDS")]
+    pub replaced_grace_seconds: Option<NonZeroU32>,
+
+    /// Answer only after hearing from a majority of the voters. Set it if you restore disk images
+    #[arg(long, env = "MESHROW_WAIT_FOR_VOTERS", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub wait_for_voters: Option<bool>,
 
     /// The most Mbit/s at which to send snapshots, or 0 for no limit [default: 800]
     #[arg(long, env = "MESHROW_SNAPSHOT_MBIT", value_name = "MBIT")]
@@ -134,7 +140,10 @@ pub struct Config {
     /// The secret that was given. Without one, the node uses the secret in its directory.
     pub secret: Option<String>,
     pub strict: bool,
-    pub retire_after: Option<Duration>,
+    pub replaced_grace: Duration,
+    /// Keeps a disk that was rolled back unseen from answering. It is off by default, because an
+    /// intact node that reboots while cut off must serve. See `journal/admission.md`.
+    pub wait_for_voters: bool,
     pub snapshot_budget: Budget,
     pub client_threads: usize,
     /// The memory budget, in bytes.
@@ -166,8 +175,11 @@ impl Options {
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
             secret,
             strict: self.strict.or(file.strict).unwrap_or(false),
-            retire_after: (self.retire_after_seconds.or(file.retire_after_seconds))
-                .map(|seconds| Duration::from_secs(seconds.get().into())),
+            replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
+                .map_or(Duration::from_micros(REPLACED_GRACE), |it| {
+                    Duration::from_secs(it.get().into())
+                }),
+            wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             snapshot_budget: Budget {
                 total: self.snapshot_mbit.or(file.snapshot_mbit).map_or(budget.total, bytes),
                 far: self.snapshot_wan_mbit.or(file.snapshot_wan_mbit).map_or(budget.far, bytes),

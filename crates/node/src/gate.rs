@@ -12,6 +12,7 @@ pub(crate) struct Gate {
     caught_up: bool,
     /// The storage error that the node has not recovered from yet.
     failure: Option<String>,
+    obstacle: Option<engine::Obstacle>,
     /// No peer has been heard since the engine started.
     alone: bool,
     stopping: bool,
@@ -19,7 +20,11 @@ pub(crate) struct Gate {
 
 impl Gate {
     pub fn opened(&mut self) {
-        self.engine = Some(engine::State::Waiting);
+        (self.engine, self.obstacle) = (Some(engine::State::Waiting), None);
+    }
+
+    pub fn hindered(&mut self, obstacle: engine::Obstacle) {
+        self.obstacle = Some(obstacle);
     }
 
     /// The directory is a new member, so its file may lack what the node has shown.
@@ -72,6 +77,7 @@ impl Gate {
 
     pub fn health(&self) -> Health {
         use engine::State::{CatchingUp, Joining, Outcast, Ready, Waiting};
+        let obstacle = self.obstacle.as_ref().unwrap_or(&engine::Obstacle::NoPeer);
         let (state, reason) = match (self.engine, &self.failure) {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
             (Some(Ready), _) if self.alone => {
@@ -84,13 +90,12 @@ impl Gate {
             _ if self.caught_up => (State::ReadOnly, "it is rejoining its peers".into()),
             (None, Some(cause)) => (State::Starting, format!("its storage failed: {cause}")),
             (None, None) => (State::Starting, "it is opening its data directory".into()),
-            (Some(Waiting), _) => (State::Starting, "no peer has answered it yet".into()),
-            (Some(CatchingUp), _) => (State::CatchingUp, "it is catching up with its peers".into()),
-            (Some(Joining), _) => {
-                (State::CatchingUp, "it is waiting to be recorded as a member".into())
-            }
+            (Some(Waiting), _) => (State::Starting, obstacle.to_string()),
+            (Some(CatchingUp | Joining), _) => (State::CatchingUp, obstacle.to_string()),
             (Some(Outcast), _) => {
-                (State::CatchingUp, "it was retired, and is starting again from a snapshot".into())
+                let why =
+                    "it was retired, rolled back or cloned, and is starting again from a snapshot";
+                (State::CatchingUp, why.into())
             }
         };
         Health { state, reason: Some(reason) }

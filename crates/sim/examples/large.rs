@@ -24,7 +24,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn play(nodes: usize, seed: u64) -> Result<(), Violation> {
     let regions = meshrow_geo::regions().iter().cycle().take(nodes);
-    let world = &mut World::new(seed, Settings { seeds: SEEDS, ..Settings::default() }, regions);
+    let settings = Settings { seeds: SEEDS, replaced_grace: SECOND, ..Settings::default() };
+    let world = &mut World::new(seed, settings, regions);
     let all_answer = |world: &World| world.hosts().all(|host| world.answers(host));
     time(world, "all join at once", all_answer)?;
     time(world, "seven voters are seated", |world| world.disk(0).ledger.voters().len() == 7)?;
@@ -41,7 +42,7 @@ fn play(nodes: usize, seed: u64) -> Result<(), Violation> {
     time(world, "5% return with empty disks", all_answer)?;
     change_schema(world, "a schema change meanwhile")?;
     time(world, "their old members are retired", |world| {
-        world.disk(0).ledger.members().count() == nodes
+        world.disk(0).ledger.unretired().count() == nodes
     })?;
 
     let region: Vec<_> = (7..nodes).step_by(meshrow_geo::regions().len()).collect();

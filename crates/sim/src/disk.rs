@@ -34,10 +34,10 @@ pub struct Past {
     pub shown: Holdings,
     /// It has answered clients as this member.
     pub served: bool,
-    /// The newest transaction of each origin that it held when it first did.
-    pub came_with: Vec<Stamp>,
-    /// It was rolled back or copied, so it may hold what the fleet has closed out.
+    /// It was rolled back or cloned beneath the file system, so it may have to give up its state.
     pub tampered: bool,
+    /// It was put in another machine than its member's.
+    pub is_clone: bool,
 }
 
 impl Disk {

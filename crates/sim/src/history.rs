@@ -114,10 +114,10 @@ pub struct History {
     pub retired: BTreeSet<MemberId>,
     /// Disks that were destroyed, rolled back, or replaced by a snapshot.
     pub lost: BTreeSet<u64>,
-    /// For each member, the members and disks that recorded it.
-    pub sponsors: BTreeMap<MemberId, Vec<(MemberId, u64)>>,
-    /// Disks that came back from the past without their nodes' knowing.
-    pub rolled_back: BTreeSet<u64>,
+    /// For each admitted member, what each disk held then, by lineage.
+    pub admissions: BTreeMap<MemberId, BTreeMap<u64, Holdings>>,
+    /// Members whose disk's clone has started in their name.
+    pub usurped: BTreeSet<MemberId>,
     /// Each origin's member, and the time of its first transaction.
     pub starts: BTreeMap<OriginId, (MemberId, Micros)>,
 }
@@ -146,27 +146,6 @@ impl History {
     pub fn knew(&self, held: &Holdings, row: &RowKey, stamp: Stamp, earlier: &[Effect]) -> Knew {
         let effects = self.effects(held).chain(earlier.iter().map(|effect| (stamp, effect)));
         oracle::knew(stamp, effects.filter(|(_, it)| it.table == row.0 && it.key == row.1))
-    }
-
-    /// Whether the member's record may have been lost with the sponsors that made it.
-    pub fn is_orphan(&self, member: MemberId) -> bool {
-        let (mut line, mut seen) = (vec![member], BTreeSet::new());
-        while let Some(member) = line.pop() {
-            for (sponsor, lineage) in self.sponsors.get(&member).into_iter().flatten() {
-                let unsound = self.lost.contains(lineage) || self.rolled_back.contains(lineage);
-                if unsound || self.retired.contains(sponsor) {
-                    return true;
-                }
-                line.extend(seen.insert(*sponsor).then_some(*sponsor));
-            }
-        }
-        false
-    }
-
-    /// Whether any seal that was passed leaves a transaction out of the fleet's history.
-    pub fn is_sealed_off(&self, stamp: Stamp) -> bool {
-        let last = |digest: &&u64| self.decrees.values().all(|next| next.after != **digest);
-        self.decrees.keys().filter(last).any(|digest| self.is_left_out(stamp, *digest))
     }
 
     /// Lowers `floor` to what the seals among the decrees up to `digest` have not left out.

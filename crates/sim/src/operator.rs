@@ -21,6 +21,9 @@ impl World {
         let took = self.converge()?;
         self.retire_the_absent()?;
         self.insist("a schema change", Self::change_schema)?;
+        // Newcomers that waited for force join now, and may leave members of their own behind.
+        self.await_that(Check::Converges, CONVERGE_WITHIN, Self::divergence)?;
+        self.retire_the_absent()?;
         self.await_that(Check::Pruning, PRUNE_WITHIN, |w| {
             w.leftovers().or_else(|| w.divergence())
         })?;
@@ -34,23 +37,32 @@ impl World {
         let (healed, mut took) = (self.now(), 0);
         while self.now() < healed + CONVERGE_WITHIN {
             self.run(250 * MILLI)?;
-            if self.divergence().is_some() {
+            if self.divergence_among(&self.must_answer()).is_some() {
                 took = self.now() - healed;
             }
         }
-        if let Some(detail) = self.divergence() {
+        if let Some(detail) = self.divergence_among(&self.must_answer()) {
             self.violate(Check::Converges, detail);
         }
         self.run(0).map(|()| took)
     }
 
-    /// A member, as some node knows it, whose disk is in no machine.
+    /// A member, as some node knows it, whose disk is in no machine. The operator leaves a replaced
+    /// one alone if its grace is short.
     fn absent_member(&self) -> Option<MemberId> {
-        let living = self.living();
-        let mut members = living.iter().flat_map(|host| self.disk(*host).ledger.members());
-        members
-            .find(|(id, _)| living.iter().all(|host| self.disk(*host).member != *id))
-            .map(|m| m.0)
+        let (living, waits) = (self.living(), self.settings.replaced_grace < CONVERGE_WITHIN);
+        let mut ledgers = self.answering().into_iter().map(|host| &self.disk(host).ledger);
+        ledgers.find_map(|ledger| {
+            let mut members = ledger.unretired().map(|(id, _)| id);
+            members.find(|id| {
+                !(waits && ledger.is_replaced(*id))
+                    && living.iter().all(|host| self.disk(*host).member != *id)
+            })
+        })
+    }
+
+    fn answering(&self) -> Vec<Host> {
+        self.living().into_iter().filter(|host| self.answers(*host)).collect()
     }
 
     pub fn retire_the_absent(&mut self) -> Result<(), Violation> {
@@ -76,7 +88,7 @@ impl World {
     ) -> Result<(), Violation> {
         let mut last = None;
         for _ in 0..SPARE_TRIES {
-            let host = self.rng.choice(self.living()).expect("a living host");
+            let host = self.rng.choice(self.answering()).expect("a host that answers");
             let request = ask(self, host);
             last = self.reply_to(request)?;
             match &last {
@@ -100,7 +112,7 @@ impl World {
             return *refusal == Refusal::Blocked;
         };
         self.absent_member().is_some()
-            && self.living().into_iter().all(|host| !silent.contains(&self.disk(host).member))
+            && self.answering().into_iter().all(|host| !silent.contains(&self.disk(host).member))
     }
 
     /// Waits for the reply. There is none if the node was not answering, or started afresh.

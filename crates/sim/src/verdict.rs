@@ -22,7 +22,7 @@ pub enum Check {
     Tokens,
     /// A decree's reply is true, and a healed fleet can pass one.
     Decrees,
-    /// Only a retired, rolled-back or unrecorded node is cast out.
+    /// Only a node that was retired, rolled back or cloned is cast out.
     Stranding,
     /// Markers, ended origins, retired members and staged pieces go.
     Pruning,

@@ -2,7 +2,7 @@
 
 use meshrow_core::author::Author;
 use meshrow_core::control::Control;
-use meshrow_core::engine::{Boot, Engine, Event, Now};
+use meshrow_core::engine::{Boot, Engine, Event, Now, REPLACED_GRACE};
 use meshrow_core::ids::{Micros, SECOND, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
@@ -54,7 +54,8 @@ impl Node {
             ledger,
             vote: None,
             seeds: vec![history::address(0)],
-            retire_after: None,
+            replaced_grace: REPLACED_GRACE,
+            waits_for_voters: false,
             seed: rng.u64(..),
         };
         Self {

@@ -172,6 +172,7 @@ impl Attempt {
             return self.without_quorum(now);
         }
         if let Some(value) = &self.canvass.question.value {
+            assert!(self.forced || 2 * ayes.len() > self.acceptors.len(), "a majority chooses");
             return Progress::Chosen(value.clone());
         }
         if matches!(self.phase, Phase::Prepare) {

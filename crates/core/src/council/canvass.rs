@@ -17,14 +17,16 @@ pub(super) struct Canvass {
     pub answers: BTreeMap<MemberId, Answer>,
     /// Members that answered about another slot, with that slot.
     pub elsewhere: BTreeMap<MemberId, u64>,
+    /// Members at whose place another directory answered.
+    pub vacant: BTreeSet<MemberId>,
     pub started: Micros,
     pub resend_at: Micros,
 }
 
 impl Canvass {
     pub fn new(now: Micros, question: Question, asked: BTreeSet<MemberId>) -> Self {
-        let (answers, elsewhere) = Default::default();
-        Self { question, asked, answers, elsewhere, started: now, resend_at: now }
+        let (answers, elsewhere, vacant) = Default::default();
+        Self { question, asked, answers, elsewhere, vacant, started: now, resend_at: now }
     }
 
     /// The members to send the question to now. Those that answered a ballot are asked again
@@ -49,6 +51,11 @@ impl Canvass {
         } else {
             self.elsewhere.insert(from, answer.vote.slot);
         }
+    }
+
+    /// Whether every member that was asked has answered, or has lost its disk.
+    pub fn is_complete(&self) -> bool {
+        self.asked.iter().all(|id| self.answers.contains_key(id) || self.vacant.contains(id))
     }
 
     /// Whether someone knows a decree that we do not.

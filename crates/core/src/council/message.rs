@@ -41,6 +41,13 @@ pub enum Message {
     Tell(Answer),
 }
 
+impl Message {
+    /// What an answer must repeat, if this is a question.
+    pub fn nonce(&self) -> Option<u64> {
+        if let Self::Ask(question) = self { Some(question.nonce) } else { None }
+    }
+}
+
 /// "Promise this ballot unless you promised a later one, accept the value if there is one, and
 /// tell me your vote." With the default ballot it only reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -194,6 +194,12 @@ impl Council {
         self.tick(now, ledger);
     }
 
+    /// Another directory answered a question under this voter's name and address.
+    pub fn on_vacant(&mut self, now: Micros, voter: MemberId, nonce: u64, ledger: &Ledger) {
+        self.voter.on_vacant(voter, nonce);
+        self.tick(now, ledger);
+    }
+
     pub fn on_vote_saved(&mut self) {
         self.voter.on_saved(&mut self.out);
     }
@@ -359,7 +365,7 @@ impl Council {
             self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
         let justified = self.requests.front().is_some_and(|request| request.justified);
         self.attempt = Some(if forcing && (self.blocked || !(justified && restored)) {
-            let members = ledger.members().map(|(id, _)| id).collect();
+            let members = ledger.unretired().map(|(id, _)| id).collect();
             Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
         } else {
             let above = self.highest.max(vote.promised);
@@ -409,6 +415,6 @@ impl Council {
     }
 }
 
-fn majority(voters: usize) -> usize {
+pub fn majority(voters: usize) -> usize {
     voters / 2 + 1
 }

@@ -89,6 +89,12 @@ impl Voter {
         }
     }
 
+    pub fn on_vacant(&mut self, voter: MemberId, nonce: u64) {
+        if let Some(canvass) = self.recovery.as_mut().filter(|it| it.question.nonce == nonce) {
+            canvass.vacant.insert(voter);
+        }
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         self.recovery.as_ref().map(|canvass| canvass.resend_at)
     }
@@ -98,6 +104,9 @@ impl Voter {
     /// It asks twice. The first pass finds a ballot above any under which we can have accepted.
     /// The second has that ballot promised, so a majority that counts a vote we forgot is either
     /// complete, and we learn its value, or can never be completed.
+    ///
+    /// If too few can answer because the others' disks were replaced, no better record of our votes
+    /// is left than our own disk and those answers.
     pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
@@ -116,7 +125,7 @@ impl Voter {
             Some(canvass) => Canvass { asked: others.clone(), ..canvass },
             None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
         };
-        while canvass.answers.len() >= needed {
+        while canvass.answers.len() >= needed || canvass.is_complete() {
             if canvass.question.ballot != Ballot::default() {
                 let accepted = canvass.latest_accepted();
                 self.raise(canvass.highest_promise(), accepted.as_ref(), out);

@@ -1,12 +1,19 @@
 //! Keeps a starting node from answering until it holds what its peers held when they first spoke.
+//!
+//! An intact member goes by any few peers, or by none. A newcomer may lack what its machine once
+//! showed, so it must be admitted, and then goes by its *witnesses*: a majority of the voters, and
+//! the peers of its region.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use super::Obstacle;
 use super::inbox::Inbox;
+use crate::control::{Candidate, Card};
+use crate::council::majority;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
-use crate::ledger::Ledger;
-use crate::wire::{Standing, Summary};
+use crate::ledger::{Ledger, Member};
+use crate::wire::{Purpose, Reply, Standing, Summary};
 
 /// An intact member serves alone after this long without word from a running peer.
 const ALONE: Micros = 4 * SECOND;
@@ -17,15 +24,16 @@ const SECOND_OPINION: Micros = 300 * MILLI;
 const ENOUGH_OPINIONS: usize = 3;
 /// A starting node looks at its gate far more often than this.
 const STALL: Micros = SECOND;
-/// How long a copied disk waits for the fleet to take its transactions of ended origins.
+/// How long peers may take none of what only this disk holds, before it counts as refused.
 const HANDOVER: Micros = 8 * SECOND;
+/// How long a newcomer waits for a silent peer of its region, and for one that seems to be up.
+const NEIGHBOUR_PATIENCE: [Micros; 2] = [SECOND, 3 * SECOND];
+/// A newcomer asks no more peers of its region than this.
+pub const MAX_NEIGHBOURS: usize = 64;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Passage {
-    Waiting,
-    CatchingUp,
-    /// Caught up, but not a member. These running peers hold all that the disk came with.
-    Sponsors(Vec<SocketAddr>),
+    Closed(Obstacle),
     Open {
         alone: bool,
     },
@@ -35,29 +43,35 @@ pub enum Passage {
 
 #[derive(Debug)]
 pub struct Gate {
-    me: MemberId,
-    origin: OriginId,
+    me: Candidate,
     /// How long it may wait for a peer before it serves alone. An intact member holds all that
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
+    waits_for_voters: bool,
+    is_rolled_back: bool,
     others: usize,
-    /// What the disk came with.
-    brought: Vec<(OriginId, u64)>,
     targets: BTreeMap<SocketAddr, Target>,
     shunned: BTreeMap<SocketAddr, Micros>,
+    /// Addresses at which no member runs.
+    absent: BTreeSet<SocketAddr>,
     /// When it started, or last heard from a running peer.
     quiet_since: Micros,
     looked_at: Micros,
-    refused_since: Option<Micros>,
-    turned_away_since: Option<Micros>,
-    started_early: bool,
+    /// When it first knew of its admission.
+    admitted_at: Option<Micros>,
+    /// How much of this disk its peers lack, and since when that has not changed.
+    unshared: Option<(u64, Micros)>,
 }
 
 #[derive(Debug)]
 struct Target {
+    member: MemberId,
     /// The peer's first summary, less anything that it has since ceased to hold.
     goal: Summary,
     latest: Summary,
+    is_witness: bool,
+    /// See [`Reply::lacks`].
+    lacks: Option<u64>,
     first_at: Micros,
     latest_at: Micros,
 }
@@ -65,41 +79,55 @@ struct Target {
 impl Gate {
     pub fn new(
         now: Micros,
-        me: MemberId,
-        origin: OriginId,
+        me: Candidate,
         ledger: &Ledger,
         has_seeds: bool,
+        waits_for_voters: bool,
     ) -> Self {
-        let others = ledger.members().filter(|(id, _)| *id != me).count();
-        let intact = ledger.member(me).is_some_and(|member| member.started.is_some());
+        let others = ledger.members().filter(|(id, _)| *id != me.member).count();
         let patience = match (others, has_seeds) {
             (0, false) => 0,
             (0, true) => ONLY_SEEDS,
             _ => ALONE,
         };
         Self {
+            patience: ledger.has_started(me.member).then_some(patience),
             me,
-            origin,
-            patience: intact.then_some(patience),
+            waits_for_voters,
+            is_rolled_back: false,
             others,
-            brought: Summary::of(ledger, Standing::Outsider).held,
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
+            absent: BTreeSet::new(),
             quiet_since: now,
             looked_at: now,
-            refused_since: None,
-            turned_away_since: None,
-            started_early: false,
+            admitted_at: None,
+            unshared: None,
         }
     }
 
-    /// The peers whose summaries it is working towards.
-    pub fn peers(&self) -> impl Iterator<Item = SocketAddr> {
-        self.targets.keys().copied()
+    /// The peers whose summaries it needs again.
+    pub fn peers<'a>(&'a self, inbox: &'a Inbox) -> impl Iterator<Item = SocketAddr> {
+        let needed = move |target: &Target| {
+            !target.is_witness
+                || !inbox.admitted().is_empty()
+                    && (self.unshared.is_some() || !target.is_reached(inbox.admitted(), inbox))
+        };
+        self.targets.iter().filter(move |(_, target)| needed(target)).map(|(peer, _)| *peer)
+    }
+
+    /// A few peers that can pass a request to the voters.
+    pub fn sponsors(&self) -> Vec<SocketAddr> {
+        self.running().map(|(peer, _)| *peer).take(ENOUGH_OPINIONS).collect()
     }
 
     pub fn forget(&mut self, peer: SocketAddr) {
         self.targets.remove(&peer);
+        self.on_unreachable(peer);
+    }
+
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        self.absent.insert(peer);
     }
 
     /// The peer has passed other decrees than this node, so its holdings cannot be reached.
@@ -109,7 +137,18 @@ impl Gate {
         self.shunned.insert(peer, now + ALONE);
     }
 
-    pub fn on_summary(&mut self, now: Micros, from: SocketAddr, summary: &Summary, held: &Ledger) {
+    /// The disk may lack writes that it once acknowledged, and hold some that are late.
+    pub fn on_rolled_back(&mut self) {
+        self.is_rolled_back = true;
+    }
+
+    pub fn on_reply(
+        &mut self,
+        now: Micros,
+        (from, member): (SocketAddr, MemberId),
+        summary: &Summary,
+        reply: &Reply,
+    ) {
         let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
         if summary.standing == Standing::Outsider || shunned {
             return self.forget(from);
@@ -117,24 +156,32 @@ impl Gate {
         if summary.standing == Standing::Ready {
             self.quiet_since = now;
         }
-        let mut own = held.origins().iter().filter(|(_, origin)| origin.member == self.me);
-        if own.any(|(id, origin)| summary.version(*id) > origin.version) {
-            // The disk was rolled back, so it may lack writes that it once acknowledged.
-            self.patience = self.patience.and(Some(Micros::MAX));
-        }
         let is_full = self.running().count() >= ENOUGH_OPINIONS;
-        match self.targets.get_mut(&from) {
-            Some(target) if target.latest.standing == summary.standing => {
+        let is_witness = reply.tag.purpose == Purpose::Witness;
+        match self.targets.get_mut(&from).filter(|target| target.member == member) {
+            Some(target)
+                if target.latest.standing == summary.standing
+                    && target.is_witness >= is_witness =>
+            {
                 for (origin, version) in &mut target.goal.held {
                     *version = summary.version(*origin).min(*version);
                 }
                 target.goal.decree = target.goal.decree.min(summary.decree);
                 (target.latest, target.latest_at) = (summary.clone(), now);
+                target.lacks = reply.lacks;
             }
-            None if is_full => {}
-            _ => {
-                let (goal, latest) = (summary.clone(), summary.clone());
-                self.targets.insert(from, Target { goal, latest, first_at: now, latest_at: now });
+            None if is_full && !is_witness => {}
+            known => {
+                let target = Target {
+                    member,
+                    goal: summary.clone(),
+                    latest: summary.clone(),
+                    is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
+                    lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
+                    first_at: now,
+                    latest_at: now,
+                };
+                self.targets.insert(from, target);
             }
         }
     }
@@ -143,69 +190,110 @@ impl Gate {
         self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
     }
 
-    pub fn passage(&mut self, now: Micros, held: &Ledger, inbox: &Inbox) -> Passage {
+    pub fn passage(
+        &mut self,
+        now: Micros,
+        held: &Ledger,
+        inbox: &Inbox,
+        is_alive: impl Fn(SocketAddr) -> bool,
+    ) -> Passage {
         if std::mem::replace(&mut self.looked_at, now) + STALL < now {
             // The process was paused, so the silence was its own.
-            self.quiet_since = now;
+            (self.quiet_since, self.unshared) = (now, None);
         }
-        self.targets.retain(|_, target| now < target.latest_at + ALONE);
-        if self.is_turned_away(now, held) {
+        self.targets.retain(|_, target| {
+            // Nobody asks a witness again while its answer needs no update.
+            if target.is_witness && (held.is_empty() || target.is_reached(held, inbox)) {
+                target.latest_at = now;
+            }
+            now < target.latest_at + ALONE
+        });
+        let is_new = !held.has_started(self.me.member);
+        let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
+        // One of the peers may be a rolled-back disk, which takes what nobody else does.
+        let takers = if self.is_rolled_back { 1 } else { 2 * usize::from(may_be_late) };
+        self.review_unshared(now, takers);
+        if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Outcast;
         }
         if !self.targets.values().all(|target| target.is_reached(held, inbox)) {
-            return Passage::CatchingUp;
+            return Passage::Closed(Obstacle::Behind);
+        }
+        if self.targets.is_empty() && (is_new || self.is_rolled_back) {
+            return Passage::Closed(Obstacle::NoPeer);
+        }
+        if self.unshared.is_some() {
+            return Passage::Closed(Obstacle::Unshared);
+        }
+        if is_new { self.as_newcomer(now, held, is_alive) } else { self.as_member(now, held) }
+    }
+
+    /// Notes how much is lacked by the last of the `takers` peers that lack the least.
+    fn review_unshared(&mut self, now: Micros, takers: usize) {
+        let mut lacks: Vec<_> =
+            self.targets.values().map(|it| it.lacks.unwrap_or(u64::MAX)).collect();
+        lacks.sort_unstable();
+        let lacked = lacks.into_iter().take(takers).next_back().filter(|lacked| *lacked > 0);
+        let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
+        self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));
+    }
+
+    fn as_newcomer(
+        &mut self,
+        now: Micros,
+        held: &Ledger,
+        is_alive: impl Fn(SocketAddr) -> bool,
+    ) -> Passage {
+        if !self.is_admitted(held) {
+            return Passage::Closed(Obstacle::Unadmitted);
+        }
+        if self.admitted_at.is_none() {
+            self.absent.clear();
+        }
+        let waited = now - *self.admitted_at.get_or_insert(now);
+        // A seat that it has just been given says nothing of what the fleet holds.
+        let needed = majority(held.voters().len()).min(self.voters(held).count());
+        if let Some(silent) = self.short_of(needed, held) {
+            return Passage::Closed(silent);
+        }
+        let is_awaited = |card: &Card| {
+            !self.absent.contains(&card.address)
+                && waited < NEIGHBOUR_PATIENCE[usize::from(is_alive(card.address))]
+        };
+        let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
+        if unheard.any(|(_, member)| is_awaited(&member.card)) {
+            return Passage::Closed(Obstacle::Neighbours);
+        }
+        Passage::Open { alone: false }
+    }
+
+    fn as_member(&self, now: Micros, held: &Ledger) -> Passage {
+        if self.waits_for_voters {
+            let own = usize::from(held.voters().contains(&self.me.member));
+            if let Some(silent) = self.short_of(majority(held.voters().len()) - own, held) {
+                return Passage::Closed(silent);
+            }
+            // A sole voter's own word is the one in doubt.
+            if self.targets.is_empty() && self.others > 0 {
+                return Passage::Closed(Obstacle::NoPeer);
+            }
         }
         let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
             return self.without_running_peers(now);
         };
         let enough = self.running().count() >= ENOUGH_OPINIONS.min(self.others.max(1));
         if !enough && now < first_at + SECOND_OPINION {
-            return Passage::CatchingUp;
+            return Passage::Closed(Obstacle::Behind);
         }
-        let is_member = held.member(self.me).is_some();
-        if is_member && !self.had_a_double(held) {
-            return Passage::Open { alone: false };
-        }
-        match self.sponsors(now, held) {
-            Passage::Sponsors(peers) if is_member && peers.is_empty() => Passage::CatchingUp,
-            Passage::Sponsors(_) if is_member => Passage::Open { alone: false },
-            passage => passage,
-        }
+        Passage::Open { alone: false }
     }
 
-    /// Whether a newcomer holds what the running peers have long since promised not to take.
-    fn is_turned_away(&mut self, now: Micros, held: &Ledger) -> bool {
-        // A peer with a later seal leaves what that closed out of its summary.
-        let in_step = |(_, target): (_, &Target)| target.latest.prune_point <= held.prune_point();
-        let lacked =
-            |(origin, version)| self.running().all(|it| it.1.latest.version(origin) < version);
-        let refused = held.member(self.me).is_none()
-            && self.running().next().is_some()
-            && self.running().all(in_step)
-            && held.fixed_holdings().any(lacked);
-        self.turned_away_since = refused.then(|| self.turned_away_since.unwrap_or(now));
-        self.turned_away_since.is_some_and(|since| since + HANDOVER <= now)
-    }
-
-    /// Whether another copy of this disk has run as this member. That copy's reports may already
-    /// allow a seal that leaves out what only this one holds, so this disk is held to the same
-    /// rule as one that is not a member.
-    fn had_a_double(&self, held: &Ledger) -> bool {
-        let mut own = held.origins().iter().filter(|(_, origin)| origin.member == self.me);
-        own.any(|(id, _)| *id != self.origin && self.brought.iter().all(|brought| brought.0 != *id))
-    }
-
-    /// Whether the node may start its origin and vote before it answers. It must hold every decree
-    /// that its peers do. From then on its origin's start no longer opens the gate.
-    pub fn lets_start_early(&mut self, held: &Ledger) -> bool {
-        let has_decrees = |target: &Target| target.latest.decree <= held.decree_number();
-        let may = !self.targets.is_empty() && self.targets.values().all(has_decrees);
-        self.started_early |= may;
-        may
-    }
-
-    pub fn started_early(&self) -> bool {
-        self.started_early
+    /// No peer answers, or all that do are starting too.
+    fn without_running_peers(&self, now: Micros) -> Passage {
+        let alone = self.targets.is_empty();
+        let all_here = !alone && self.targets.len() >= self.others;
+        let open = self.patience.is_some_and(|wait| all_here || now - self.quiet_since >= wait);
+        if open { Passage::Open { alone } } else { Passage::Closed(Obstacle::NoPeer) }
     }
 
     /// Whether no running peer has answered for a long while.
@@ -213,36 +301,46 @@ impl Gate {
         now >= self.quiet_since + ALONE
     }
 
-    /// No peer answers, or all that do are starting too.
-    fn without_running_peers(&self, now: Micros) -> Passage {
-        let alone = self.targets.is_empty();
-        let all_here = !alone && self.targets.len() >= self.others;
-        let open = self.patience.is_some_and(|patience| {
-            let patience = if alone { patience } else { patience.min(ALONE) };
-            all_here || now - self.quiet_since >= patience
-        });
-        if open { Passage::Open { alone } } else { Passage::Waiting }
+    pub fn is_admitted(&self, held: &Ledger) -> bool {
+        held.admitted(self.me.member).is_some_and(|it| it.origin == self.me.origin)
     }
 
-    fn sponsors(&mut self, now: Micros, held: &Ledger) -> Passage {
-        self.brought.retain(|(origin, _)| !held.is_closed(*origin));
-        let lacks = |target: &Target, (origin, version): &(OriginId, u64)| {
-            target.latest.version(*origin) < *version
-        };
-        let is_newcomer = held.member(self.me).is_none();
-        let fixed: Vec<_> = held.fixed_holdings().filter(|_| is_newcomer).collect();
-        let sponsors: Vec<_> = self
-            .running()
-            .filter(|(_, target)| !self.brought.iter().chain(&fixed).any(|it| lacks(target, it)))
-            .map(|(peer, _)| *peer)
-            .collect();
-        let mut ended = self.brought.iter().filter(|brought| held.is_ended(brought.0));
-        let refused = ended.any(|it| self.running().all(|(_, target)| lacks(target, it)));
-        self.refused_since = refused.then(|| self.refused_since.unwrap_or(now));
-        if self.refused_since.is_some_and(|since| since + HANDOVER <= now) {
-            return Passage::Outcast;
-        }
-        Passage::Sponsors(sponsors)
+    /// The witnesses that have yet to answer.
+    pub fn unheard(&self, held: &Ledger) -> Vec<SocketAddr> {
+        let is_new = !held.has_started(self.me.member);
+        let asks = if is_new { self.is_admitted(held) } else { self.waits_for_voters };
+        let all = self.voters(held).chain(self.neighbours(held).filter(|_| is_new));
+        let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));
+        unheard.map(|(_, member)| member.card.address).collect()
+    }
+
+    /// Names the silent voters, if fewer than `needed` have answered.
+    fn short_of(&self, needed: usize, held: &Ledger) -> Option<Obstacle> {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            self.voters(held).partition(|it| self.has_testified(it));
+        let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
+        (heard.len() < needed).then(|| Obstacle::Voters(names.collect()))
+    }
+
+    fn has_testified(&self, (id, _): &(MemberId, &Member)) -> bool {
+        self.targets.values().any(|target| target.member == *id && target.is_witness)
+    }
+
+    /// The other voters that have started.
+    fn voters<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
+        let others = held.voters().iter().filter(|id| **id != self.me.member);
+        let voters = others.filter_map(|id| Some((*id, held.member(*id)?)));
+        voters.filter(|(_, member)| member.started.is_some())
+    }
+
+    /// The peers of its region that were members before it.
+    fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
+        let number = move |id| held.admitted(id).map_or(0, |it| it.number);
+        let (own, region) = (number(self.me.member), &self.me.card.region);
+        let near = held.members().filter(move |(id, member)| {
+            member.card.region == *region && member.started.is_some() && number(*id) < own
+        });
+        near.take(MAX_NEIGHBOURS)
     }
 }
 

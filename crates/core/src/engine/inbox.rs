@@ -1,7 +1,7 @@
 //! Puts peers' transactions in an order that can be applied, and hands them to the writer.
 //!
-//! A transaction waits for its origin's previous one and for its dependencies. One of an ended
-//! origin also waits until a running origin depends on it. Otherwise a retired node, or a frame
+//! A transaction waits for its origin's previous one and for its dependencies. One that is
+//! frozen also waits until a running origin depends on it. Otherwise a retired node, or a frame
 //! that was long on its way, could add to an origin after every member had reported on it.
 //!
 //! Each origin has a queue, and only its head can go. A head that must wait is filed under what it
@@ -24,7 +24,6 @@ use self::waits::{Class, Wait, Waits};
 use super::Action;
 use super::assembly::Assembly;
 use super::outbox::Outbox;
-use super::restraint::Restraint;
 use crate::control::{Control, Decree};
 use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
@@ -70,14 +69,13 @@ pub struct Inbox {
     arrears_bytes: usize,
     assembly: Assembly,
     pace: Pace,
-    restraint: Restraint,
     /// How many times a queue's head has been looked at.
     #[cfg(test)]
     looks: u64,
 }
 
 impl Inbox {
-    pub fn new(ledger: Ledger, restraint: Restraint) -> Self {
+    pub fn new(ledger: Ledger) -> Self {
         Self {
             admitted: ledger,
             queues: BTreeMap::new(),
@@ -90,7 +88,6 @@ impl Inbox {
             arrears_bytes: 0,
             assembly: Assembly::default(),
             pace: Pace::default(),
-            restraint,
             #[cfg(test)]
             looks: 0,
         }
@@ -100,24 +97,14 @@ impl Inbox {
         &self.admitted
     }
 
-    /// The restraint, with the ledger that it goes by.
-    pub fn restraint(&mut self) -> (&mut Restraint, &Ledger) {
-        (&mut self.restraint, &self.admitted)
-    }
-
-    pub fn on_vouch(&mut self, term: u64, held: &[(OriginId, u64)]) {
-        self.restraint.on_vouch(term, held, &self.admitted);
-        self.waits.note_change();
-    }
-
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
 
-    /// Whether an origin is over, even if only its waiting first transaction shows that.
+    /// Whether an origin is over or frozen, even if only its waiting first transaction shows that.
     pub fn is_ended(&self, origin: OriginId) -> bool {
         let head = self.queues.get(&origin).and_then(Queue::head);
-        self.admitted.is_ended(origin) || head.is_some_and(|txn| is_ended(txn, &self.admitted))
+        self.admitted.is_ended(origin) || head.is_some_and(|txn| self.admitted.is_frozen(txn))
     }
 
     /// Bytes that wait for other transactions or for the writer.
@@ -294,9 +281,9 @@ impl Inbox {
                     return self.waits.file(origin, wait);
                 }
                 Verdict::Ready => {
-                    let is_unneeded = is_ended(head, &self.admitted)
+                    let is_unneeded = self.admitted.is_frozen(head)
                         && self.needed_until(origin) < head.stamp().time;
-                    if is_unneeded || self.restraint.withholds(now, head, &self.admitted) {
+                    if is_unneeded {
                         return self.waits.file(origin, Wait::news());
                     }
                     let class = match queue.is_backlog {
@@ -368,12 +355,5 @@ impl Inbox {
         for origin in stuck.map(|(origin, _)| *origin).collect::<Vec<_>>() {
             self.remove_queue(origin);
         }
-    }
-}
-
-fn is_ended(txn: &Txn, ledger: &Ledger) -> bool {
-    match txn.control() {
-        Some(Control::Start { member, .. }) => ledger.is_superseded(*member, txn.stamp()),
-        _ => ledger.is_ended(txn.id().origin),
     }
 }

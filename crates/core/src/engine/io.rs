@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Obstacle;
 use crate::control::{Card, Control, Decree};
 use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
@@ -26,8 +27,10 @@ pub struct Boot {
     pub ledger: Ledger,
     pub vote: Option<Vote>,
     pub seeds: Vec<SocketAddr>,
-    /// Retire members that are down for this long. It can strand their writes.
-    pub retire_after: Option<Micros>,
+    /// How long pruning waits for a member whose place another has taken.
+    pub replaced_grace: Micros,
+    /// Even an intact member answers only once it holds what a majority of the voters do.
+    pub waits_for_voters: bool,
     /// Seeds the engine's random choices.
     pub seed: u64,
 }
@@ -98,7 +101,7 @@ pub enum State {
     Waiting,
     /// Fetching what its peers held when they answered.
     CatchingUp,
-    /// Caught up, and waiting for a sponsor to record it as a member.
+    /// Caught up, and waiting for its admission and its witnesses.
     Joining,
     /// Answers reads and takes writes.
     Ready,
@@ -212,6 +215,8 @@ pub enum Action {
     },
     /// The state changed. It starts as `Waiting`.
     State(State),
+    /// What keeps a starting node from answering has changed.
+    Hindered(Obstacle),
     /// From now on, give the `Author` this timeline's time for a stamp.
     SetClock(Timeline),
     /// `holders` other members have synced it, and `confirmed` says whether that was enough.
@@ -253,6 +258,10 @@ pub struct Status {
     pub duplicate_pushes: u64,
     /// Members that pruning waits for, with the time of each one's newest transaction.
     pub holding_back: Vec<(MemberId, Micros)>,
+    /// Members whose place another has taken, with what is left of their grace.
+    pub replaced: Vec<(MemberId, Micros)>,
+    /// The voters that are down, if the rest have for a while been too few to pass a decree.
+    pub missing_voters: Vec<MemberId>,
     pub relay: Option<Relay>,
     pub peers: Vec<Peer>,
 }

@@ -4,42 +4,49 @@
 //! comes, and after either carries out every [`Action`] that [`Engine::poll`] returns. Beside it
 //! runs a writer, which owns the log, the tables, an `Author` and a ledger of its own.
 
+mod admissions;
 mod assembly;
 mod clock;
+mod double;
+mod entry;
 mod frames;
 mod gate;
 mod inbox;
 mod io;
 mod lifecycle;
+mod obstacle;
 mod outbox;
 mod pulls;
-mod reopen;
 mod repair;
-mod restraint;
+mod seeds;
 mod serve;
 mod shared_writes;
 mod strain;
 mod strict;
+mod summaries;
 mod upkeep;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
+use self::admissions::Admissions;
+use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
 use self::gate::Gate;
 use self::inbox::{Inbox, Way};
 pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
+pub use self::obstacle::Obstacle;
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};
-use self::restraint::Restraint;
+use self::seeds::Seeds;
 use self::serve::Server;
 use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
 use self::upkeep::Upkeep;
-pub use self::upkeep::report_period;
-use crate::control::{Card, Control, Decree};
+pub use self::upkeep::{REPLACED_GRACE, report_period};
+use crate::control::{Candidate, Card, Control, Decree};
 use crate::council::{self, Council, Refusal};
 use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
@@ -51,8 +58,9 @@ use crate::wire::{Hold, Message};
 /// A longer transaction would overflow the transport's queues, so it is not pushed. Each node that
 /// gets it tells its neighbours, who pull it.
 const MAX_PUSHED_TXN_BYTES: usize = 15 << 20;
-/// The council request of the engine's own proposals.
+/// The council requests of the engine's own proposals.
 const CHORE: u64 = 1 << 63;
+const ADMISSION: u64 = CHORE + 1;
 /// How long the order of peers by distance is kept.
 const NEAREST_LIFE: Micros = SECOND;
 
@@ -60,14 +68,18 @@ pub struct Engine {
     member: MemberId,
     origin: OriginId,
     card: Card,
-    seeds: Vec<SocketAddr>,
+    /// Whether the directory held a fleet's data when this run began.
+    came_with_data: bool,
+    seeds: Seeds,
     /// What the writer has synced and committed.
     durable: Ledger,
     state: State,
     alone: bool,
     /// Present until the node first answers.
     gate: Option<Gate>,
-    turned_away_by: Option<SocketAddr>,
+    obstacle: Option<Obstacle>,
+    double: Double,
+    admissions: Admissions,
     overlay: Overlay,
     pushes: u64,
     duplicate_pushes: u64,
@@ -95,7 +107,19 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(boot: Boot, now: Now) -> Self {
-        let Boot { member, origin, card, ledger, vote, seeds, retire_after, seed } = boot;
+        let Boot {
+            member,
+            origin,
+            card,
+            ledger,
+            vote,
+            seeds,
+            replaced_grace,
+            waits_for_voters,
+            seed,
+        } = boot;
+        let came_with_data = !ledger.is_empty();
+        let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
         let mut rng = fastrand::Rng::with_seed(seed);
         let has_seeds = seeds.iter().any(|seed| *seed != card.address);
         let mut engine = Self {
@@ -103,12 +127,15 @@ impl Engine {
             origin,
             state: State::Waiting,
             alone: false,
-            turned_away_by: None,
-            gate: Some(Gate::new(now.steady, member, origin, &ledger, has_seeds)),
+            came_with_data,
+            obstacle: None,
+            double: Double::new(member, origin, card.address, &ledger),
+            admissions: Admissions::default(),
+            gate: Some(Gate::new(now.steady, me, &ledger, has_seeds, waits_for_voters)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             pushes: 0,
             duplicate_pushes: 0,
-            inbox: Inbox::new(ledger.clone(), Restraint::new(member, origin, &ledger)),
+            inbox: Inbox::new(ledger.clone()),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
             strain: Strain::default(),
@@ -116,14 +143,14 @@ impl Engine {
             unshared: Unshared::new(member, &ledger),
             council: Council::new(member, vote, rng.u64(..), &ledger),
             early: VecDeque::new(),
-            upkeep: Upkeep::new(member, retire_after, rng.fork()),
+            upkeep: Upkeep::new(member, replaced_grace, rng.fork()),
             timers: lifecycle::Timers::default(),
             nearest: Vec::new(),
             circle: Vec::new(),
             nearest_until: 0,
             timeline: Timeline::default(),
             out: Outbox::new(ledger.fleet(), member),
-            seeds: Vec::new(),
+            seeds: Seeds::default(),
             durable: ledger,
             card,
             rng,
@@ -170,6 +197,8 @@ impl Engine {
             pushes: self.pushes,
             duplicate_pushes: self.duplicate_pushes,
             holding_back: self.durable.holding_back(3 * report_period(&self.durable)),
+            replaced: self.upkeep.graces(self.timers.chores_at).collect(),
+            missing_voters: self.missing_voters(),
             relay: self.overlay.relay(),
             peers: self.overlay.peers(),
         }
@@ -182,12 +211,18 @@ impl Engine {
             Event::Unreachable(peer) => {
                 self.overlay.on_unreachable(steady, peer);
                 self.repair.on_unreachable(peer);
+                self.on_absent(now, peer);
                 self.nearest_until = 0;
             }
             Event::Seeds(seeds) => self.set_seeds(seeds),
             Event::Committed(txns) => self.on_committed(now, &txns),
             Event::Installed(ledger) => {
-                self.durable = *ledger;
+                let before = std::mem::replace(&mut self.durable, *ledger);
+                let mut own = self.durable.holdings_of(self.member).into_iter();
+                if !self.double.is_cleared() && own.any(|it| before.version(it.0) < it.1) {
+                    // Another copy's transactions came before this disk could be checked.
+                    self.move_to(State::Outcast);
+                }
                 self.inbox.reset(&self.durable);
                 self.repair.on_snapshot_ended(steady);
                 self.on_members_changed();
@@ -197,11 +232,7 @@ impl Engine {
             // Repair brings it again, and meanwhile nothing else must wait for it to commit.
             Event::Skipped => self.inbox.reset(&self.durable),
             Event::LeftOut => self.move_to(State::Outcast),
-            Event::SnapshotFailed => {
-                let (restraint, ledger) = self.inbox.restraint();
-                restraint.on_snapshot_failed(steady, ledger);
-                self.repair.on_snapshot_ended(steady);
-            }
+            Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
             Event::Served { request, found } => {
                 self.server.on_served(request, found, &mut self.out)
             }
@@ -229,6 +260,7 @@ impl Engine {
             }
             Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
             Event::Force { request, decree, timeout } => {
+                self.double.stop_asking();
                 self.council.force(steady, request, decree, timeout);
             }
             Event::Carry { to, lane, channel, payload } => {
@@ -250,9 +282,12 @@ impl Engine {
             let around = surroundings(&self.inbox, &self.nearest, self.state);
             self.repair.tick(steady, &around, &mut self.out);
             if let Some(donors) = self.repair.take_donors() {
-                let donors = self.sound_donors(donors);
                 let (outcast, site) = (self.state == State::Outcast, self.site());
-                self.out.act(Action::Snapshot { donors, outcast, site });
+                if self.double.is_doubted() && self.gate.is_some() {
+                    self.repair.on_snapshot_ended(steady);
+                } else {
+                    self.out.act(Action::Snapshot { donors, outcast, site });
+                }
             }
         }
         if due(self.strict.deadline()) {
@@ -293,7 +328,8 @@ impl Engine {
     fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
         seeds.retain(|seed| *seed != self.card.address);
         self.overlay.set_seeds(seeds.clone());
-        self.seeds = seeds;
+        self.seeds.addresses = seeds;
+        self.timers.exchange_now();
     }
 
     fn site(&self) -> Site {
@@ -325,40 +361,35 @@ impl Engine {
     }
 
     fn on_committed(&mut self, now: Now, txns: &[Txn]) {
-        let (mut members_changed, mut sponsored) = (false, Vec::new());
+        let (mut members_changed, mut admitted) = (false, Vec::new());
         for txn in txns {
             let own = txn.id().origin == self.origin;
             let decree = self.durable.apply(txn);
             if own && decree.is_some() {
                 self.upkeep.first_published.get_or_insert(self.durable.decree_number());
             }
-            members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)));
-            match txn.control() {
-                Some(Control::Join { card, .. }) if own => sponsored.push(card.address),
-                Some(Control::Found { .. } | Control::Join { .. } | Control::Start { .. }) => {
-                    members_changed = true;
-                }
-                _ => {}
+            if let Some(Decree::Admit(batch)) = decree {
+                admitted.extend(batch.iter().cloned());
             }
+            members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)))
+                || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
             if own {
                 self.unshared.on_own(txn);
             }
-            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES {
+            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.may_be_clone() {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));
             }
         }
         if txns.iter().any(|txn| txn.encoded_len() > MAX_PUSHED_TXN_BYTES) {
             for neighbour in self.overlay.neighbours() {
-                self.send_summary(neighbour, false, None);
+                self.send_summary(neighbour, None, None);
             }
         }
         self.timers.on_commit(now.steady);
         self.inbox.on_committed(txns, &self.durable);
-        if members_changed || !sponsored.is_empty() {
+        if members_changed || !admitted.is_empty() {
             self.on_members_changed();
-        }
-        for newcomer in sponsored {
-            self.send_summary(newcomer, false, None);
+            self.welcome(&admitted);
         }
         if self.is_ready() && txns.iter().all(|txn| txn.control().is_none()) {
             self.strict.tell(now.steady, &self.durable, &mut self.out);
@@ -380,10 +411,18 @@ impl Engine {
     }
 
     fn on_members_changed(&mut self) {
-        let cards = self.durable.members().map(|(_, member)| &member.card);
+        // A newcomer cannot pass pushes on until it has started.
+        let started = self.durable.members().filter(|(_, member)| member.started.is_some());
+        let cards = started.map(|(_, member)| &member.card);
         self.overlay.set_roster(cards.map(|card| (card.address, card.region.clone())).collect());
-        self.out.fleet = self.durable.fleet();
+        if !self.durable.is_empty() {
+            self.out.fleet = self.durable.fleet();
+        }
         self.nearest_until = 0;
+        if self.durable.voters() == [self.member] {
+            // Until others are seated, the loss of this one disk would stop all joins.
+            self.timers.chores_at = 0;
+        }
     }
 
     /// Collects what the parts want done after any event.
@@ -394,8 +433,8 @@ impl Engine {
             let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Live };
             self.out.send_on(lane, to, Message::Overlay(message));
         }
-        for (from, piece) in self.overlay.take_arrivals() {
-            let wanted = piece.id.origin != self.origin && self.state != State::Outcast;
+        for (from, piece) in self.overlay.take_arrivals().collect::<Vec<_>>() {
+            let wanted = piece.id.origin != self.origin && self.takes(&piece);
             let kept = wanted && self.inbox.offer(now, from, &piece, Way::Pushed, &mut self.out);
             if kept {
                 self.strain.watch(now, piece.id);
@@ -411,14 +450,18 @@ impl Engine {
             match output {
                 council::Output::Send(to, message) => {
                     if let Some(member) = self.durable.member(to) {
-                        self.out.send(member.card.address, Message::Council(message));
+                        self.out.send(member.card.address, Message::Council { to, message });
                     }
                 }
                 council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));
                 }
-                council::Output::Done { request: CHORE, .. } => {}
+                council::Output::Done { request: request @ (CHORE | ADMISSION), result } => {
+                    self.timers.on_outcome(now, &result);
+                    self.admissions.is_proposing &= request != ADMISSION;
+                    self.propose_admissions(now);
+                }
                 council::Output::Done { request, result } => {
                     self.out.act(Action::Decided { request, result });
                 }

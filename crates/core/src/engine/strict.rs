@@ -11,7 +11,7 @@ use super::{Action, Engine};
 use crate::ids::{MILLI, MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Awaited, Ledger};
 use crate::token::Token;
-use crate::wire::{Hold, Message};
+use crate::wire::{Hold, Message, Purpose};
 
 /// How many other members must hold a strict write.
 pub const STRICT_COPIES: usize = 2;
@@ -86,7 +86,7 @@ impl Engine {
         let is_repeated = self.strict.watched.contains_key(&(ticket, from));
         if is_repeated && has_position && self.strict.may_ask_for_summary(now) {
             // Pushes have not brought the rest. The asker's summary says what to pull from it.
-            self.send_summary(from, true, None);
+            self.send_summary(from, Some(Purpose::Exchange), None);
         }
         if is_repeated || self.strict.watched.len() < MAX_WATCHED {
             self.strict.watched.insert((ticket, from), watch);

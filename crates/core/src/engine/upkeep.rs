@@ -12,11 +12,8 @@ use crate::ledger::Ledger;
 const VOTER_GONE: Micros = 60 * SECOND;
 /// Transactions of an ended origin spread only once a report vouches for them.
 const CLAIM_WITHIN: Micros = 500 * MILLI;
-/// A decree that is on its way has this long to free what is withheld.
-pub const REOPEN_AFTER: Micros = SECOND;
-/// How long a replacement waits for each that is ahead of it and passes no decree, and at most.
-const TURN: Micros = 2 * SECOND;
-const LONGEST_TURN: Micros = 30 * SECOND;
+/// How long pruning waits for a member whose place another has taken, unless a setting says otherwise.
+pub const REPLACED_GRACE: Micros = 3600 * SECOND;
 
 /// How often members report while something awaits a seal. A marker goes about four periods
 /// after its delete. Up to 900 members, the fleet's reports stay near twenty a second.
@@ -27,31 +24,36 @@ pub fn report_period(ledger: &Ledger) -> Micros {
 #[derive(Debug)]
 pub struct Upkeep {
     me: MemberId,
-    retire_after: Option<Micros>,
+    grace: Micros,
     report_at: Micros,
     claim_at: Option<Micros>,
     seal_at: Micros,
     /// The number of the first decree that this run published.
     pub first_published: Option<u64>,
-    /// While this member has another to retire: the latest decree, and since when.
-    replacing: Option<(u64, Micros)>,
+    /// When this run first knew of each replacement. Wall clocks could cut a grace short.
+    replaced_since: BTreeMap<(MemberId, u64), Micros>,
     down_since: BTreeMap<MemberId, Micros>,
     rng: fastrand::Rng,
 }
 
 impl Upkeep {
-    pub fn new(me: MemberId, retire_after: Option<Micros>, rng: fastrand::Rng) -> Self {
+    pub fn new(me: MemberId, grace: Micros, rng: fastrand::Rng) -> Self {
         Self {
             me,
-            retire_after,
+            grace,
             report_at: Micros::MAX,
             claim_at: None,
             seal_at: 0,
             first_published: None,
-            replacing: None,
+            replaced_since: BTreeMap::new(),
             down_since: BTreeMap::new(),
             rng,
         }
+    }
+
+    /// A start voids its member's earlier reports, so the next one is due at once.
+    pub fn on_restarted(&mut self) {
+        self.report_at = 0;
     }
 
     /// This member's next report, if one is due. The writer must apply all of `ledger` first.
@@ -79,19 +81,21 @@ impl Upkeep {
             return None;
         }
         (self.report_at, self.claim_at) = (now + period, None);
-        Some(Report { behind: behind(), ..ledger.report() })
+        let report = ledger.report();
+        // Another member's restart must not undo what was settled.
+        let settled = report.settled.max(ledger.settled_by(self.me));
+        Some(Report { behind: behind(), settled, ..report })
     }
 
-    /// The decree that frees what this member has withheld since `since`, once that is due. Most
-    /// members withhold the same, so the voters go first and the others take turns.
-    pub fn reopening(&self, now: Micros, since: Micros, ledger: &Ledger) -> Option<Decree> {
-        let seat = ledger.voters().iter().position(|voter| *voter == self.me);
-        let turn = match seat {
-            Some(seat) => seat as Micros * REOPEN_AFTER / 2,
-            None => REOPEN_AFTER + self.me.0 % (report_period(ledger) / 3),
-        };
-        let after = ledger.term();
-        (now >= since + REOPEN_AFTER + turn).then_some(Decree::Reopen { after })
+    pub fn note_replaced(&mut self, now: Micros, ledger: &Ledger) {
+        let since = |it| self.replaced_since.get(&it).copied().unwrap_or(now);
+        self.replaced_since = ledger.replaced().map(|it| (it, since(it))).collect();
+    }
+
+    /// The replaced members, each with what is left of its grace.
+    pub fn graces(&self, now: Micros) -> impl Iterator<Item = (MemberId, Micros)> {
+        let left = move |since: Micros| since.saturating_add(self.grace).saturating_sub(now);
+        self.replaced_since.iter().map(move |((member, _), since)| (*member, left(*since)))
     }
 
     /// The decree that this member should propose now, if any.
@@ -102,28 +106,21 @@ impl Upkeep {
         ledger: &Ledger,
         is_alive: impl Fn(SocketAddr) -> bool,
     ) -> Option<Decree> {
-        let replaced = ledger.members().find(|(id, member)| {
-            member.card.address == card.address && member.card.name == card.name && *id != self.me
-        });
-        if let Some((id, _)) = replaced {
-            return ledger.retirement(id, self.me).filter(|_| self.has_turn(now, ledger));
-        }
-        self.replacing = None;
         if !ledger.voters().contains(&self.me) {
             self.down_since.clear();
             return None;
         }
         // Whoever answers at an address is the member that started there last.
         let mut latest = BTreeMap::new();
-        for (_, member) in ledger.members() {
+        for (_, member) in ledger.unretired() {
             let start = latest.entry(member.card.address).or_default();
             *start = member.started.max(*start);
         }
-        let down = ledger.members().filter(|(id, member)| {
+        let down = ledger.unretired().filter(|(id, member)| {
             let address = member.card.address;
             let elsewhere =
                 address != card.address && latest[&address] == member.started && is_alive(address);
-            *id != self.me && !(member.started.is_some() && elsewhere)
+            *id != self.me && (ledger.is_replaced(*id) || !(member.started.is_some() && elsewhere))
         });
         let since = |id| self.down_since.get(&id).copied().unwrap_or(now);
         self.down_since = down.map(|(id, _)| (id, since(id))).collect();
@@ -139,28 +136,9 @@ impl Upkeep {
             .or_else(|| self.seal(now, ledger))
     }
 
-    /// Whether it is this member's turn to retire the one that it replaces. Dozens that proposed at
-    /// once would outbid each other and any schema change, so the earliest to start goes first.
-    fn has_turn(&mut self, now: Micros, ledger: &Ledger) -> bool {
-        let mut latest = BTreeMap::new();
-        let mut replacements = BTreeMap::new();
-        for (_, member) in ledger.members() {
-            let place = (member.card.address, &member.card.name);
-            if let Some(other) = latest.insert(place, member.started) {
-                replacements.insert(place, member.started.max(other));
-            }
-        }
-        let started = ledger.member(self.me).and_then(|me| me.started);
-        let ahead = replacements.values().filter(|start| **start < started).count() as Micros;
-        let current = self.replacing.filter(|(number, _)| *number == ledger.decree_number());
-        let (_, since) = *self.replacing.insert(current.unwrap_or((ledger.decree_number(), now)));
-        now >= since + LONGEST_TURN.min(ahead * TURN)
-    }
-
     fn overdue_retirement(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
-        let limit = self.retire_after?;
-        let (id, _) = self.down_since.iter().find(|(_, since)| **since + limit <= now)?;
-        ledger.retirement(*id, self.me)
+        let (member, _) = self.graces(now).find(|(_, left)| *left == 0)?;
+        ledger.retirement(member, self.me)
     }
 
     fn better_voters(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {

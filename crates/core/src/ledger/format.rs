@@ -26,7 +26,7 @@ impl Ledger {
             let latest = member.started.and_then(|start| self.origins.get(&start.origin));
             latest.map_or(0, |origin| origin.understands)
         };
-        let common = self.members().map(|(_, member)| understood(member)).min()?;
+        let common = self.unretired().map(|(_, member)| understood(member)).min()?;
         (common > self.format()).then_some(common)
     }
 }

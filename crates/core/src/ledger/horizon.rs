@@ -24,17 +24,25 @@ impl Ledger {
 
     /// This node holds a transaction this late from every member.
     pub fn heard(&self) -> Micros {
-        self.members().map(|(_, member)| self.last_heard(member)).min().unwrap_or(0)
+        self.unretired().map(|(_, member)| self.last_heard(member)).min().unwrap_or(0)
     }
 
     /// Every member has reported hearing this far.
     fn heard_by_all(&self) -> Micros {
         let counted = |r: Report| if r.decree >= self.decreed.epoch { r.heard } else { 0 };
-        self.members().map(|(_, member)| counted(member.report.1)).min().unwrap_or(0)
+        self.unretired().map(|(_, member)| counted(member.report.1)).min().unwrap_or(0)
+    }
+
+    /// How far `member` has reported history as settled since the last seal, and since the members
+    /// last changed in a way that voids reports.
+    pub fn settled_by(&self, member: MemberId) -> Micros {
+        let since = self.decreed.epoch.max(self.decreed.seal_number);
+        let report = self.members.get(&member).map(Member::report);
+        report.filter(|report| report.decree >= since).map_or(0, |report| report.settled)
     }
 
     fn settled_by_all(&self) -> Micros {
-        self.members().map(|(id, _)| self.settled_by(id)).min().unwrap_or(0)
+        self.unretired().map(|(id, _)| self.settled_by(id)).min().unwrap_or(0)
     }
 
     /// What this node would report now.
@@ -59,7 +67,7 @@ impl Ledger {
 
     /// Each member that has started has one origin that is not ended.
     pub fn has_ended_origins(&self) -> bool {
-        self.origins.len() > self.members().filter(|(_, member)| member.started.is_some()).count()
+        self.origins.len() > self.unretired().filter(|(_, member)| member.started.is_some()).count()
     }
 
     /// The members that have written nothing for `silence` while others wait to prune, with the
@@ -68,7 +76,7 @@ impl Ledger {
         if !self.awaits_seal() {
             return Vec::new();
         }
-        let heard = self.members().map(|(id, member)| (id, self.last_heard(member)));
+        let heard = self.unretired().map(|(id, member)| (id, self.last_heard(member)));
         let mut late: Vec<_> = heard.filter(|(_, time)| time + silence < self.clock).collect();
         late.sort_by_key(|(_, time)| *time);
         late
@@ -150,6 +158,7 @@ impl Ledger {
         let decreed = &mut self.decreed;
         decreed.prune_point = decreed.prune_point.max(seal.point);
         decreed.seal_number = decreed.number;
+        decreed.admitted.clear();
         for end in &seal.ends {
             if let Some(held) = self.origins.remove(&end.origin) {
                 decreed.closed.insert(end.origin, End { version: held.version, time: held.time });

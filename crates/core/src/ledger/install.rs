@@ -57,9 +57,6 @@ impl Ledger {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
         if !(outcast || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
-            if self.is_late_in(donor, me) {
-                return Install::Refuse("the donor holds writes that a seal may leave out");
-            }
             let merged = if missed_a_seal { donor.merged(self) } else { self.merged(donor) };
             return Install::Merge(Box::new(merged));
         }
@@ -119,8 +116,8 @@ impl Ledger {
             both.joined = both.joined.min(member.joined);
             if member.started > both.started {
                 (both.started, both.card) = (member.started, member.card.clone());
-            }
-            if member.report.0 > both.report.0 {
+                both.report = member.report;
+            } else if member.started == both.started && member.report.0 > both.report.0 {
                 both.report = member.report;
             }
         }

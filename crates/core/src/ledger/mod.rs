@@ -3,15 +3,16 @@
 //! A ledger is a function of the set of transactions applied to it, whatever their valid order.
 //! Give it each transaction through [`Ledger::check`] and then [`Ledger::apply`].
 
+mod admission;
 mod base;
 mod format;
 mod horizon;
 mod install;
 mod migration;
 mod position;
-mod promise;
 mod prunable;
 mod released;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::admission::Admitted;
 pub use self::base::Base;
 pub use self::format::FORMAT;
 pub use self::install::Install;
@@ -59,7 +61,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Its latest report; all zero before the first.
+    /// The latest report of its newest origin; all zero before the first.
     pub fn report(&self) -> Report {
         self.report.1
     }
@@ -82,11 +84,14 @@ struct Decreed {
     digests: VecDeque<u64>,
     schema_number: u64,
     schema_stamp: Stamp,
-    /// The number of the latest retirement or reopening.
+    /// The number of the latest retirement or readmission.
     epoch: u64,
     voters: Vec<MemberId>,
     /// The latest retirements, with their decrees' numbers.
     retired: BTreeMap<MemberId, u64>,
+    admitted: BTreeMap<MemberId, Admitted>,
+    /// The members whose place another has taken, with those decrees' numbers.
+    replaced: BTreeMap<MemberId, u64>,
     prune_point: Micros,
     /// The number of the latest seal.
     seal_number: u64,
@@ -97,6 +102,17 @@ struct Decreed {
     /// The latest migrations' idempotency keys, oldest first, each with the schema number it left.
     migration_keys: VecDeque<(MigrationKey, u64)>,
     format: u32,
+}
+
+impl Decreed {
+    /// Takes `from` out of the voters. If it was one, `to` is one afterwards.
+    fn hand_seat(&mut self, from: MemberId, to: MemberId) {
+        let seats = self.voters.len();
+        self.voters.retain(|voter| *voter != from);
+        if self.voters.len() < seats && !self.voters.contains(&to) {
+            self.voters.push(to);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,8 +211,13 @@ impl Ledger {
         &self.origins
     }
 
-    /// The members that are not retired.
+    /// The members that are neither retired nor replaced.
     pub fn members(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        self.unretired().filter(|(id, _)| !self.is_replaced(*id))
+    }
+
+    /// The members that pruning waits for.
+    pub fn unretired(&self) -> impl Iterator<Item = (MemberId, &Member)> {
         self.members.iter().map(|(id, member)| (*id, member)).filter(|m| !self.is_retired(m.0))
     }
 
@@ -315,6 +336,7 @@ impl Ledger {
     /// brings into force, if any: the caller must carry out a schema change.
     pub fn apply<'t>(&mut self, txn: &'t Txn) -> Option<&'t Decree> {
         let stamp = txn.stamp();
+        debug_assert_eq!(self.check(txn), Verdict::Ready, "applying {:?}", txn.id());
         self.clock = self.clock.max(stamp.time);
         match txn.control() {
             Some(Control::Found { fleet, member, card, format }) => {
@@ -327,7 +349,13 @@ impl Ledger {
             Some(Control::Start { member, card }) => self.start(*member, card, stamp),
             _ => {}
         }
-        let origin = self.origins.get_mut(&stamp.origin)?;
+        let origin =
+            self.origins.get_mut(&stamp.origin).expect("a ready transaction's origin is open");
+        assert!(
+            txn.id().version == origin.version + 1 && stamp.time > origin.time,
+            "{:?} breaks its origin's order",
+            txn.id()
+        );
         if !txn.rows().is_empty() {
             origin.wrote = LastWrite { time: stamp.time, before: origin.time };
         }
@@ -341,7 +369,9 @@ impl Ledger {
             Some(Control::Join { member, card }) => self.join(*member, card, stamp),
             Some(Control::Report(report)) => {
                 self.claim(txn.deps());
-                if let Some(member) = self.members.get_mut(&author).filter(|m| m.report.0 < stamp) {
+                if let Some(member) = self.members.get_mut(&author)
+                    && member.started.is_some_and(|start| start.origin == stamp.origin)
+                {
                     member.report = (stamp, *report);
                 }
             }
@@ -376,7 +406,8 @@ impl Ledger {
         };
         self.origins.insert(stamp.origin, origin);
         if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {
-            member.started = Some(stamp);
+            // An earlier run's reports may be another copy's, and say nothing of this disk.
+            (member.started, member.report) = (Some(stamp), Default::default());
             member.card = card.clone();
         }
     }
@@ -390,7 +421,8 @@ impl Ledger {
     }
 
     fn enact(&mut self, number: u64, decree: &Decree, stamp: Stamp) {
-        let digest = decree.digest_after(self.latest_digest());
+        assert_eq!(number, self.decree_number() + 1, "decrees leave no gaps");
+        let (digest, point) = (decree.digest_after(self.latest_digest()), self.prune_point());
         let decreed = &mut self.decreed;
         (decreed.number, decreed.stamp) = (number, stamp);
         if decreed.digests.len() == DIGESTS {
@@ -406,16 +438,15 @@ impl Ledger {
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
-                let seats = decreed.voters.len();
-                decreed.voters.retain(|voter| voter != member);
-                if decreed.voters.len() < seats && !decreed.voters.contains(heir) {
-                    decreed.voters.push(*heir);
-                }
+                decreed.replaced.remove(member);
+                decreed.hand_seat(*member, *heir);
             }
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
+            Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
+        assert!(self.prune_point() >= point, "the prune point never falls");
     }
 
     /// Whether a decree may be proposed as the next one.
@@ -424,13 +455,17 @@ impl Ledger {
             Decree::Schema { base, .. } => *base == self.schema_number(),
             Decree::Migration(migration) => self.allows_migration(migration),
             Decree::Voters(voters) => {
-                !voters.is_empty() && voters.iter().all(|voter| self.member(*voter).is_some())
+                // Force seats whoever is left, though another directory may have taken its place.
+                let may_sit = |id: &MemberId| voters.len() == 1 || !self.is_replaced(*id);
+                !voters.is_empty()
+                    && voters.iter().all(|id| self.member(*id).is_some() && may_sit(id))
             }
             Decree::Retire { member, heir } => {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
-            Decree::Reopen { after } => *after == self.term(),
+            Decree::Reopen { .. } => false,
+            Decree::Admit(batch) => self.allows_admissions(batch),
             Decree::Format(format) => self.next_format() == Some(*format),
         }
     }

@@ -4,7 +4,7 @@ use super::Ledger;
 use crate::ids::Micros;
 
 /// From this format on, inserts and deletes say which delete of their key their node knew of.
-const CAUSAL_DELETES: u32 = 3;
+const CAUSAL_DELETES: u32 = 2;
 
 impl Ledger {
     /// Whether new inserts and deletes say what their node knew.

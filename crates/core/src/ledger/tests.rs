@@ -2,7 +2,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::author::Author;
-use crate::control::Seal;
+use crate::control::{Candidate, Seal};
 
 /// A member whose transactions the test passes around by hand.
 #[derive(Clone)]
@@ -42,6 +42,16 @@ impl Node {
         self.commit(txn)
     }
 
+    fn candidate(&self) -> Candidate {
+        let origin = OriginId(self.id.0 * 100);
+        Candidate {
+            member: self.id,
+            card: card(self.id),
+            origin,
+            has_data: !self.ledger.is_empty(),
+        }
+    }
+
     fn start(&mut self) {
         self.control(Control::Start { member: self.id, card: card(self.id) });
     }
@@ -71,8 +81,8 @@ fn fleet<const N: usize>() -> [Node; N] {
     let found = nodes[0].author.clone().found(1, FleetId(9), first, card(first));
     nodes[0].commit(found);
     for index in 1..N {
-        let member = nodes[index].id;
-        nodes[0].control(Control::Join { member, card: card(member) });
+        let admission = nodes[0].ledger.admission(&nodes[index].candidate()).unwrap();
+        nodes[0].decree(Decree::Admit(vec![admission]));
         let log = nodes[0].log.clone();
         nodes[index].learn(&log);
         nodes[index].start();
@@ -213,29 +223,75 @@ fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
     report(&mut nodes, 4);
     let decree = Decree::Seal(nodes[0].ledger.next_seal().unwrap());
     original.learn(&nodes[0].log);
-    assert!(nodes[0].ledger.can_publish(1, &decree));
-    assert!(original.ledger.is_due(1, &decree) && !original.ledger.can_publish(1, &decree));
-    let draft = Control::Decree { number: 1, decree };
+    assert!(nodes[0].ledger.can_publish(2, &decree));
+    assert!(original.ledger.is_due(2, &decree) && !original.ledger.can_publish(2, &decree));
+    let draft = Control::Decree { number: 2, decree };
     assert!(original.author.control(&original.ledger, 0, draft).is_none());
 }
 
 #[test]
-fn a_member_that_reported_an_origin_settled_takes_no_more_of_it_until_a_reopening() {
-    let [a, b] = fleet();
-    let mut original = b.clone();
-    let unsent = original.write(&[]);
+fn a_start_that_branches_off_its_members_line_is_frozen_and_so_is_its_snapshot() {
+    let [a, b, mut taker] = fleet();
+    let mut backup = b.clone();
     let mut nodes = [a, b];
-    nodes[1].restart(201);
+    backup.restart(201);
+    let branch = backup.log.last().unwrap().clone();
+    assert!(!nodes[0].ledger.is_frozen(&branch), "nothing shows yet that it is a copy");
+    taker.learn(&backup.log);
+
+    report(&mut nodes, 1);
+    let [a, b] = &mut nodes;
+    assert!(a.ledger.is_frozen(&branch) && a.ledger.is_frozen_in(&backup.ledger, b.id));
+    assert!(!a.ledger.is_frozen_in(&taker.ledger, taker.id), "a running member vouches for it");
+    assert!(taker.ledger.vouched().contains(&branch.stamp()));
+    b.restart(202);
+    assert!(!a.ledger.is_frozen(b.log.last().unwrap()));
+}
+
+#[test]
+fn a_seal_rests_on_no_report_from_before_a_members_latest_start() {
+    let mut nodes = fleet::<2>();
+    nodes[0].write(&[]);
     report(&mut nodes, 4);
-    let [a, _] = &mut nodes;
-    let refuses = |a: &Node| {
-        let plan = a.ledger.plan_install(&original.ledger, a.id, false);
-        (a.ledger.is_late(&unsent, a.ledger.promise(a.id)), matches!(plan, Install::Refuse(_)))
-    };
-    assert_eq!(refuses(a), (true, true));
-    a.decree(Decree::Reopen { after: 0 });
-    assert_eq!(refuses(a), (false, false));
-    assert_eq!(a.ledger.next_seal(), None);
+    assert!(nodes[0].ledger.next_seal().is_some());
+    nodes[1].restart(201);
+    share(&mut nodes);
+    assert_eq!(nodes[0].ledger.next_seal(), None);
+}
+
+#[test]
+fn one_decree_admits_a_successor_and_seats_it_and_the_predecessor_still_holds_pruning() {
+    let [mut a, b, old] = fleet();
+    a.decree(Decree::Voters(vec![a.id, b.id, old.id]));
+    let mut new = Node::empty(9);
+    let candidate = Candidate { card: card(old.id), ..new.candidate() };
+    a.decree(Decree::Admit(vec![a.ledger.admission(&candidate).unwrap()]));
+    assert_eq!(a.ledger.voters(), [a.id, b.id, new.id]);
+    assert_eq!(a.ledger.admission(&candidate), None);
+    new.learn(&[old.log.clone(), a.log.clone()].concat());
+    new.control(Control::Start { member: new.id, card: card(old.id) });
+
+    let mut nodes = [a, b, new];
+    nodes[0].write(&[]);
+    report(&mut nodes, 5);
+    let a = &mut nodes[0];
+    assert_eq!((a.ledger.next_seal(), a.ledger.members().count()), (None, 3));
+    a.decree(Decree::Admit(vec![a.ledger.admission(&old.candidate()).unwrap()]));
+    assert!(a.ledger.voters().contains(&old.id) && a.ledger.is_replaced(MemberId(9)));
+}
+
+/// A backup from between a member's admission and its first start could otherwise start unnoticed.
+#[test]
+fn reports_name_the_first_start_of_a_member_that_was_admitted_twice() {
+    let [mut a] = fleet();
+    let mut b = Node::empty(2);
+    a.decree(Decree::Admit(vec![a.ledger.admission(&b.candidate()).unwrap()]));
+    b.learn(&a.log);
+    b.start();
+    let backup = Candidate { origin: OriginId(201), ..b.candidate() };
+    a.decree(Decree::Admit(vec![a.ledger.admission(&backup).unwrap()]));
+    a.learn(&b.log);
+    assert_eq!(a.ledger.vouched(), [b.log.last().unwrap().stamp()]);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub type ImageId = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub id: ImageId,
+    /// The member that made it.
+    pub owner: MemberId,
     /// What the file holds.
     pub ledger: Ledger,
     pub db_bytes: u64,
@@ -29,19 +31,30 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// [`Transfer::on_made`](super::Transfer::on_made) fills in the owner.
+    pub fn of_pages(id: ImageId, ledger: Ledger, db_bytes: u64, total_bytes: u64) -> Self {
+        Self { id, owner: MemberId::default(), ledger, db_bytes, total_bytes, base: None }
+    }
+
     pub fn of_changes(id: ImageId, ledger: Ledger, base: Base) -> Self {
-        Self { id, ledger, db_bytes: u64::MAX, total_bytes: u64::MAX, base: Some(base) }
+        Self { base: Some(base), ..Self::of_pages(id, ledger, u64::MAX, u64::MAX) }
     }
 
     /// How member `me`, which holds `held`, would install it.
     pub fn plan(&self, held: &Ledger, me: MemberId, outcast: bool) -> Install {
-        match &self.base {
+        let plan = match &self.base {
             None => held.plan_install(&self.ledger, me, outcast),
             Some(base) => match held.plan_changes(&self.ledger, base, me) {
                 merge @ Install::Merge(_) if !outcast => merge,
                 refusal @ Install::Refuse(_) => refusal,
                 _ => Install::Refuse("this node's state can no longer be kept"),
             },
+        };
+        match plan {
+            Install::Merge(_) if held.is_frozen_in(&self.ledger, self.owner) => {
+                Install::Refuse("the donor holds writes that a seal may leave out")
+            }
+            plan => plan,
         }
     }
 

@@ -270,7 +270,7 @@ impl Transfer {
     /// The image of an [`Output::Make`] has been copied, and its chunks follow.
     pub fn on_made(&mut self, manifest: Manifest) {
         if let Some(own) = self.own.as_mut().filter(|own| own.id == manifest.id) {
-            own.describe(manifest, &mut self.out);
+            own.describe(Manifest { owner: self.me, ..manifest }, &mut self.out);
         }
     }
 

@@ -152,6 +152,7 @@ impl Net {
                 let bytes = CHUNKS * CHUNK_BYTES as u64;
                 let ledger = held.clone();
                 transfer.on_made(Manifest {
+                    owner: MemberId::default(),
                     id,
                     ledger,
                     db_bytes: bytes,

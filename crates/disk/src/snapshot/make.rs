@@ -100,7 +100,7 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
     let Moment { pages, ledger, .. } = Moment::take(context)?;
     let tail = recent_log(context.log, &ledger);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
-    Ok((Plain { id, pages, tail }, Manifest { id, ledger, db_bytes, total_bytes, base: None }))
+    Ok((Plain { id, pages, tail }, Manifest::of_pages(id, ledger, db_bytes, total_bytes)))
 }
 
 /// The newest encoded transactions that `ledger` holds, in log order, each after its length.

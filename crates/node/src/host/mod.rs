@@ -196,7 +196,9 @@ impl Host {
             }
             Input::Disk(Notice::AsFound(readers)) => {
                 self.node.use_readers(readers);
-                self.node.change_gate(Gate::found_intact);
+                if !self.node.config().wait_for_voters {
+                    self.node.change_gate(Gate::found_intact);
+                }
             }
             Input::Seeds(seeds) => {
                 self.seeds.clone_from(&seeds);
@@ -229,7 +231,8 @@ impl Host {
             ledger,
             vote,
             seeds: self.seeds.clone(),
-            retire_after: self.node.config().retire_after.map(|after| after.as_micros() as Micros),
+            replaced_grace: self.node.config().replaced_grace.as_micros() as Micros,
+            waits_for_voters: self.node.config().wait_for_voters,
             seed: fastrand::u64(..),
         };
         self.running = Some(Running {
@@ -277,6 +280,9 @@ impl Host {
                     self.has_sent |= self.transport.send(to, lane, frame);
                 }
                 Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
+                Some(Action::Hindered(obstacle)) => {
+                    self.node.change_gate(|gate| gate.hindered(obstacle));
+                }
                 Some(Action::Confirmed { request, confirmed, holders }) => {
                     running.confirming.answer(request, (confirmed, holders));
                 }

@@ -138,8 +138,10 @@ impl Node {
 
 fn find_member(ledger: &Ledger, who: &str) -> Result<(MemberId, String), ApiError> {
     let matching: Vec<_> = ledger
-        .members()
-        .filter(|(id, member)| member.card.name == who || id.to_string() == who)
+        .unretired()
+        .filter(|(id, member)| {
+            member.card.name == who && !ledger.is_replaced(*id) || id.to_string() == who
+        })
         .collect();
     match matching[..] {
         [(id, member)] => Ok((id, member.card.name.clone())),

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
+use meshrow_core::ids::{MemberId, SECOND};
 use meshrow_core::ledger::Ledger;
-use meshrow_core::overlay;
+use meshrow_core::{engine, overlay};
 
 use super::Node;
 use crate::host::Running;
@@ -83,6 +84,7 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
 
 fn fleet_status(running: &Running, region: String) -> Status {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
+    let warnings = [running.clock_warnings(), member_warnings(ledger, &status)].concat();
     let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
     let peers = status.peers.into_iter().map(|peer| Peer {
         name: members.get(&peer.addr).map(|m| m.card.name.clone()).unwrap_or_default(),
@@ -96,6 +98,7 @@ fn fleet_status(running: &Running, region: String) -> Status {
     peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
     let holders = status.holding_back.iter().filter_map(|(id, _)| ledger.member(*id));
     Status {
+        warnings,
         fleet: ledger.fleet().to_string(),
         member: running.member.to_string(),
         origin: running.origin.to_string(),
@@ -104,7 +107,6 @@ fn fleet_status(running: &Running, region: String) -> Status {
             overlay::Relay::Spare => Relay::Spare,
         }),
         holdings: holdings(ledger),
-        warnings: running.clock_warnings(),
         decree: ledger.decree_number(),
         format: ledger.format(),
         prune_point: ledger.prune_point(),
@@ -120,6 +122,26 @@ fn fleet_status(running: &Running, region: String) -> Status {
         },
         ..Status::default()
     }
+}
+
+fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
+    let name = |id: &MemberId| ledger.member(*id).map_or("a member", |it| it.card.name.as_str());
+    let replaced = status.replaced.iter().map(|(id, left)| {
+        format!(
+            "{} started with another directory, so pruning waits {} s more for its old one; after that, writes that only the old one holds are stranded; if it is gone for good, run `meshrow member retire {id}`",
+            name(id),
+            left / SECOND
+        )
+    });
+    let missing: Vec<_> = status.missing_voters.iter().map(name).collect();
+    let stuck = (!missing.is_empty()).then(|| {
+        format!(
+            "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; if those are gone for good, run `meshrow member retire {} --force` on a member",
+            missing.join(", "),
+            missing[0]
+        )
+    });
+    stuck.into_iter().chain(replaced).collect()
 }
 
 fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {

@@ -34,6 +34,9 @@ pub enum Fault {
     SchemaChange,
     // From here on, a disk may be lost.
     Wipe,
+    EmptyMount,
+    BlockClone,
+    JoinCutOff,
     Destroy,
     DestroyAfterStrict,
     DetectedRollback,
@@ -45,7 +48,7 @@ pub enum Fault {
 }
 
 /// Each fault with its name in the counts and its weight.
-const FAULTS: [(Fault, &str, usize); 24] = [
+const FAULTS: [(Fault, &str, usize); 27] = [
     (Fault::Crash, "fault: crash", 6),
     (Fault::CrashAtAMoment, "fault: crash at a chosen moment", 4),
     (Fault::FailedSync, "fault: failed sync", 2),
@@ -63,6 +66,9 @@ const FAULTS: [(Fault, &str, usize); 24] = [
     (Fault::Retire, "fault: retirement", 3),
     (Fault::SchemaChange, "fault: schema change", 8),
     (Fault::Wipe, "fault: wiped disk", 2),
+    (Fault::EmptyMount, "fault: start on an empty mount point", 2),
+    (Fault::BlockClone, "fault: block copy of a running member boots", 2),
+    (Fault::JoinCutOff, "fault: two nodes join through one that is cut off", 1),
     (Fault::Destroy, "fault: destroyed machine", 1),
     (Fault::DestroyAfterStrict, "fault: destroy after a strict write", 1),
     (Fault::DetectedRollback, "fault: detected rollback", 2),
@@ -111,6 +117,7 @@ pub fn fault_names() -> impl Iterator<Item = &'static str> {
 pub enum Undo {
     Boot(Host),
     Resume(Host),
+    Remount(Host),
     Heal(CutId),
     ClearWeather,
     Widen(Host),
@@ -126,6 +133,10 @@ impl Scenario {
     pub(super) fn end(&mut self, undo: Undo) {
         match undo {
             Undo::Boot(host) => self.world.boot(host),
+            Undo::Remount(host) => {
+                self.world.remount(host);
+                self.world.boot(host);
+            }
             Undo::Resume(host) => self.world.resume(host),
             Undo::Heal(cut) => {
                 trace!(self.world, 1, 0, "and others see {cut:?} healed");
@@ -205,6 +216,14 @@ impl Scenario {
                     .and_then(|member| self.world.retire(host, member))
                     .is_some());
             }
+            Fault::JoinCutOff if self.world.machines.len() + 2 > MAX_MACHINES => return Ok(false),
+            Fault::JoinCutOff => {
+                let new =
+                    [(); 2].map(|()| self.world.add_machine(pick(&mut self.rng, &self.regions)));
+                let cut = self.world.isolate(&[host, new[0], new[1]]);
+                new.into_iter().for_each(|host| self.world.boot(host));
+                self.afterwards(Undo::Heal(cut));
+            }
             Fault::LoseMostVoters => return self.lose_most_voters(),
             Fault::LateWrite => return self.stage_late_write(),
             _ => return Ok(self.tamper(fault, host).is_some()),
@@ -241,8 +260,12 @@ impl Scenario {
     /// The faults that add, swap or take away a disk.
     fn tamper(&mut self, fault: Fault, host: Host) -> Option<()> {
         let host = match fault {
-            Fault::Join | Fault::Clone if self.world.machines.len() >= MAX_MACHINES => return None,
-            Fault::Join | Fault::Clone => {
+            Fault::Join | Fault::Clone | Fault::BlockClone
+                if self.world.machines.len() >= MAX_MACHINES =>
+            {
+                return None;
+            }
+            Fault::Join | Fault::Clone | Fault::BlockClone => {
                 self.world.add_machine(pick(&mut self.rng, &self.regions))
             }
             Fault::UndetectedRollback | Fault::OriginalReturns => self.unreliable,
@@ -251,6 +274,16 @@ impl Scenario {
         };
         match fault {
             Fault::Wipe => self.world.wipe(host),
+            Fault::EmptyMount => {
+                self.world.unmount(host);
+                self.world.boot(host);
+                self.afterwards(Undo::Remount(host));
+            }
+            Fault::BlockClone => {
+                let disk = self.world.machines[self.unreliable].disk.clone();
+                let disk = disk.filter(|disk| self.may_return(disk))?;
+                self.world.restore(host, disk, Restore::Undetected);
+            }
             Fault::Destroy => drop(self.world.destroy(host)),
             Fault::DestroyAfterStrict => {
                 self.world.machines[host].trip = Some(Trip::DestroyAfterStrict);

@@ -57,7 +57,8 @@ pub fn run(seed: u64, bug: Option<Bug>, trace: u8) -> Report {
             .map(String::as_str)
             .or(panic.downcast_ref::<&str>().copied());
         let detail = format!("panic: {}", text.unwrap_or_default());
-        Err(Violation { check: Check::Health, at: scenario.world.now(), detail })
+        let panicked = Violation { check: Check::Health, at: scenario.world.now(), detail };
+        Err(scenario.world.violation().unwrap_or(panicked))
     });
     Report { result, simulated: scenario.world.now(), counts: scenario.world.counts }
 }
@@ -87,10 +88,10 @@ impl Scenario {
             ..Settings::default()
         };
         let deck = faults::deal(seed, &mut rng);
-        // Retiring by timeout spares not even the anchor, so it goes with faults that keep disks.
-        if seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks()) {
-            settings.retire_after = Some(5 * SECOND);
-        }
+        settings.replaced_grace = pick(&mut rng, &[10 * SECOND, settings.replaced_grace]);
+        // With most voters gone, an operator would have to turn this off.
+        settings.waits_for_voters =
+            seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
         let anchor = rng.usize(..size);
         if trace > 0 {
             println!("{size} nodes, anchor n{anchor}, {settings:?}");

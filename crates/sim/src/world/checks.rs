@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{STRICT_COPIES, State};
-use meshrow_core::ids::{MemberId, Micros, SECOND, Stamp};
+use meshrow_core::ids::{Micros, SECOND, Stamp};
 
 use super::{World, trace};
 use crate::disk::Disk;
@@ -22,12 +22,12 @@ pub struct Startup {
     /// No fault has kept it from such a peer.
     pub undisturbed: bool,
     /// Its member had caught up and started before this run.
-    returning: bool,
+    pub returning: bool,
     pub heard_at: Micros,
 }
 
 impl World {
-    fn held(&self, host: Host) -> Holdings {
+    pub(super) fn held(&self, host: Host) -> Holdings {
         holdings(&self.disk(host).tables, End::First)
     }
 
@@ -82,12 +82,8 @@ impl World {
             self.violate(Check::NoStaleAnswers, format!("n{host} answers though {detail}"));
         }
         self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });
-        let Disk { ledger, past, .. } = self.disk_mut(host);
-        if !std::mem::replace(&mut past.served, true) {
-            let tips = ledger.origins().iter();
-            past.came_with =
-                tips.map(|(&origin, held)| Stamp { time: held.time, origin }).collect();
-        }
+        self.check_admitted(host);
+        self.disk_mut(host).past.served = true;
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
             intersect(run.startup.floor.get_or_insert_with(|| held.clone()), &held);
         }
@@ -109,7 +105,7 @@ impl World {
         let calm = weather.loss + weather.reordering == 0.0
             && self.living().into_iter().all(|peer| peer == host || reachable(peer));
         let past = &self.disk(host).past;
-        let intact = past.served && !past.tampered;
+        let intact = past.served && !past.tampered && !self.settings.waits_for_voters;
         let run = self.run_mut(host);
         run.startup.undisturbed &= calm;
         if intact && run.state != State::Outcast && now > run.startup.heard_at + ALONE_WITHIN {
@@ -241,9 +237,9 @@ impl World {
         self.history.decrees.insert(digest, passed);
         if let Decree::Retire { member, .. } = decree {
             self.history.retired.insert(*member);
-            if self.settings.retire_after.is_some() {
-                self.count("decree: retirement, with timeouts on");
-            }
+        }
+        if let Decree::Admit(batch) = decree {
+            self.note_admissions(batch);
         }
         self.count(match decree {
             Decree::Schema { .. } | Decree::Migration(_) => "decree: schema",
@@ -252,6 +248,10 @@ impl World {
             Decree::Seal(seal) if seal.ends.is_empty() => "decree: seal",
             Decree::Seal(_) => "decree: seal that closes origins",
             Decree::Reopen { .. } => "decree: reopening",
+            Decree::Admit(batch) if batch.iter().any(|it| !it.replaces.is_empty()) => {
+                "decree: replacement"
+            }
+            Decree::Admit(_) => "decree: admission",
             Decree::Format(_) => "decree: format",
         });
     }
@@ -261,21 +261,13 @@ impl World {
         let Disk { member, past, .. } = self.disk(host);
         let must = past.tampered
             || self.history.retired.contains(member)
-            || past.came_with.iter().any(|stamp| self.history.is_sealed_off(*stamp))
-            || self.is_unrecorded(*member);
+            || self.history.usurped.contains(member);
         if past.served && !must {
             self.violate(
                 Check::Stranding,
                 format!("n{host} is cast out, though it is an intact member"),
             );
         }
-    }
-
-    /// Whether some node that has answered has no record of a member whose sponsors cannot be relied on.
-    fn is_unrecorded(&self, member: MemberId) -> bool {
-        let mut disks = self.living().into_iter().map(|host| self.disk(host));
-        let unaware = |disk: &Disk| disk.past.served && disk.ledger.member(member).is_none();
-        self.history.is_orphan(member) && disks.any(unaware)
     }
 
     /// `old` has just been replaced by a snapshot.
@@ -294,7 +286,10 @@ impl World {
 
     /// Why the living nodes do not all give the same answers, if they do not.
     pub fn divergence(&self) -> Option<String> {
-        let living = self.living();
+        self.divergence_among(&self.living())
+    }
+
+    pub fn divergence_among(&self, living: &[Host]) -> Option<String> {
         let first = self.disk(*living.first()?);
         living.iter().find_map(|&host| {
             let disk = self.disk(host);
@@ -319,7 +314,7 @@ impl World {
             let sizes = [
                 ("row versions", disk.tables.versions.len(), 0),
                 ("origins", disk.ledger.origins().len(), living.len()),
-                ("members", disk.ledger.members().count(), living.len()),
+                ("members", disk.ledger.unretired().count(), living.len()),
                 ("staged transactions", run.staged.len(), 0),
                 ("waiting bytes", run.engine.backlog_bytes(), 0),
                 ("unanswered requests", run.strict.len() + run.proposals.len(), 0),

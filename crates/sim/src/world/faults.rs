@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::{MILLI, MemberId, OriginId};
 
-use super::{Happening, World, trace};
+use super::{Happening, World, address, trace};
 use crate::disk::Disk;
 use crate::history::Holdings;
 use crate::network::{CutId, Host};
@@ -89,6 +89,7 @@ impl World {
         self.network.heal_all();
         for host in self.hosts() {
             self.machines[host].trip = None;
+            self.remount(host);
             self.resume(host);
             self.boot(host);
         }
@@ -98,6 +99,7 @@ impl World {
     pub fn destroy(&mut self, host: Host) -> Option<Disk> {
         self.crash(host);
         trace!(self, 1, host, "loses its disk");
+        self.history.lost.extend(self.machines[host].unmounted.take().map(|it| it.past.lineage));
         let disk = self.machines[host].disk.take()?;
         self.history.lost.insert(disk.past.lineage);
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
@@ -112,16 +114,36 @@ impl World {
         self.machines[host].disk = Some(self.empty_disk());
     }
 
+    /// Stops the node, and leaves it an empty mount point in place of its disk.
+    pub fn unmount(&mut self, host: Host) {
+        if self.machines[host].unmounted.is_none()
+            && let Some(disk) = self.destroy(host)
+        {
+            self.history.lost.remove(&disk.past.lineage);
+            self.machines[host].unmounted = Some(disk);
+            self.machines[host].disk = Some(self.empty_disk());
+        }
+    }
+
+    /// Stops the node and gives it its real disk back, if that is not mounted.
+    pub fn remount(&mut self, host: Host) {
+        if let Some(disk) = self.machines[host].unmounted.take() {
+            self.destroy(host);
+            trace!(self, 1, host, "has its own disk again, of member {}", disk.member);
+            self.machines[host].disk = Some(disk);
+        }
+    }
+
     /// Gives the machine a disk from the past. It is left stopped, and its own is returned.
     pub fn restore(&mut self, host: Host, mut disk: Disk, how: Restore) -> Option<Disk> {
         let original = self.destroy(host);
         trace!(self, 1, host, "gets an old disk of member {}, {how:?}", disk.member);
-        (disk.past.lineage, disk.past.tampered) = (self.next_serial(), true);
+        (disk.past.lineage, disk.past.tampered) = (self.next_serial(), how == Restore::Undetected);
         if how == Restore::Detected {
             (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
-        } else {
-            self.history.rolled_back.insert(disk.past.lineage);
         }
+        let home = disk.ledger.member(disk.member).map(|member| member.card.address);
+        disk.past.is_clone = home.is_some_and(|home| home != address(host));
         self.machines[host].disk = Some(disk);
         self.note_copies(host, &Holdings::new());
         original

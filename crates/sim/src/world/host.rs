@@ -61,7 +61,8 @@ impl World {
             ledger: disk.ledger.clone(),
             vote: disk.vote.clone(),
             seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
-            retire_after: self.settings.retire_after,
+            replaced_grace: self.settings.replaced_grace,
+            waits_for_voters: self.settings.waits_for_voters,
             seed: self.rng.u64(..),
         };
         self.machines[host].run = Some(Run {
@@ -225,6 +226,7 @@ impl World {
                 self.on_state(host, state);
                 self.tell_transfer(host, state);
             }
+            Action::Hindered(obstacle) => trace!(self, 1, host, "waits: {obstacle:?}"),
             Action::SetClock(timeline) => {
                 let Now { steady, wall } = self.clocks(host);
                 if timeline.time(steady).abs_diff(wall) > AGREEMENT {

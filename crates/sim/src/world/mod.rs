@@ -1,5 +1,6 @@
 //! A fleet of real engines on model hosts, driven by one event queue.
 
+mod admission;
 mod checks;
 mod clients;
 mod faults;
@@ -14,7 +15,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::Card;
-use meshrow_core::engine::{Event, State};
+use meshrow_core::engine::{Event, REPLACED_GRACE, State};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::ledger::Origin;
 use meshrow_core::transfer::ImageId;
@@ -48,7 +49,8 @@ pub struct Settings {
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
     pub seeds: usize,
-    pub retire_after: Option<Micros>,
+    pub replaced_grace: Micros,
+    pub waits_for_voters: bool,
     /// Peers may lie, so no promise is checked.
     pub hostile_peers: bool,
     pub bug: Option<Bug>,
@@ -65,7 +67,8 @@ impl Default for Settings {
             log_travels_with_snapshot: true,
             named_regions: true,
             seeds: usize::MAX,
-            retire_after: None,
+            replaced_grace: REPLACED_GRACE,
+            waits_for_voters: false,
             hostile_peers: false,
             bug: None,
             trace: 0,
@@ -77,6 +80,8 @@ pub struct Machine {
     region: &'static Region,
     /// `None` once destroyed.
     pub disk: Option<Disk>,
+    /// Its real disk, while the node runs on an empty mount point.
+    unmounted: Option<Disk>,
     /// `None` while the node is not running.
     run: Option<Run>,
     /// How far its wall clock is ahead.
@@ -178,6 +183,7 @@ impl World {
         self.machines.push(Machine {
             region,
             disk,
+            unmounted: None,
             run: None,
             skew: 0,
             trip: None,
@@ -248,6 +254,11 @@ impl World {
         self.run(0)
     }
 
+    /// The first violation so far.
+    pub fn violation(&self) -> Option<Violation> {
+        self.violation.clone()
+    }
+
     pub fn count(&mut self, what: &'static str) {
         *self.counts.entry(what).or_default() += 1;
     }
@@ -267,13 +278,7 @@ impl World {
         let Disk { ledger, member, .. } = self.disk(host);
         let (state, number, point) =
             (self.state(host), ledger.decree_number(), ledger.prune_point());
-        let promise = ledger.promise(*member);
-        trace!(
-            self,
-            1,
-            host,
-            "ends {state:?} as {member}, decree {number}, sealed {point}, promised {promise}"
-        );
+        trace!(self, 1, host, "ends {state:?} as {member}, decree {number}, sealed {point}");
         for (origin, held) in ledger.origins() {
             let Origin { member, started, version, time, .. } = held;
             trace!(self, 1, host, "holds {origin} of {member} to v{version}, {started} to {time}");

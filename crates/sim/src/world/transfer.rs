@@ -177,7 +177,7 @@ impl World {
         let (ledger, is_open) = (copy.ledger.clone(), base.is_some());
         let manifest = match base {
             Some(base) => Manifest::of_changes(id, ledger, base),
-            None => Manifest { id, ledger, db_bytes: bytes, total_bytes: bytes, base: None },
+            None => Manifest::of_pages(id, ledger, bytes, bytes),
         };
         self.images.insert(id, copy.into());
         let third = self.settings.transfer / 3;

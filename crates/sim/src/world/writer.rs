@@ -115,11 +115,10 @@ impl World {
             return None;
         };
         match txn.control() {
-            Some(Control::Join { member, .. }) => {
-                let sponsor = (disk.member, disk.past.lineage);
-                self.history.sponsors.entry(*member).or_default().push(sponsor);
-            }
             Some(Control::Start { member, .. }) => {
+                if disk.past.is_clone {
+                    self.history.usurped.insert(*member);
+                }
                 self.history.starts.insert(txn.id().origin, (*member, txn.stamp().time));
             }
             Some(Control::Report(_)) if !txn.deps().is_empty() => {

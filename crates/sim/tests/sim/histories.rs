@@ -5,7 +5,7 @@ use meshrow_core::wire::{Standing, Summary};
 use meshrow_sim::world::Statement::{Delete, Update, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 const BOTH_WAYS: [Restore; 2] = [Restore::Detected, Restore::Undetected];
 
@@ -34,32 +34,12 @@ fn a_backup_restored_after_a_marker_and_its_origin_are_forgotten_brings_no_row_b
 }
 
 #[test]
-fn a_joiner_whose_record_died_with_its_sponsor_loses_no_write() {
-    for heals_before_the_seal in [true, false] {
-        play(5, |world| {
-            let joiner = world.add_machine(&meshrow_geo::regions()[0]);
-            let cut = world.isolate(&[4, joiner]);
-            world.start(joiner)?;
-            let sponsor = world.destroy(4).unwrap().member;
-            let write = world.commit(joiner, Upsert(1, 7))?;
-            world.must_retire(0, sponsor)?;
-            if !heals_before_the_seal {
-                world.prune(0)?;
-            }
-            world.network.heal(cut);
-            world.converge()?;
-            let stranded = world.disk(joiner).stranded.contains(&write);
-            assert_eq!(stranded, world.holders(7).is_empty());
-            assert_eq!(stranded, !heals_before_the_seal);
-            Ok(())
-        });
-    }
-}
-
-#[test]
 fn an_unsent_insert_on_a_disk_whose_backup_stood_in_is_stranded() {
-    for (how, sealed) in BOTH_WAYS.into_iter().flat_map(|how| [(how, false), (how, true)]) {
-        play(5, |world| {
+    let brief = Settings { replaced_grace: SECOND, ..Settings::default() };
+    for (how, sealed) in
+        [(Restore::Undetected, false), (Restore::Undetected, true), (Restore::Detected, true)]
+    {
+        play_with(5, &brief, |world| {
             let backup = world.disk(3).clone();
             let cut = world.isolate(&[3]);
             let insert = world.commit(3, Upsert(1, 7))?;
@@ -153,8 +133,8 @@ fn an_unsent_write_older_than_the_prune_point_marks_its_disk_as_left_out() {
 
 #[test]
 fn summaries_return_to_their_size_after_200_members_are_replaced() -> Outcome {
-    let mut world =
-        World::new(0, Settings::default(), meshrow_geo::regions()[..3].iter().cycle().take(7));
+    let settings = Settings { replaced_grace: SECOND, ..Settings::default() };
+    let mut world = World::new(0, settings, meshrow_geo::regions()[..3].iter().cycle().take(7));
     let size = |world: &World| {
         let summary = Summary::of(&world.disk(0).ledger, Standing::Ready);
         (summary.held.len(), postcard::to_stdvec(&summary).unwrap().len())

@@ -76,7 +76,7 @@ fn a_snapshot_from_before_a_pruned_delete_is_refused() {
         world.network.heal(cut);
         world.converge()?;
         assert_eq!(world.holders(7), []);
-        assert_eq!(world.holders(19), [0, 1, 2]);
+        assert_eq!((world.holders(19), world.disk(2).stranded.len()), (Vec::new(), 10));
         Ok(())
     });
 }

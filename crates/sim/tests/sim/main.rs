@@ -1,10 +1,12 @@
 //! The simulator's quick runs, and histories that chance seldom reaches.
 
+mod admission;
 mod decoders;
+mod doubles;
 mod forks;
 mod histories;
 mod jams;
+mod late_writes;
 mod latecomers;
-mod promises;
 mod seeds;
 mod stage;

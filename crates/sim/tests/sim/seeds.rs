@@ -45,26 +45,10 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
-fn a_rolled_back_disks_unsent_write_just_before_a_seal_casts_out_no_healthy_member() {
-    // In the second, a starting voter must take the write, or the seal waits for it for ever.
-    for seed in [507_439, 208_091] {
-        scenario::run(seed, None, 0).result.unwrap();
-    }
-}
-
-#[test]
-fn late_writes_break_no_promise_and_get_history_reopened() {
+fn late_writes_break_no_promise() {
     let sweep = Sweep::run(scenario::LATE_WRITES_FROM..scenario::LATE_WRITES_FROM + 40, None, None);
     assert!(sweep.failures.is_empty(), "{sweep}");
-    assert!(sweep.counts.contains_key("decree: reopening"));
-}
-
-#[test]
-fn nodes_that_meet_only_a_sealed_off_disk_keep_their_promises() {
-    // An intact node starts beside that disk in the first, and a new one joins it in the second.
-    for seed in [505_543, 501_618] {
-        scenario::run(seed, None, 0).result.unwrap();
-    }
+    assert!(sweep.counts.contains_key("writes stranded"));
 }
 
 #[test]

@@ -11,11 +11,15 @@ pub type Outcome<T = ()> = Result<T, Violation>;
 /// Plays a history on several seeds, each with a settled fleet in one region, and then has the
 /// simulator make its closing checks.
 pub fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    play_with(size, &Settings::default(), history);
+}
+
+pub fn play_with(size: usize, settings: &Settings, history: impl Fn(&mut World) -> Outcome) {
     let trace = std::env::var("MESHROW_SIM_TRACE").map_or(0, |level| level.parse().unwrap());
     for seed in 0..8 {
         let mut world = World::new(
             seed,
-            Settings { trace, ..Settings::default() },
+            Settings { trace, ..settings.clone() },
             vec![&meshrow_geo::regions()[0]; size],
         );
         let played =
@@ -27,6 +31,10 @@ pub fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
 pub trait Stage {
     /// Commits one statement and gives its token.
     fn commit(&mut self, host: Host, statement: Statement) -> Outcome<Stamp>;
+    /// Commits one statement as a strict write, and says whether it was confirmed.
+    fn commit_strict(&mut self, host: Host, statement: Statement) -> Outcome<bool>;
+    fn must_change_schema(&mut self, host: Host) -> Outcome;
+    fn add_host(&mut self) -> Host;
     fn until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Outcome;
     fn start(&mut self, host: Host) -> Outcome;
     fn must_retire(&mut self, host: Host, member: MemberId) -> Outcome;
@@ -44,6 +52,25 @@ impl Stage for World {
         assert_eq!(self.history.writes.len(), before + 1, "n{host} took no write");
         let lineage = self.disk(host).past.lineage;
         Ok(self.history.writes.values().rfind(|write| write.lineage == lineage).unwrap().stamp)
+    }
+
+    fn commit_strict(&mut self, host: Host, statement: Statement) -> Outcome<bool> {
+        let confirmed = |world: &World| world.counts.get("strict: confirmed").copied();
+        let before = confirmed(self);
+        self.write(host, vec![statement], Mode::Strict { other_region: false });
+        self.run(4 * SECOND)?;
+        Ok(confirmed(self) > before)
+    }
+
+    fn must_change_schema(&mut self, host: Host) -> Outcome {
+        let request = self.change_schema(host);
+        let reply = self.reply_to(request)?;
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+        Ok(())
+    }
+
+    fn add_host(&mut self) -> Host {
+        self.add_machine(&meshrow_geo::regions()[0])
     }
 
     fn until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Outcome {

@@ -6,7 +6,7 @@
 //! do. One that is behind all the same learns so from the first update that waits, runs until it
 //! has what that needs, and keeps the pace from there.
 
-use super::{Inbox, MAX_ARREARS_BYTES, is_ended};
+use super::{Inbox, MAX_ARREARS_BYTES};
 use crate::ids::{Micros, OriginId, SECOND, Stamp};
 use crate::ledger::Ledger;
 use crate::rows::EffectReader;
@@ -91,5 +91,5 @@ pub(super) fn is_old(txn: &Txn, ledger: &Ledger) -> bool {
 
 /// One of an ended origin goes when it is needed, and not before.
 pub(super) fn is_paced(txn: &Txn, ledger: &Ledger) -> bool {
-    txn.control().is_none() && is_old(txn, ledger) && !is_ended(txn, ledger)
+    txn.control().is_none() && is_old(txn, ledger) && !ledger.is_frozen(txn)
 }

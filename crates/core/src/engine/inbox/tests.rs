@@ -47,10 +47,8 @@ impl Node {
             let start = Control::Start { member, card };
             ledger.apply(&Author::new(origin).control(&ledger, 0, start).unwrap());
         }
-        let (restraint, live_version) =
-            (Restraint::new(MemberId(1), LIVE, &ledger), ledger.version(LIVE));
-        let (inbox, out) =
-            (Inbox::new(ledger.clone(), restraint), Outbox::new(FleetId(1), MemberId(1)));
+        let live_version = ledger.version(LIVE);
+        let (inbox, out) = (Inbox::new(ledger.clone()), Outbox::new(FleetId(1), MemberId(1)));
         let mut node =
             Self { inbox, out, durable: ledger, now: HEALED, live_version, applied: Vec::new() };
         node.write_live(Vec::new());

@@ -1,0 +1,107 @@
+//! A member's part in admitting others: passing requests to the voters, and proposing them in
+//! batches.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::gate::MAX_NEIGHBOURS;
+use super::{ADMISSION, Engine};
+use crate::control::{Admission, Candidate, Decree};
+use crate::ids::{MemberId, Micros, SECOND};
+use crate::wire::{Message, Purpose, Reply, Tag};
+
+/// A candidate that still waits has asked again by then.
+const REQUEST_LIFE: Micros = 3 * SECOND;
+/// How long a voter leaves a request to each voter that is ahead of it, so that they do not duel.
+const TURN: Micros = 2 * SECOND;
+const TIMEOUT: Micros = 5 * SECOND;
+const MAX_WAITING: usize = 4096;
+const MAX_BATCH: usize = 256;
+
+#[derive(Debug, Default)]
+pub struct Admissions {
+    /// One node runs at an address, so a later request from there takes an earlier one's place.
+    waiting: BTreeMap<SocketAddr, Request>,
+    pub is_proposing: bool,
+}
+
+#[derive(Debug)]
+struct Request {
+    candidate: Candidate,
+    first_at: Micros,
+    latest_at: Micros,
+}
+
+impl Engine {
+    /// `sender` is the candidate itself, or a member that passes its request on.
+    pub(super) fn on_join(&mut self, now: Micros, sender: MemberId, candidate: Candidate) {
+        if !self.has_voice() || self.durable.admission(&candidate).is_none() {
+            return;
+        }
+        if sender == candidate.member {
+            let others = self.durable.voters().iter().filter(|voter| **voter != self.member);
+            for voter in others.filter_map(|voter| self.durable.member(*voter)) {
+                self.out.send(voter.card.address, Message::Join(candidate.clone()));
+            }
+        }
+        let (waiting, address) = (&mut self.admissions.waiting, candidate.card.address);
+        let first_at = waiting.get(&address).map_or(now, |known| known.first_at);
+        if waiting.len() < MAX_WAITING || first_at < now {
+            waiting.insert(address, Request { candidate, first_at, latest_at: now });
+        }
+        self.propose_admissions(now);
+    }
+
+    pub(super) fn propose_admissions(&mut self, now: Micros) {
+        if self.admissions.is_proposing || !self.has_voice() {
+            return;
+        }
+        let (mut batch, mut since) = (BTreeMap::new(), now);
+        self.admissions.waiting.retain(|_, request| {
+            let is_live = now < request.latest_at + REQUEST_LIFE;
+            let Some(admission) = self.durable.admission(&request.candidate).filter(|_| is_live)
+            else {
+                return false;
+            };
+            since = since.min(request.first_at);
+            batch.insert(request.candidate.member, admission);
+            true
+        });
+        let voters = self.durable.voters();
+        let Some(seat) = voters.iter().position(|voter| *voter == self.member) else { return };
+        let ahead = voters[..seat].iter().filter(|voter| self.is_up(**voter)).count() as Micros;
+        if !batch.is_empty() && now >= since + ahead * TURN {
+            self.admissions.is_proposing = true;
+            let decree = Decree::Admit(batch.into_values().take(MAX_BATCH).collect());
+            self.council.propose(now, ADMISSION, decree, TIMEOUT);
+        }
+    }
+
+    /// Whether a member seems to be running. An address that answers may be a candidate's by now.
+    pub(super) fn is_up(&self, id: MemberId) -> bool {
+        let Some(member) = self.durable.member(id).filter(|it| it.started.is_some()) else {
+            return false;
+        };
+        let tenant = self.admissions.waiting.get(&member.card.address);
+        id == self.member
+            || self.overlay.is_alive(member.card.address)
+                && member.card.address != self.card.address
+                && tenant.is_none_or(|request| request.candidate.member == id)
+    }
+
+    /// Tells newcomers what this node holds, if it is their witness, to save them the round trip.
+    pub(super) fn welcome(&mut self, batch: &[Admission]) {
+        let is_voter = self.durable.voters().contains(&self.member);
+        let near = self.durable.members().filter(|it| it.1.card.region == self.card.region);
+        let is_small_region = near.filter(|it| it.1.started.is_some()).count() <= MAX_NEIGHBOURS;
+        for Admission { candidate, .. } in batch {
+            let is_witness =
+                is_voter || is_small_region && candidate.card.region == self.card.region;
+            if is_witness && self.is_ready() && !self.durable.has_started(candidate.member) {
+                let tag = Tag::new(candidate.origin, Purpose::Witness);
+                let reply = Reply { tag, yours: Vec::new(), lacks: None };
+                self.send_summary(candidate.card.address, None, Some(reply));
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Finds out whether another copy of this disk has run as the same member, and which one yields.
+//!
+//! The identity file cannot tell a disk that was rolled back or cloned beneath the file system.
+//! Peers can: they hold transactions of this member that this disk never wrote.
+
+use std::net::SocketAddr;
+
+use crate::control::Control;
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::ledger::Ledger;
+use crate::txn::{Piece, Txn};
+use crate::wire::{Reply, Standing, Summary};
+
+/// How long a running node looks for a peer that takes its writes, once one has refused them.
+const REFUSED: Micros = 1500 * MILLI;
+/// How long a peer's having taken them counts. That peer's next report brings them to the rest.
+const TAKEN: Micros = 8 * SECOND;
+/// How long the member's earlier address has to answer, once any peer is in reach.
+const FORMER_ADDRESS: Micros = SECOND;
+
+#[derive(Debug)]
+pub struct Double {
+    me: MemberId,
+    origin: OriginId,
+    /// When a peer first showed transactions of this member that this disk lacks.
+    doubted_at: Option<Micros>,
+    /// Whether a peer has taken all that this disk could bring in late. Until then it must not
+    /// take the other copy's transactions, or its next start would pass for that copy's.
+    cleared: bool,
+    taken_until: Micros,
+    /// Where the member last ran, while it may still run there, and when that counts as gone.
+    former: Option<(SocketAddr, Micros)>,
+}
+
+impl Double {
+    pub fn new(me: MemberId, origin: OriginId, address: SocketAddr, held: &Ledger) -> Self {
+        let last = held.member(me).filter(|me| me.started.is_some()).map(|me| me.card.address);
+        let former = last.filter(|last| *last != address).map(|last| (last, Micros::MAX));
+        Self { me, origin, doubted_at: None, cleared: false, taken_until: 0, former }
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.doubted_at.is_some() && !self.cleared
+    }
+
+    pub fn is_cleared(&self) -> bool {
+        self.cleared
+    }
+
+    /// Whether a running node should look for a peer that takes its writes.
+    pub fn is_refused(&self, now: Micros) -> bool {
+        self.doubted_at.is_some() && now >= self.taken_until
+    }
+
+    /// Whether a piece is of the other copy's transactions, and must not be taken yet.
+    pub fn bars(&self, piece: &Piece, ledger: &Ledger) -> bool {
+        if self.cleared {
+            return false;
+        }
+        if let Some(held) = ledger.origins().get(&piece.id.origin) {
+            return held.member == self.me;
+        }
+        let first = (piece.id.version == 1).then(|| Txn::decode(piece.data.clone()).ok()).flatten();
+        let control = first.as_ref().and_then(Txn::control);
+        matches!(control, Some(Control::Start { member, .. }) if *member == self.me)
+    }
+
+    /// Takes another member's summary, and says whether this disk must give up its state.
+    pub fn on_summary(
+        &mut self,
+        now: Micros,
+        (peer, summary): (MemberId, &Summary),
+        reply: Option<&Reply>,
+        held: &Ledger,
+    ) -> bool {
+        if summary.standing != Standing::Outsider && summary.version(self.origin) > 0 {
+            (self.cleared, self.doubted_at, self.taken_until) = (true, None, now + TAKEN);
+            return false;
+        }
+        let Some(reply) = reply else { return false };
+        self.on_contact(now);
+        let is_lacked = |(origin, version): &(OriginId, u64)| {
+            *origin != self.origin && held.version(*origin) < *version && !held.is_closed(*origin)
+        };
+        if summary.standing == Standing::Outsider || !reply.yours.iter().any(is_lacked) {
+            return false;
+        }
+        if !held.origins().contains_key(&self.origin) {
+            self.doubted_at.get_or_insert(now);
+            self.cleared |= reply.lacks == Some(0) && held.has_started(self.me);
+            // An older copy at another address is a clone, whether or not the original answers.
+            return self.former.is_some();
+        }
+        // Of two disks that were both rolled back, one must stay to give the other a snapshot.
+        let is_older = |(origin, version): &(_, u64)| summary.version(*origin) < *version;
+        let is_in_step = summary.prune_point <= held.prune_point();
+        let outranks = self.me < peer && is_in_step && held.holdings_of(peer).iter().any(is_older);
+        now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + REFUSED) && !outranks
+    }
+
+    /// This run has begun to write, so doubts from before that are settled.
+    pub fn on_started(&mut self) {
+        self.doubted_at = None;
+    }
+
+    /// The address at which the original may still run. Until that is settled, a clone's writes
+    /// must reach no peer, or they would end the original's origin.
+    pub fn former_address(&self) -> Option<SocketAddr> {
+        self.former.map(|(address, _)| address)
+    }
+
+    /// This node is not cut off, so the silence of the earlier address counts from now.
+    pub fn on_contact(&mut self, now: Micros) {
+        if let Some((_, gone_at)) = &mut self.former {
+            *gone_at = (now + FORMER_ADDRESS).min(*gone_at);
+        }
+    }
+
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        self.former.take_if(|(former, gone_at)| *former == peer && *gone_at < Micros::MAX);
+    }
+
+    /// Gives up on the earlier address, if it is time.
+    pub fn tick(&mut self, now: Micros) {
+        self.former.take_if(|(_, gone_at)| *gone_at <= now);
+    }
+
+    /// An operator says that the other members are gone.
+    pub fn stop_asking(&mut self) {
+        self.former = None;
+    }
+}

@@ -1,0 +1,182 @@
+//! The engine's way from starting to answering.
+
+use std::net::SocketAddr;
+
+use super::gate::Passage;
+use super::{Action, Engine, Now, Obstacle, State};
+use crate::control::{Candidate, Control};
+use crate::ids::{FleetId, Micros, SECOND};
+use crate::wire::{Message, Purpose};
+
+/// How long a request to be admitted or started is given before it is repeated.
+const RETRY: Micros = SECOND;
+
+impl Engine {
+    /// Whether it takes part in decrees.
+    pub(super) fn has_voice(&self) -> bool {
+        self.is_ready() && !self.may_be_clone()
+    }
+
+    /// Whether its member may still be running at another address.
+    pub(super) fn may_be_clone(&self) -> bool {
+        self.double.former_address().is_some()
+    }
+
+    /// Whether it must soon find out if another copy of its disk is the member.
+    pub(super) fn is_in_doubt(&self, now: Micros) -> bool {
+        self.may_be_clone() || self.double.is_refused(now)
+    }
+
+    pub(super) fn candidate(&self) -> Candidate {
+        let (member, card) = (self.member, self.card.clone());
+        Candidate { member, card, origin: self.origin, has_data: self.came_with_data }
+    }
+
+    /// Nothing listens at a peer's address.
+    pub(super) fn on_absent(&mut self, now: Now, peer: SocketAddr) {
+        self.double.on_unreachable(peer);
+        if let Some(gate) = &mut self.gate {
+            gate.on_unreachable(peer);
+            self.seeds.on_answer(now.steady, peer, FleetId::default());
+        }
+    }
+
+    pub(super) fn ask_witnesses(&mut self) {
+        for peer in self.gate.as_ref().map(|gate| gate.unheard(&self.durable)).unwrap_or_default() {
+            self.send_summary(peer, Some(Purpose::Witness), None);
+        }
+    }
+
+    /// Works out whether the node may answer, and takes the next step towards it.
+    pub(super) fn review_state(&mut self, now: Now) {
+        let ledger = &self.durable;
+        if self.may_be_clone() && ledger.members().all(|(id, _)| id == self.member) {
+            self.double.on_contact(now.steady);
+        }
+        self.double.tick(now.steady);
+        let outcast = self.state == State::Outcast
+            || ledger.is_closed_out()
+            || ledger.is_retired(self.member)
+            || ledger.is_ended(self.origin)
+            || ledger.is_closed(self.origin);
+        let state = if outcast {
+            State::Outcast
+        } else if ledger.origins().contains_key(&self.origin) {
+            State::Ready
+        } else {
+            self.approach(now.steady)
+        };
+        self.move_to(state);
+    }
+
+    pub(super) fn move_to(&mut self, state: State) {
+        if state == self.state {
+            return;
+        }
+        assert!(
+            self.state != State::Outcast && (self.gate.is_some() || state == State::Outcast),
+            "{:?} cannot lead to {state:?}",
+            self.state
+        );
+        assert!(
+            state != State::Ready || self.durable.has_started(self.member),
+            "only members answer"
+        );
+        self.state = state;
+        self.out.act(Action::State(state));
+        if matches!(state, State::Ready | State::Outcast) {
+            self.gate = None;
+            self.timers.exchange_now();
+            self.timers.chores_at = 0;
+        }
+        match state {
+            State::Ready => self.double.on_started(),
+            State::Outcast => self.double.stop_asking(),
+            _ => {}
+        }
+    }
+
+    fn approach(&mut self, now: Micros) -> State {
+        let is_new = !self.durable.has_started(self.member);
+        let fleet = if is_new { self.find_fleet(now) } else { Ok(()) };
+        let home = self.durable.member(self.member).map(|me| me.card.address);
+        if is_new && (self.double.is_doubted() || home.is_some_and(|it| it != self.card.address)) {
+            // Another copy of this directory has got further under the same id.
+            return State::Outcast;
+        }
+        let Some(gate) = &mut self.gate else { return self.state };
+        if self.double.is_doubted() || self.double.is_cleared() {
+            gate.on_rolled_back();
+        }
+        let is_alive = |peer| self.overlay.is_alive(peer);
+        let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);
+        // An empty directory is admitted while it catches up. Any other may yet be replaced.
+        let may_ask = !self.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
+        if is_new && may_ask && fleet.is_ok() && !gate.is_admitted(&self.durable) {
+            let sponsors = gate.sponsors();
+            self.ask_to_join(now, &sponsors);
+        }
+        let obstacle = match (passage, fleet, self.double.former_address()) {
+            (Passage::Outcast, ..) => return State::Outcast,
+            (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
+            (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
+            (Passage::Open { alone }, ..) => {
+                self.start_origin(now, alone);
+                return self.state;
+            }
+        };
+        let state = match obstacle {
+            Obstacle::Behind | Obstacle::Unshared | Obstacle::Moved(_) => State::CatchingUp,
+            Obstacle::Unadmitted | Obstacle::Voters(_) | Obstacle::Neighbours if is_new => {
+                State::Joining
+            }
+            _ => State::Waiting,
+        };
+        if self.obstacle.as_ref() != Some(&obstacle) {
+            if matches!(obstacle, Obstacle::Voters(_) | Obstacle::Neighbours | Obstacle::Unshared) {
+                self.timers.exchange_now();
+            }
+            self.obstacle = Some(obstacle.clone());
+            self.out.act(Action::Hindered(obstacle));
+        }
+        state
+    }
+
+    /// Makes sure that a newcomer speaks for the fleet of its seeds.
+    fn find_fleet(&mut self, now: Micros) -> Result<(), Obstacle> {
+        let fleet = self.seeds.fleet(now, self.durable.fleet())?;
+        if std::mem::replace(&mut self.out.fleet, fleet) != fleet {
+            // The nearest answers first, and catching up begins with that one.
+            for seed in self.seeds.members_of(fleet) {
+                self.send_summary(seed, Some(Purpose::Exchange), None);
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_to_join(&mut self, now: Micros, sponsors: &[SocketAddr]) {
+        if self.timers.join_at <= now && !sponsors.is_empty() {
+            self.timers.join_at = now + RETRY;
+            for sponsor in sponsors {
+                self.out.send(*sponsor, Message::Join(self.candidate()));
+            }
+        }
+    }
+
+    fn start_origin(&mut self, now: Micros, alone: bool) {
+        if now < self.timers.start_at {
+            return;
+        }
+        self.timers.start_at = now + RETRY;
+        self.alone = alone && self.durable.members().nth(1).is_some();
+        if self.durable.has_started(self.member) {
+            self.upkeep.on_restarted();
+        } else if self.durable.admitted(self.member).is_some_and(|it| !it.again) {
+            // No other run of this member has been admitted, so none can have voted.
+            self.council.mark_new_member();
+        }
+        self.set_clock(now);
+        let start = Control::Start { member: self.member, card: self.card.clone() };
+        self.out.act(Action::Author(start));
+    }
+}

@@ -1,0 +1,35 @@
+//! What keeps a starting node from answering, in words for its operator.
+
+use std::net::SocketAddr;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("no peer has answered it yet")]
+    NoPeer,
+    #[error("no peer has answered it yet, and it has no seed but itself to name the fleet to join")]
+    NoSeeds,
+    #[error("no peer has answered it yet from its seeds, and it joins no fleet but theirs")]
+    SilentSeeds,
+    #[error(
+        "its seeds {0} and {1} belong to different fleets; stop the nodes of the fleet that is to end, or correct the seeds"
+    )]
+    SeedsDisagree(SocketAddr, SocketAddr),
+    #[error(
+        "its seed {0} belongs to another fleet than its data; empty its directory, or correct the seeds"
+    )]
+    ForeignSeed(SocketAddr),
+    #[error("it is catching up with its peers")]
+    Behind,
+    #[error("it is checking that its peers hold every write that it does")]
+    Unshared,
+    #[error("it is checking that its member is not still running at {0}")]
+    Moved(SocketAddr),
+    #[error(
+        "it is waiting for a majority of the voters to admit it; if most of them are gone for good, run `meshrow member retire LOST_VOTER --force` on a member"
+    )]
+    Unadmitted,
+    #[error("it is waiting to hear what a majority of the voters hold (silent: {})", .0.join(", "))]
+    Voters(Vec<String>),
+    #[error("it is waiting to hear what the peers of its region hold")]
+    Neighbours,
+}

@@ -1,0 +1,135 @@
+//! Swapping summaries with peers, and what they show about this node and about the peer.
+
+use std::net::SocketAddr;
+
+use super::{Action, Engine, FORKED, Now, State, surroundings};
+use crate::ids::{MemberId, Micros};
+use crate::wire::{Message, Purpose, Reply, Standing, Summary, Tag};
+
+/// How many of the nearest peers are asked whether they could give a snapshot.
+const DONORS_ASKED: usize = 6;
+
+impl Engine {
+    pub(super) fn on_summary(
+        &mut self,
+        now: Now,
+        (from, sender): (SocketAddr, MemberId),
+        summary: Summary,
+        ask: Option<Tag>,
+        reply: Option<Reply>,
+    ) {
+        if !self.may_exchange(now, from, sender, &summary) {
+            return;
+        }
+        let ask_back = (self.gate.is_some() && reply.is_none()).then_some(Purpose::Exchange);
+        if ask.is_some() || ask_back.is_some() {
+            let reply = ask.map(|tag| Reply {
+                tag,
+                yours: self.durable.holdings_of(sender),
+                lacks: (!summary.held.is_empty())
+                    .then(|| self.durable.lacks_late(sender, &summary.held)),
+            });
+            self.send_summary(from, ask_back, reply);
+        }
+        if sender == self.member && summary.standing == Standing::Ready && self.gate.is_some() {
+            // Another copy of this disk already answers as this member.
+            self.move_to(State::Outcast);
+        }
+        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
+        if self.durable.is_retired(sender) || is_ignored {
+            // Whatever only it holds stays out of the fleet's history.
+            self.gate.iter_mut().for_each(|gate| gate.forget(from));
+            return;
+        }
+        self.unshared.on_summary(&summary);
+        self.alone &= summary.standing == Standing::Outsider;
+        let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
+        if self.double.on_summary(now.steady, (sender, &summary), reply.as_ref(), &self.durable) {
+            self.move_to(State::Outcast);
+        }
+        if let Some(gate) = &mut self.gate {
+            // Only a reply says whether this disk was rolled back.
+            let Some(reply) = &reply else { return };
+            gate.on_reply(now.steady, (from, sender), &summary, reply);
+            // What only another newcomer holds may be what every member refuses.
+            if summary.standing == Standing::Outsider
+                && !gate.is_friendless(now.steady)
+                && !self.durable.has_started(self.member)
+            {
+                return;
+            }
+        }
+        let around = surroundings(&self.inbox, &self.nearest, self.state);
+        if self.repair.on_summary(now.steady, from, summary, &around) {
+            self.look_for_donors(now.steady, from);
+        }
+        self.review_state(now);
+    }
+
+    /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick
+    /// the side to keep: either may be a month of the fleet's work, or one forgotten disk.
+    fn may_exchange(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        sender: MemberId,
+        summary: &Summary,
+    ) -> bool {
+        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        let retired = self.durable.is_retired(sender);
+        if (forked || retired) && self.is_ready() {
+            self.out.send(from, Message::Disowned { member: sender, retired });
+        }
+        if forked && !retired && summary.standing == Standing::Ready {
+            self.on_disowned(now, from, false);
+        }
+        // Whoever is to start again needs the other side's summary, to ask for its snapshot.
+        !forked || retired || self.state == State::Outcast || summary.standing == Standing::Outsider
+    }
+
+    pub(super) fn on_disowned(&mut self, now: Now, from: SocketAddr, retired: bool) {
+        // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
+        let adrift = !self.durable.has_started(self.member)
+            && self.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
+        if retired || adrift {
+            // The snapshot's ledger will show that this node's state cannot be kept.
+            return self.repair.demand_snapshot(now.steady, from);
+        }
+        self.gate.iter_mut().for_each(|gate| gate.shun(now.steady, from));
+        self.out.act(Action::Rejected { from, reason: FORKED });
+    }
+
+    pub(super) fn look_for_donors(&mut self, now: Micros, ahead: SocketAddr) {
+        self.refresh_nearest(now);
+        let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
+        for peer in near.chain([ahead]).collect::<Vec<_>>() {
+            self.send_summary(peer, Some(Purpose::Exchange), None);
+        }
+    }
+
+    pub(super) fn send_summary(
+        &mut self,
+        to: SocketAddr,
+        ask: Option<Purpose>,
+        reply: Option<Reply>,
+    ) {
+        let standing = match self.state {
+            State::Outcast => Standing::Outsider,
+            _ if !self.durable.has_started(self.member) => Standing::Outsider,
+            State::Ready if !self.may_be_clone() => Standing::Ready,
+            _ => Standing::Starting,
+        };
+        let mut summary = Summary::of(&self.durable, standing);
+        // A retired node may be the only one that holds the decree that retired it. Peers that
+        // know of that decree ignore it.
+        let retired = self.durable.is_retired(self.member) && !self.durable.is_closed_out();
+        if self.state == State::Outcast && !retired {
+            summary.held.clear();
+        } else if self.may_be_clone() {
+            summary.held.retain(|(origin, _)| *origin != self.origin);
+        }
+        let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
+        self.out.send(to, Message::Summary { summary, ask, reply });
+    }
+}

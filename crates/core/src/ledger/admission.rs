@@ -1,0 +1,78 @@
+//! How a node becomes a member, and what becomes of the one whose place it takes.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, Member};
+use crate::control::{Admission, Candidate};
+use crate::ids::{MemberId, OriginId, Stamp};
+
+/// A member's latest admission. The next seal forgets it, since the member has started by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    /// The decree's number.
+    pub number: u64,
+    /// The only run that may be the member's first.
+    pub origin: OriginId,
+    pub has_data: bool,
+    /// It was a member already, so another run of it may have started too.
+    pub again: bool,
+}
+
+impl Ledger {
+    pub fn admitted(&self, member: MemberId) -> Option<Admitted> {
+        self.decreed.admitted.get(&member).copied()
+    }
+
+    /// Whether a member has written its first transaction, and is not retired.
+    pub fn has_started(&self, member: MemberId) -> bool {
+        self.member(member).is_some_and(|member| member.started.is_some())
+    }
+
+    /// The members whose place another has taken, each with the number of that decree. Pruning
+    /// waits for them until they are retired, so their disks can return with nothing lost.
+    pub fn replaced(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        self.decreed.replaced.iter().map(|(member, number)| (*member, *number))
+    }
+
+    pub fn is_replaced(&self, member: MemberId) -> bool {
+        self.decreed.replaced.contains_key(&member)
+    }
+
+    /// What a decree must say to give a node its place, unless it has that or is retired.
+    pub fn admission(&self, candidate: &Candidate) -> Option<Admission> {
+        let Candidate { member: id, card, origin, .. } = candidate;
+        let is_predecessor = |(other, member): &(MemberId, &Member)| {
+            other != id && member.card.address == card.address && member.card.name == card.name
+        };
+        let replaces: Vec<_> = self.members().filter(is_predecessor).map(|it| it.0).collect();
+        let may_run =
+            self.has_started(*id) || self.admitted(*id).is_some_and(|it| it.origin == *origin);
+        let has_place = may_run && !self.is_replaced(*id) && replaces.is_empty();
+        // A member's id at another address is a clone's, until a start has moved the member there.
+        let is_clone = self.member(*id).is_some_and(|it| it.card.address != card.address);
+        (!has_place && !is_clone && !self.is_retired(*id))
+            .then(|| Admission { candidate: candidate.clone(), replaces })
+    }
+
+    pub(super) fn allows_admissions(&self, batch: &[Admission]) -> bool {
+        !batch.is_empty()
+            && batch.iter().all(|it| self.admission(&it.candidate).as_ref() == Some(it))
+    }
+
+    pub(super) fn admit(&mut self, admission: &Admission, stamp: Stamp) {
+        let Candidate { member: id, ref card, origin, has_data } = admission.candidate;
+        let (number, again) = (self.decreed.number, self.members.contains_key(&id));
+        self.join(id, card, stamp);
+        let decreed = &mut self.decreed;
+        decreed.admitted.insert(id, Admitted { number, origin, has_data, again });
+        decreed.replaced.remove(&id);
+        if again {
+            // Reports must now say which of its runs their authors know.
+            decreed.epoch = number;
+        }
+        for predecessor in &admission.replaces {
+            decreed.replaced.insert(*predecessor, number);
+            decreed.hand_seat(*predecessor, id);
+        }
+    }
+}

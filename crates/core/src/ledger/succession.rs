@@ -1,0 +1,79 @@
+//! Keeps late writes away from members, so that no seal leaves out anything that one of them holds.
+//!
+//! A member's runs form a line, and each start depends on the last transaction before it. A disk
+//! that was rolled back or cloned branches off that line. Its start is *frozen*, like the rest of
+//! an ended origin: a node takes it only when a running origin depends on it. So whoever took it
+//! first did so before the reports that a seal rests on, and its own report brings it to the rest.
+
+use std::collections::BTreeSet;
+
+use super::Ledger;
+use crate::control::Control;
+use crate::ids::{MemberId, OriginId, Stamp};
+use crate::txn::Txn;
+
+impl Ledger {
+    /// Whether a transaction must wait until a running origin depends on it.
+    pub fn is_frozen(&self, txn: &Txn) -> bool {
+        let Some(Control::Start { member, .. }) = txn.control() else {
+            return self.is_ended(txn.id().origin);
+        };
+        let follows = |last: Stamp| {
+            txn.deps().iter().any(|dep| dep.origin == last.origin && dep.time >= last.time)
+        };
+        self.is_superseded(*member, txn.stamp()) || !self.last_of(*member).is_none_or(follows)
+    }
+
+    /// The last transaction held of a member's newest origin.
+    fn last_of(&self, member: MemberId) -> Option<Stamp> {
+        let origin = self.members.get(&member)?.started?.origin;
+        Some(Stamp { time: self.origins.get(&origin)?.time, origin })
+    }
+
+    /// Whether merging the ledger of member `owner` would bring in what is frozen here, with no
+    /// running member's word for it. A snapshot shows no single transaction that depends on it.
+    pub fn is_frozen_in(&self, donor: &Self, owner: MemberId) -> bool {
+        let is_in_line = |member: MemberId, origin: OriginId| match self.origins.get(&origin) {
+            Some(_) => !self.is_ended(origin),
+            None if self.is_closed(origin) || self.is_retired(member) => false,
+            None => self.last_of(member).is_none_or(|last| donor.holds(last)),
+        };
+        if donor.last_of(owner).is_some_and(|last| is_in_line(owner, last.origin)) {
+            return false;
+        }
+        donor.origins.iter().any(|(&origin, held)| {
+            held.version > self.version(origin) && !is_in_line(held.member, origin)
+        })
+    }
+
+    /// What a report must depend on: where each ended origin stops, and the start of each member
+    /// that others may know by another run.
+    pub fn vouched(&self) -> Vec<Stamp> {
+        let admitted_again = self.decreed.admitted.iter().filter(|(_, it)| it.again);
+        let mut restarted: BTreeSet<_> = admitted_again.map(|(member, _)| *member).collect();
+        let mut deps = Vec::new();
+        for (&origin, held) in self.origins.iter().filter(|(origin, _)| self.is_ended(**origin)) {
+            deps.push(Stamp { time: held.time, origin });
+            restarted.insert(held.member);
+        }
+        deps.extend(restarted.into_iter().filter_map(|member| self.member(member)?.started));
+        deps
+    }
+
+    /// The highest version held of each of a member's origins that is not closed.
+    pub fn holdings_of(&self, member: MemberId) -> Vec<(OriginId, u64)> {
+        let own = self.origins.iter().filter(|(_, held)| held.member == member);
+        own.map(|(origin, held)| (*origin, held.version)).collect()
+    }
+
+    /// How many of `member`'s holdings this node lacks, leaving out other members' running origins.
+    pub fn lacks_late(&self, member: MemberId, holdings: &[(OriginId, u64)]) -> u64 {
+        let is_running = |origin: &OriginId| {
+            self.origins.get(origin).is_some_and(|it| it.member != member)
+                && !self.is_ended(*origin)
+        };
+        let late = holdings.iter().filter(|(origin, _)| !is_running(origin));
+        late.map(|(origin, version)| version.saturating_sub(self.version(*origin)))
+            .fold(0, u64::saturating_add)
+    }
+}

@@ -1,0 +1,97 @@
+//! Checks on how nodes become members.
+
+use meshrow_core::control::Admission;
+use meshrow_core::council::majority;
+use meshrow_core::engine::State;
+use meshrow_core::ids::MemberId;
+
+use super::{World, address};
+use crate::disk::Disk;
+use crate::history::lacking;
+use crate::network::Host;
+use crate::verdict::Check;
+
+impl World {
+    pub(super) fn note_admissions(&mut self, batch: &[Admission]) {
+        for Admission { candidate, .. } in batch {
+            let members = self.living().into_iter().filter(|host| self.disk(*host).past.served);
+            let held =
+                members.map(|host| (self.disk(host).past.lineage, self.held(host))).collect();
+            self.history.admissions.insert(candidate.member, held);
+        }
+    }
+
+    /// A node answers. If it is new, it must hold what its witnesses did when it was admitted.
+    pub(super) fn check_admitted(&mut self, host: Host) {
+        let startup = &self.run_mut(host).startup;
+        let (returning, undisturbed) = (startup.returning, startup.undisturbed);
+        let Disk { member, ledger, past, .. } = self.disk(host);
+        if returning || past.tampered {
+            return;
+        }
+        let Some(then) = self.history.admissions.get(member) else {
+            return self.violate(
+                Check::NoStaleAnswers,
+                format!("n{host} answers, and was never admitted"),
+            );
+        };
+        let held = self.held(host);
+        let lacked = |peer: &Host| {
+            let mut floor = then.get(&self.disk(*peer).past.lineage)?.clone();
+            self.history.drop_sealed_off(&mut floor, ledger.latest_digest());
+            Some(format!("against n{peer} {}", lacking(&held, &floor)?))
+        };
+        let voters = ledger.voters().iter().filter(|id| *id != member && ledger.has_started(**id));
+        let voters: Vec<_> = voters.collect();
+        let spare = voters.len().saturating_sub(majority(ledger.voters().len()));
+        let living = self.living();
+        let sound = living.iter().filter(|peer| !self.disk(**peer).past.tampered);
+        let of_voters = sound.clone().filter(|peer| voters.contains(&&self.disk(**peer).member));
+        let of_region =
+            sound.filter(|peer| undisturbed && self.card(**peer).region == self.card(host).region);
+        let stale = of_voters.filter_map(lacked).nth(spare).or(of_region.filter_map(lacked).next());
+        if let Some(detail) = stale {
+            self.violate(Check::NoStaleAnswers, format!("n{host} is new, and {detail}"));
+        }
+    }
+
+    /// The hosts that must answer once all is healed. Newcomers need not, if it takes force to
+    /// admit them.
+    pub fn must_answer(&self) -> Vec<Host> {
+        let mut living = self.living();
+        if !self.can_decide() {
+            living.retain(|host| self.disk(*host).ledger.has_started(self.disk(*host).member));
+        }
+        living
+    }
+
+    /// Whether enough voters are left to pass a decree, even if all of them have restarted.
+    fn can_decide(&self) -> bool {
+        let living = self.living();
+        let ledgers = living.iter().map(|host| &self.disk(*host).ledger);
+        let Some(ledger) = ledgers.max_by_key(|ledger| ledger.decree_number()) else {
+            return false;
+        };
+        let is_present = |id: &MemberId| {
+            living.iter().any(|host| {
+                let disk = self.disk(*host);
+                disk.member == *id
+                    && disk.ledger.has_started(*id)
+                    && self.state(*host) != Some(State::Outcast)
+            })
+        };
+        let is_vacant = |id: &MemberId| {
+            let home = ledger.member(*id).map(|member| member.card.address);
+            !is_present(id) && living.iter().any(|host| Some(address(*host)) == home)
+        };
+        let voters = ledger.voters();
+        let asked: Vec<_> = match voters {
+            [_] => ledger.members().map(|(id, _)| id).collect(),
+            _ => voters.to_vec(),
+        };
+        let overlap = voters.len() - majority(voters.len()) + 1;
+        let recovers = asked.iter().filter(|id| is_present(id)).count() > overlap
+            || asked.iter().all(|id| is_present(id) || is_vacant(id));
+        recovers && voters.iter().filter(|id| is_present(id)).count() >= majority(voters.len())
+    }
+}

@@ -1,0 +1,140 @@
+//! Disks that are rolled back or cloned beneath the file system.
+
+use meshrow_core::ids::SECOND;
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Restore, Settings};
+
+use crate::stage::{Stage, play, play_with};
+
+#[test]
+fn a_block_copy_of_a_running_member_becomes_a_new_member_and_leaves_the_original_alone() {
+    for (size, is_busy, boots_alone) in
+        [(1, false, false), (4, false, false), (4, true, false), (4, false, true), (4, true, true)]
+    {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 1))?;
+            world.prune(0)?;
+            let (image, clone) = (world.disk(0).clone(), world.add_host());
+            let member = image.member;
+            world.restore(clone, image, Restore::Undetected);
+            if is_busy {
+                world.commit(0, Upsert(1, 7))?;
+            }
+            let cut = world.isolate(&[clone]);
+            if boots_alone {
+                world.start(clone)?;
+                world.commit(clone, Upsert(1, 8))?;
+            }
+            world.network.heal(cut);
+            world.converge()?;
+            assert_eq!(world.disk(0).member, member);
+            assert_ne!(world.disk(clone).member, member);
+            assert!(world.disk(0).stranded.is_empty());
+            assert_eq!(world.disk(clone).stranded.len(), usize::from(boots_alone));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn copies_of_a_directory_that_never_joined_become_as_many_members() {
+    play(3, |world| {
+        let hosts = [(); 4].map(|()| world.add_host());
+        let template = world.disk(hosts[0]).clone();
+        for host in hosts {
+            world.restore(host, template.clone(), Restore::Undetected);
+        }
+        world.converge()?;
+        assert_eq!(world.disk(0).ledger.members().count(), 7);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_disk_that_moves_to_another_machine_is_the_same_member() {
+    play(3, |world| {
+        let (disk, moved) = (world.destroy(2).unwrap(), world.add_host());
+        let member = disk.member;
+        world.restore(moved, disk, Restore::Undetected);
+        world.start(moved)?;
+        world.must_change_schema(moved)?;
+        assert_eq!(world.disk(moved).member, member);
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_rolled_back_disk_writes_while_cut_off_with_a_slow_clock_is_listed() {
+    play(5, |world| {
+        let backup = world.disk(4).clone();
+        world.commit(4, Upsert(1, 7))?;
+        world.prune(0)?;
+        world.restore(4, backup, Restore::Undetected);
+        world.machines[4].skew = -7_200 * SECOND as i64;
+        world.isolate(&[4]);
+        world.start(4)?;
+        let write = world.commit(4, Upsert(1, 8))?;
+        world.converge()?;
+        assert!(world.disk(4).stranded.contains(&write));
+        assert_eq!(world.holders(7).len(), 5);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_waits_for_the_voters_answers_from_no_rolled_back_disk() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    play_with(5, &settings, |world| {
+        let backup = world.disk(4).clone();
+        let member = backup.member;
+        world.isolate(&[3]);
+        assert!(world.commit_strict(4, Upsert(1, 7))?);
+        world.restore(4, backup, Restore::Undetected);
+        world.network.heal_all();
+        world.isolate(&[3, 4]);
+        world.boot(4);
+        world.run(30 * SECOND)?;
+        assert!(!world.answers(4));
+        world.network.heal_all();
+        world.start(4)?;
+        assert!(world.holders(7).contains(&4) && world.disk(4).member == member);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_fleet_that_waits_for_the_voters_returns_from_a_power_cut() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    for size in [1, 2, 3, 9] {
+        play_with(size, &settings, |world| {
+            world.hosts().for_each(|host| world.crash(host));
+            for host in world.hosts() {
+                world.boot(host);
+                world.run(SECOND)?;
+            }
+            world.until("answering", |world| world.divergence().is_none())?;
+            world.must_change_schema(0)
+        });
+    }
+}
+
+#[test]
+fn a_fleet_whose_disks_are_all_restored_from_different_moments_keeps_its_members() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    play_with(3, &settings, |world| {
+        let mut images = Vec::new();
+        for host in world.hosts() {
+            for writer in world.hosts() {
+                world.commit(writer, Upsert(1, (3 * host + writer) as i64))?;
+            }
+            images.push(world.disk(host).clone());
+        }
+        let members: Vec<_> = images.iter().map(|disk| disk.member).collect();
+        for (host, image) in images.into_iter().enumerate() {
+            world.restore(host, image, Restore::Undetected);
+        }
+        world.converge()?;
+        assert!(world.hosts().all(|host| world.disk(host).member == members[host]));
+        Ok(())
+    });
+}

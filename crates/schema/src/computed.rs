@@ -119,7 +119,11 @@ pub fn indexes(conn: &Connection, are_suspended: bool) -> Result<Vec<Index>, Err
 
 /// Empties an index, and keeps it so.
 pub fn suspend(conn: &Connection, index: &Index) -> Result<(), Error> {
-    set_stored_sql(conn, &index.name, &suspended(&index.sql)?)?;
+    let sql = suspended(&index.sql)?;
+    if stored_sql(conn, &index.name)? == sql {
+        return Ok(());
+    }
+    set_stored_sql(conn, &index.name, &sql)?;
     Ok(conn.execute_batch(&format!("REINDEX main.{}", quote(&index.name)))?)
 }
 

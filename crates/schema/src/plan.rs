@@ -162,11 +162,7 @@ impl Draft {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
         }
         match kind {
-            "TABLE" if exempt(&name) => {
-                self.conn.prepare(&render(tokens))?;
-                let sql = render(tokens) + without_rowid(&TableSyntax::of(tokens)?);
-                self.run(sql, None, Some(name))
-            }
+            "TABLE" if exempt(&name) => self.create_exempt_table(tokens, name),
             _ if exempt(&name) => self.run(render(tokens), None, None),
             "TABLE" => self.create_table(tokens, name),
             "INDEX" => self.create_index(tokens, &name),
@@ -206,6 +202,15 @@ impl Draft {
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
         self.run_judged(sql, None, Some(name))
+    }
+
+    /// No fleet has what this still refuses, and a diff would overlook it.
+    fn create_exempt_table(&mut self, tokens: Tokens, name: String) -> Result<(), Error> {
+        self.conn.prepare(&render(tokens))?;
+        let syntax = TableSyntax::of(tokens)?;
+        syntax.definitions().try_for_each(rules::check_clauses)?;
+        self.run(render(tokens) + without_rowid(&syntax), None, Some(name.clone()))?;
+        rules::check_unique(&self.conn, &name)
     }
 
     fn create_index(&mut self, tokens: Tokens, name: &str) -> Result<(), Error> {

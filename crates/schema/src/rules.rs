@@ -19,7 +19,7 @@ pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may e
 /// PostgreSQL's limit is 32.
 const MAX_KEY_COLUMNS: usize = 100;
 /// How many times longer than a column's value an expression's result may be, at worst.
-const MAX_GROWTH: u64 = 1024;
+const MAX_GROWTH: u64 = 256;
 
 /// Text to put in place of tokens, by their offsets.
 pub(crate) type Rewrites = BTreeMap<usize, String>;
@@ -57,11 +57,6 @@ pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
              keys from the client, or use TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16))))"
         );
     }
-    for call in clauses(definition, "DEFAULT").into_iter().flat_map(|it| it.windows(2)) {
-        if call[1].is("(") {
-            check_function(&call[0].unquoted())?;
-        }
-    }
     if has_words(definition, &["REFERENCES"]) {
         refuse!(
             "a foreign key cannot be enforced, since one node may delete a parent while another \
@@ -75,6 +70,15 @@ pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
                  use an upsert or INSERT OR IGNORE in the statements"
             );
         }
+    }
+    Ok(())
+}
+
+/// Refuses uniqueness besides the key's.
+pub(crate) fn check_unique(conn: &Connection, table: &str) -> Result<(), Error> {
+    let unique = r#"SELECT 1 FROM pragma_index_list(?1) WHERE "unique" AND origin <> 'pk'"#;
+    if conn.prepare(unique)?.exists([table])? {
+        refuse!("{NO_UNIQUE}");
     }
     Ok(())
 }
@@ -128,10 +132,7 @@ impl<'a> Judge<'a> {
 
     /// Refuses uniqueness besides the key's, and a key that could not be kept as it is written.
     pub fn keys(&self) -> Result<(), Error> {
-        let unique = r#"SELECT 1 FROM pragma_index_list(?1) WHERE "unique" AND origin <> 'pk'"#;
-        if self.conn.prepare(unique)?.exists([&self.table.name])? {
-            refuse!("{NO_UNIQUE}");
-        }
+        check_unique(self.conn, &self.table.name)?;
         let columns: BTreeSet<_> = self.table.key.iter().map(|part| part.column).collect();
         if columns.len() < self.table.key.len() {
             refuse!("the primary key names a column twice. Name it once");
@@ -186,6 +187,11 @@ impl<'a> Judge<'a> {
     pub fn column(&self, definition: Tokens) -> Result<Rewrites, Error> {
         let name = definition[0].unquoted();
         check_column_name(&name)?;
+        for call in clauses(definition, "DEFAULT").into_iter().flat_map(|it| it.windows(2)) {
+            if call[1].is("(") {
+                check_function(&call[0].unquoted())?;
+            }
+        }
         let (Some(expression), Some(column)) =
             (clauses(definition, "AS").pop(), self.table.column(&name))
         else {

@@ -8,7 +8,8 @@ use rusqlite::Connection;
 
 use crate::layout::{Column, Layout};
 use crate::prepared::Prepared;
-use crate::{Error, Result, uncomputable};
+use crate::uncomputable::Failing;
+use crate::{Error, Result};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
@@ -72,19 +73,25 @@ impl Table {
                 None => new.push((*id, value.clone())),
             }
         }
-        let mut run = |op, row: &[Cell]| {
+        let deleted = old.map(|old| (Op::Delete, old));
+        let writes = deleted.into_iter().chain((op != Op::Delete).then_some((Op::Insert, new)));
+        let failing = |(op, row): (_, Vec<_>)| Ok((op, Failing::on(conn, table, &row)?, row));
+        let writes = writes.map(failing).collect::<Result<Vec<_>>>()?;
+        if writes.iter().all(|(_, failing, _)| failing.is_empty()) {
+            // If SQLite has compiled the statement again, it has got its `CHECK`s back.
+            self.shapes.clear();
+            return self.run(conn, op, key, cells);
+        }
+        for (op, failing, row) in writes {
             let part = |column: &Column| row.iter().find(|cell| cell.0 == column.id);
             let key: Vec<_> =
                 layout.key_columns().filter_map(part).map(|it| it.1.clone()).collect();
-            let cells = if op == Op::Insert { row } else { &[] };
-            uncomputable::despite(conn, table, row, || {
-                // A statement that SQLite has compiled again has got its `CHECK`s back.
+            failing.give_way(conn, || {
                 self.shapes.clear();
-                self.run(conn, op, &key, cells)
-            })
-        };
-        old.map(|old| run(Op::Delete, &old)).transpose()?;
-        Ok(op == Op::Delete || run(Op::Insert, &new)?)
+                self.run(conn, op, &key, if op == Op::Insert { &row } else { &[] })
+            })?;
+        }
+        Ok(true)
     }
 
     fn run(&mut self, conn: &Connection, op: Op, key: &[Value], cells: &[Cell]) -> Result<bool> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use meshrow_core::rows::{Cell, Value};
 use meshrow_schema::computed::{self, blames_row};
-use meshrow_schema::{Catalog, Column, Generated, Table, all_of, quote};
+use meshrow_schema::{Catalog, Column, Generated, Index, Table, all_of, quote};
 use rusqlite::{Connection, params_from_iter};
 
 use crate::prepared::Prepared;
@@ -16,37 +16,55 @@ use crate::{Error, Result, bound, file, owned};
 /// With a table's id, the key in `_meshrow_meta` that says that its generated columns have failed.
 const FAILING: &str = "uncomputable/";
 
-/// Runs `write`, which inserts or deletes this row, without whatever cannot be computed for it.
-pub(crate) fn despite<T>(
-    conn: &Connection,
-    table: &Table,
-    row: &[Cell],
-    write: impl FnOnce() -> Result<T>,
-) -> Result<T> {
-    let mut generated: Vec<_> = table.columns.iter().filter(|it| it.generated.is_some()).collect();
-    // Each is tried after those that it reads, so that the blame falls on the right one.
-    generated.sort_by_cached_key(|it| table.columns_behind(&quote(&it.name)).len());
-    let mut failing = generated.clone();
-    for column in &generated {
-        let others: Vec<_> = failing.iter().copied().filter(|it| it != column).collect();
-        if copy_of(table, &others, row)?.is_some() {
-            failing = others;
+/// What raises an error on one row.
+pub(crate) struct Failing<'a> {
+    table: &'a Table,
+    columns: Vec<&'a Column>,
+    indexes: Vec<Index>,
+}
+
+impl<'a> Failing<'a> {
+    /// Finds out on a copy of the table that holds only this row.
+    pub fn on(conn: &Connection, table: &'a Table, row: &[Cell]) -> Result<Self> {
+        let mut columns: Vec<_> =
+            table.columns.iter().filter(|it| it.generated.is_some()).collect();
+        // Each is tried after those that it reads, so that the blame falls on the right one.
+        columns.sort_by_cached_key(|it| table.columns_behind(&quote(&it.name)).len());
+        for column in columns.clone() {
+            let others: Vec<_> = columns.iter().copied().filter(|it| *it != column).collect();
+            if copy_of(table, &others, row)?.is_some() {
+                columns = others;
+            }
         }
-    }
-    let Some(copy) = copy_of(table, &failing, row)? else { return write() };
-    // A stored column will be NULL in this row, but a virtual one has no value at all.
-    let is_valueless =
-        |it: &&Column| it.generated == Some(Generated::Virtual) && failing.contains(it);
-    for index in computed::indexes(conn, false)?.iter().filter(|it| it.table == table.name) {
-        let lacks_a_value = table.columns_behind(&index.sql).iter().any(is_valueless);
-        if lacks_a_value || !succeeds(copy.execute_batch(&index.sql))? {
-            computed::suspend(conn, index)?;
+        let mut indexes = Vec::new();
+        let Some(copy) = copy_of(table, &columns, row)? else {
+            return Ok(Self { table, columns: Vec::new(), indexes });
+        };
+        // A stored column will be NULL in this row, but a virtual one has no value at all.
+        let is_valueless =
+            |it: &&Column| it.generated == Some(Generated::Virtual) && columns.contains(it);
+        for index in computed::indexes(conn, false)?.into_iter().filter(|it| it.table == table.name)
+        {
+            let lacks_a_value = table.columns_behind(&index.sql).iter().any(is_valueless);
+            if lacks_a_value || !succeeds(copy.execute_batch(&index.sql))? {
+                indexes.push(index);
+            }
         }
+        Ok(Self { table, columns, indexes })
     }
-    if !failing.is_empty() {
-        conn.execute(file::PUT_META, (format!("{FAILING}{}", table.id), b""))?;
+
+    pub fn is_empty(&self) -> bool {
+        self.columns.is_empty() && self.indexes.is_empty()
     }
-    computed::without_columns(conn, table, &failing, write)?
+
+    /// Runs `write`, which inserts or deletes the row, without all that.
+    pub fn give_way<T>(self, conn: &Connection, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.indexes.iter().try_for_each(|index| computed::suspend(conn, index))?;
+        if !self.columns.is_empty() {
+            conn.execute(file::PUT_META, (format!("{FAILING}{}", self.table.id), b""))?;
+        }
+        computed::without_columns(conn, self.table, &self.columns, write)?
+    }
 }
 
 /// A database in memory with only this table and this row, unless the row cannot be stored.
@@ -78,7 +96,7 @@ struct Witness {
 /// Brings indexes back once they can be built, and says what is still amiss.
 #[derive(Default)]
 pub(crate) struct Review {
-    /// SQLite's number for the schema at the last look. All that [`despite`] does changes it.
+    /// SQLite's number for the schema at the last look. [`Failing::give_way`] changes it.
     schema: Option<i64>,
     read_schema: Option<Prepared>,
     /// The last known for each table and list of expressions, so that most looks need no scan.

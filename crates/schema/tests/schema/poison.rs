@@ -92,6 +92,14 @@ fn a_file_cannot_empty_a_generated_column_by_making_it_ordinary() {
 }
 
 #[test]
+fn a_file_cannot_ask_an_existing_table_for_what_no_table_can_have() {
+    let live = Node::with("CREATE TABLE t (id PRIMARY KEY, a)").catalog();
+    for clause in ["UNIQUE", "REFERENCES t", ", UNIQUE (a, id)", "NULL ON CONFLICT IGNORE"] {
+        diff(&live, &format!("CREATE TABLE t (id PRIMARY KEY, a {clause})")).expect_err(clause);
+    }
+}
+
+#[test]
 fn only_a_file_without_ddl_is_blank() {
     assert!(is_blank("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n"));
     assert!(!is_blank("-- saved with CR\rCREATE TABLE t (id PRIMARY KEY);\r"));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use meshrow_api::{ApiError, Code, Params, Statement, Value};
-use meshrow_store::{Limits, Line, Pin, Readers, Request, Script, Seen, Step, Workspace};
+use meshrow_store::{Bound, Limits, Line, Pin, Ranges, Readers};
+use meshrow_store::{Request, Script, Seen, Step, Workspace};
 
 use crate::node::{Node, Txn, client_error, fleet, statements};
 use crate::sandbox::query;
@@ -176,8 +177,8 @@ fn a_failure_that_no_savepoint_contains_fails_the_transaction() {
 fn a_key_of_a_thousand_columns_replicates() {
     let key = (0..1200).map(|n| format!("k{n}")).collect::<Vec<_>>();
     let (names, defined) = (key.join(", "), key.join(" DEFAULT 1, "));
-    let [mut a, mut b] = fleet(T);
-    for node in [&mut a, &mut b] {
+    let [mut a, mut b, mut c] = fleet(T);
+    for node in [&mut a, &mut b, &mut c] {
         node.migrate_unjudged(&format!(
             "CREATE TABLE w (v, {defined} DEFAULT 1, PRIMARY KEY ({names})) WITHOUT ROWID"
         ));
@@ -185,5 +186,12 @@ fn a_key_of_a_thousand_columns_replicates() {
     let first = a.write(1, &["INSERT OR IGNORE INTO w (v, k0) VALUES (1, 1), (1, 2)"]);
     let second = a.write(2, &["UPDATE w SET v = 2", "DELETE FROM w WHERE k0 = 1"]);
     b.apply(&[&second, &first]);
-    assert_eq!(b.rows("(SELECT v, k0 FROM w)"), ["2 2"]);
+    c.absorb(&a, |_| true);
+    for node in [&b, &c] {
+        assert_eq!(node.rows("(SELECT v, k0 FROM w)"), ["2 2"]);
+    }
+    let (ranges, conn) =
+        (Ranges::of(a.db.catalog().table("w").unwrap()).unwrap(), a.db.connection());
+    let bound = ranges.bound_after(conn, &Bound::new(), 0).unwrap();
+    ranges.scan(conn, &bound, &bound, |_, _| panic!("the range is empty")).unwrap();
 }

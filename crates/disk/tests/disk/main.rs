@@ -3,4 +3,5 @@
 mod faults;
 mod host;
 mod identity;
+mod released;
 mod writes;

@@ -18,7 +18,7 @@ fn serve(host: &Host, after: u64) -> Found {
     host.expect(|event| if let Event::Served { found, .. } = event { Some(found) } else { None })
 }
 
-fn everything(host: &Host) -> Vec<Txn> {
+pub fn everything(host: &Host) -> Vec<Txn> {
     let Found::Txns { txns, remaining_bytes: 0, .. } = serve(host, 0) else { panic!("gone") };
     txns
 }

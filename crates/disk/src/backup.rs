@@ -1,51 +1,143 @@
-//! A backup is the SQLite file as it was at one moment, with its ledger saved inside.
+//! A backup is the SQLite file as it was at one moment, with its ledger saved inside, and then a
+//! checksum. SQLite ignores what follows a file's last page.
 
 use std::fs::{self, File};
+use std::io::{self, Read, Seek, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 
+use meshrow_log::Log;
 use meshrow_store::Database;
-use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::Xxh3;
 
-use crate::directory::SCRATCH;
+use crate::directory::LOG;
 use crate::replica::Bookmarks;
-use crate::snapshot::check_room;
-use crate::{Directory, Error, Run};
+use crate::set_aside::{self, Files};
+use crate::snapshot::{Moment, check_room};
+use crate::{Directory, Error, Run, recovery};
+
+/// The trailer is this, and then the XXH3-128 of all before it.
+const MAGIC: &[u8; 16] = b"Meshrow backup\n\0";
+const READ_BYTES: usize = 256 << 10;
+const TRAILER_BYTES: u64 = 32;
+/// Fields of a SQLite file's header.
+const JOURNAL_MODE: Range<usize> = 18..20;
+const FORMAT_AT: usize = 60;
+const APPLICATION_ID_AT: usize = 68;
+/// The last format whose backups had no checksum.
+const LAST_PLAIN_FORMAT: u32 = 3;
 
 impl Run {
     /// Makes a backup in a file without a name, while writes go on. This blocks.
     pub fn backup(&self) -> Result<File, Error> {
-        let scratch = self.shared.db_path.with_file_name(SCRATCH);
-        check_room(&scratch, self.shared.stats.lock().db_bytes)?;
-        let copy = NamedTempFile::new_in(scratch)?;
-        let frozen = self.on_writer(|writer| writer.replica.freeze())?;
-        meshrow_store::copy_to_file(&frozen, copy.path(), &AtomicBool::new(false))?;
-        Ok(copy.into_file())
+        self.fail_if_damaged(self.write_backup())
     }
+
+    fn write_backup(&self) -> Result<File, Error> {
+        let scratch = self.shared.scratch();
+        check_room(&scratch, self.shared.stats.lock().db_bytes)?;
+        let (mut file, mut hash) = (tempfile::tempfile_in(&scratch)?, Xxh3::new());
+        let (pages, mut bytes) = (Moment::take(self)?.pages, vec![0; READ_BYTES]);
+        for offset in (0..pages.bytes()).step_by(READ_BYTES) {
+            bytes.truncate((pages.bytes() - offset).min(READ_BYTES as u64) as usize);
+            // Damage raises the alarm, on which the scrub acts.
+            pages.read(offset, &mut bytes)?;
+            if offset == 0 {
+                // Without a write-ahead log, reading a backup leaves no files beside it.
+                bytes[JOURNAL_MODE].fill(1);
+            }
+            hash.update(&bytes);
+            file.write_all(&bytes)?;
+        }
+        meshrow_store::check_trees(&meshrow_store::fork(pages, &scratch)?)?;
+        file.write_all(trailer(&hash).as_flattened())?;
+        file.rewind()?;
+        Ok(file)
+    }
+}
+
+fn trailer(hash: &Xxh3) -> [[u8; 16]; 2] {
+    [*MAGIC, hash.digest128().to_le_bytes()]
+}
+
+/// Checks a backup against its checksum, and gives the length of its pages.
+pub fn check_backup(file: &File) -> io::Result<u64> {
+    let (len, mut header) = (file.metadata()?.len(), [0; 100]);
+    let refuse = |why| Err(io::Error::new(io::ErrorKind::InvalidData, why));
+    let word =
+        |header: &[u8], at: usize| header[at..].first_chunk().copied().map(u32::from_be_bytes);
+    if file.read_exact_at(&mut header, 0).is_err() {
+        return refuse("it is too short to be a database");
+    }
+    let mut found = [[0; 16]; 2];
+    file.read_exact_at(found.as_flattened_mut(), len - TRAILER_BYTES)?;
+    if len % 512 != TRAILER_BYTES && found[0] != *MAGIC {
+        let is_ours = header[APPLICATION_ID_AT..].starts_with(b"MROW");
+        return match is_ours && word(&header, FORMAT_AT) > Some(LAST_PLAIN_FORMAT) {
+            true => {
+                refuse("it has no checksum: it was cut short, or `meshrow backup` did not make it")
+            }
+            false => Ok(len),
+        };
+    }
+    let (mut hash, mut reader) = (Xxh3::new(), file);
+    reader.rewind()?;
+    io::copy(&mut reader.take(len - TRAILER_BYTES), &mut hash)?;
+    if found != trailer(&hash) {
+        return refuse("it does not match its checksum, so it has been damaged or changed");
+    }
+    Ok(len - TRAILER_BYTES)
 }
 
 impl Directory {
     /// Puts a backup in this empty directory. Like any copy, it joins its fleet as a new member.
+    ///
+    /// It may also be a directory whose SQLite file is damaged. If its log continues the backup, that
+    /// brings back the writes made since.
     pub fn restore(&self, backup: &Path) -> Result<(), Error> {
-        if self.db_path().exists() || self.log_path().exists() {
+        if self.db_path().exists()
+            && let Err(meshrow_store::Error::Damaged(why)) = Database::open(&self.db_path())
+        {
+            set_aside::put(self, Files::Both, &why)?;
+        }
+        let damaged = set_aside::folders(self)?.pop();
+        let is_used = self.db_path().exists() || self.log_path().exists();
+        if is_used && !(damaged.is_some() && recovery::holds_nothing(self)?) {
             return Err(Error::Occupied(self.path().to_owned()));
         }
         let staged = self.scratch().join("restored.db");
         let unusable = |cause: String| Error::BadBackup { path: backup.to_owned(), cause };
         fs::copy(backup, &staged).map_err(|error| unusable(error.to_string()))?;
-        check(&staged).map_err(|error| unusable(error.to_string()))?;
+        let bookmarks = check(&staged).map_err(|error| unusable(error.to_string()))?;
         File::open(&staged)?.sync_all()?;
+        set_aside::discard_live_files(self)?;
+        if let Some(folder) = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks)) {
+            tracing::info!("the log in {} has the writes since the backup", folder.display());
+            set_aside::move_files(Files::Log, &folder, self.path())?;
+        }
         fs::rename(&staged, self.db_path())?;
         Ok(meshrow_log::sync_dir(self.path())?)
     }
 }
 
-fn check(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+fn continues(log: &Path, backup: &Bookmarks) -> bool {
+    let log = Log::open(log, meshrow_log::Options::default()).ok().flatten();
+    log.is_some_and(|(log, _)| {
+        log.id() == backup.saved.log_id && log.reader().replay(backup.applied).is_ok()
+    })
+}
+
+/// Checks a copy of a backup, and cuts its checksum off.
+fn check(path: &Path) -> Result<Bookmarks, Box<dyn std::error::Error>> {
+    let file = File::options().read(true).write(true).open(path)?;
+    file.set_len(check_backup(&file)?)?;
+    drop(file);
     let db = Database::open_scratch(path)?;
     let bookmarks = Bookmarks::read(&db)?.ok_or("for another SQLite file, use `meshrow import`")?;
     if bookmarks.applied != bookmarks.saved.position {
         return Err("it was copied from a running node, and not made by `meshrow backup`".into());
     }
-    let verdict: String = db.connection().query_row("PRAGMA quick_check(1)", [], |r| r.get(0))?;
-    if verdict == "ok" { Ok(()) } else { Err(verdict.into()) }
+    meshrow_store::check_trees(db.connection())?;
+    Ok(bookmarks)
 }

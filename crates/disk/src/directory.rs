@@ -5,14 +5,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::identity::Identity;
-use crate::{Error, recovery};
+use crate::{Error, recovery, set_aside};
 
-const DB: &str = "data.db";
-pub(crate) const SCRATCH: &str = "tmp";
-const LOG: &str = "log";
-/// The SQLite file goes after its WAL, which is thus never left beside another one, and before its
-/// fence.
-const STATE: [&str; 5] = [LOG, "data.db-patches", "data.db-wal", DB, "data.db-journal"];
+pub(crate) const DB: &str = "data.db";
+const SCRATCH: &str = "tmp";
+pub(crate) const LOG: &str = "log";
+/// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
+/// left beside another one, and before its fence.
+pub(crate) const DB_FILES: [&str; 4] = ["data.db-patches", "data.db-wal", DB, "data.db-journal"];
 
 /// A data directory that only this process may use.
 #[derive(Debug)]
@@ -65,49 +65,20 @@ impl Directory {
 
     /// For files that no restart needs.
     pub fn scratch(&self) -> PathBuf {
-        self.path.join(SCRATCH)
-    }
-
-    fn set_aside_path(&self) -> PathBuf {
-        self.path.join("set-aside")
+        scratch_in(&self.path)
     }
 
     /// Whether the directory has never held any of a fleet's data.
     pub fn is_empty(&self) -> Result<bool, Error> {
-        Ok(self.set_aside_states()?.is_empty() && recovery::holds_nothing(self)?)
+        Ok(set_aside::folders(self)?.is_empty() && recovery::holds_nothing(self)?)
     }
+}
 
-    /// Moves the SQLite file and the log out of the way, keeping them for what they may hold that
-    /// the fleet lacks.
-    pub(crate) fn set_aside(&self) -> io::Result<PathBuf> {
-        let last = self.set_aside_states()?.pop();
-        let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());
-        let target = self.set_aside_path().join(format!("{:04}", number.unwrap_or(0) + 1));
-        fs::create_dir_all(&target)?;
-        meshrow_log::sync_dir(&self.set_aside_path())?;
-        move_state(&self.path, &target)?;
-        Ok(target)
-    }
-
-    /// Undoes the last `set_aside`, if there was one, discarding the files that came after it.
-    pub(crate) fn take_back(&self) -> io::Result<bool> {
-        let Some(state) = self.set_aside_states()?.pop() else { return Ok(false) };
-        let discarded = tempfile::tempdir_in(self.scratch())?;
-        move_state(&self.path, discarded.path())?;
-        move_state(&state, &self.path)?;
-        fs::remove_dir_all(state)?;
-        Ok(true)
-    }
-
-    /// The folders that `set_aside` has filled, oldest first.
-    pub(crate) fn set_aside_states(&self) -> io::Result<Vec<PathBuf>> {
-        let Some(entries) = if_there(self.set_aside_path().read_dir())? else {
-            return Ok(Vec::new());
-        };
-        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        paths.sort();
-        Ok(paths)
-    }
+/// Makes the folder again if it was removed. If that fails, so does whatever uses it.
+pub(crate) fn scratch_in(dir: &Path) -> PathBuf {
+    let scratch = dir.join(SCRATCH);
+    let _ = fs::create_dir(&scratch);
+    scratch
 }
 
 /// Keeps the folder itself, for which a full disk may have no room again.
@@ -118,15 +89,6 @@ fn make_empty(dir: &Path) -> io::Result<()> {
         if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }
     Ok(())
-}
-
-fn move_state(from: &Path, to: &Path) -> io::Result<()> {
-    meshrow_store::disconnect_readers(&from.join(DB))?;
-    for name in STATE {
-        if_there(fs::rename(from.join(name), to.join(name)))?;
-    }
-    meshrow_log::sync_dir(to)?;
-    meshrow_log::sync_dir(from)
 }
 
 /// Turns "not found" into `None`.

@@ -12,8 +12,9 @@ use meshrow_store::Database;
 
 use crate::directory::if_there;
 use crate::identity::Identity;
+use crate::recovery::Recovered;
 use crate::replica::Replica;
-use crate::{Directory, Error, random_id, recovery, replies};
+use crate::{Directory, Error, random_id, recovery, replies, set_aside};
 
 impl Directory {
     /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
@@ -33,11 +34,15 @@ impl Directory {
     /// Founds a new fleet with the tables that this directory holds, for when no other member of
     /// its old fleet is left. Members of the old fleet cannot join the new one.
     pub fn found_from_existing(&self, card: Card, wall: Micros) -> Result<(), Error> {
-        if recovery::holds_nothing(self)? && !self.take_back()? {
+        if recovery::holds_nothing(self)? && !set_aside::take_back(self)? {
             return Err(Error::NoData(self.path().to_owned()));
         }
         let mut db = match recovery::recover_in_place(self, &Options::default()) {
-            Ok(recovered) => recovered.replica.db,
+            Ok(Recovered { mut replica, .. }) => {
+                set_aside::replay(self, &mut replica)?;
+                set_aside::salvage(self, &replica.ledger);
+                replica.db
+            }
             Err(Error::Damaged(why)) => self.open_without_log(&why)?,
             Err(error) => return Err(error),
         };
@@ -51,11 +56,20 @@ impl Directory {
     }
 
     fn open_without_log(&self, why: &str) -> Result<Database, Error> {
-        let mut db = Database::open(&self.db_path())?;
-        let check: String = db.connection().query_row("PRAGMA quick_check(1)", [], |r| r.get(0))?;
-        if check != "ok" || db.catalog().version == 0 {
-            return Err(Error::Damaged(format!("{why}, and data.db cannot be used by itself")));
-        }
+        let open = || {
+            let mut db = Database::open(&self.db_path())?;
+            db.check_and_reindex().map(|_| db)
+        };
+        let mut db = match open() {
+            Ok(db) if db.catalog().version > 0 => db,
+            Ok(_) | Err(meshrow_store::Error::Damaged(_)) => {
+                return Err(Error::Damaged(format!(
+                    "{why}, and data.db cannot be used by itself; restore a backup here with \
+                     `meshrow restore FILE --new-fleet`"
+                )));
+            }
+            Err(error) => return Err(error.into()),
+        };
         let unused = self.path().join(format!("unused-log-{:016x}", random_id()?));
         if if_there(fs::rename(self.log_path(), &unused))?.is_some() {
             tracing::warn!(

@@ -19,12 +19,15 @@ mod handle;
 mod identity;
 mod migration;
 mod queue;
+mod rebuild;
 mod recovery;
 mod replica;
 mod replies;
 mod run;
 mod saved_ledger;
+mod scrub;
 mod server;
+mod set_aside;
 mod shared;
 mod snapshot;
 mod staging;
@@ -45,6 +48,7 @@ use meshrow_core::token::{Position, Token};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
 
+pub use backup::check_backup;
 pub use directory::Directory;
 pub use error::Error;
 pub use handle::Disk;
@@ -111,6 +115,9 @@ pub struct Opened {
     pub vote: Option<Vote>,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
+    /// Why its files were set aside, if their log has yet to be applied. The engine must then
+    /// postpone joining: once it has caught up, the directory is opened again.
+    pub rebuilding: Option<String>,
 }
 
 /// A client's transaction that is synced and committed.

@@ -11,12 +11,12 @@ use rusqlite::{Connection, OpenFlags};
 use crate::identity::Identity;
 use crate::replica::{Bookmarks, Replica};
 use crate::saved_ledger::SavedLedger;
-use crate::{Directory, Error, random_id, replies};
+use crate::{Directory, Error, random_id, rebuild, replies};
 
 /// Replay commits after this much log, to bound the open transaction.
 const REPLAY_BATCH: u64 = 4 << 20;
 
-const IF_ALONE: &str =
+pub const IF_ALONE: &str =
     "(if no other member is left, stop it and run `meshrow init --from-existing`)";
 
 pub struct Recovered {
@@ -29,20 +29,9 @@ pub struct Recovered {
 /// Opens the directory, setting its contents aside if they cannot be believed.
 pub fn recover(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
     match recover_in_place(dir, options) {
-        Err(Error::Damaged(reason)) => start_over(dir, options, &reason),
+        Err(Error::Damaged(reason)) => rebuild::rebuild(dir, options, &reason),
         other => other,
     }
-}
-
-/// Sets the directory's contents aside and makes it an empty new member.
-pub fn start_over(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
-    let kept = dir.set_aside()?;
-    let warning = format!(
-        "{reason}; the files were moved to {}, and this node starts again as a new member \
-         {IF_ALONE}",
-        kept.display()
-    );
-    Ok(Recovered { warning: Some(warning), ..recover_in_place(dir, options)? })
 }
 
 /// Whether no file shows any sign of a fleet. Changes nothing that holds data.
@@ -139,10 +128,16 @@ fn with_new_log(
 
 /// Brings the ledger, and then the tables, up to the end of the log.
 fn replay(replica: &mut Replica) -> Result<(), Error> {
-    let records = replica.log.reader().replay(replica.saved())?;
+    let (records, mut reached) = (replica.log.reader().replay(replica.saved())?, replica.saved());
     replica.begin()?;
     for record in records {
+        if record.is_err() && reached >= replica.applied() {
+            // The tables can then do without this log.
+            replica.commit_with_ledger(reached)?;
+            replica.db.make_durable()?;
+        }
         let (end, record) = record?;
+        reached = end;
         replay_record(replica, record, end > replica.applied())?;
         if end > replica.applied() + REPLAY_BATCH {
             replica.commit_through(end)?;

@@ -41,9 +41,18 @@ impl Bookmarks {
 
     /// Says in the open transaction that `db` holds exactly `ledger`, and all of `log`.
     pub fn write(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
-        let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
+        Self::write_at(db, log, log.end(), ledger)
+    }
+
+    fn write_at(
+        db: &mut Database,
+        log: &Log,
+        position: Position,
+        ledger: &Ledger,
+    ) -> Result<(), Error> {
+        let saved = SavedLedger { log_id: log.id(), position, ledger };
         db.put_meta(LEDGER, &saved.encode()?)?;
-        Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&log.end())?)?)
+        Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)
     }
 
     /// Makes a donor's file, which holds exactly `ledger`, this node's own for good.
@@ -121,17 +130,29 @@ impl Replica {
 
     /// Shows the batch to readers. The log must be synced.
     pub fn commit(&mut self) -> Result<(), Error> {
-        if !self.save {
-            return self.commit_through(self.log.end());
+        assert_eq!(
+            self.log.reader().end(),
+            self.log.end(),
+            "a batch is shown only once it is synced"
+        );
+        match self.save {
+            true => self.commit_with_ledger(self.log.end()),
+            false => self.commit_through(self.log.end()),
         }
-        Bookmarks::write(&mut self.db, &self.log, &self.ledger)?;
+    }
+
+    /// Like [`commit_through`](Self::commit_through), and saves the ledger.
+    pub fn commit_with_ledger(&mut self, position: Position) -> Result<(), Error> {
+        assert!(position >= self.applied, "the tables never go back");
+        Bookmarks::write_at(&mut self.db, &self.log, position, &self.ledger)?;
         self.db.commit()?;
-        (self.applied, self.saved, self.save) = (self.log.end(), self.log.end(), false);
+        (self.applied, self.saved, self.save) = (position, position, false);
         Ok(())
     }
 
     /// Commits a batch that has applied the log up to `position`.
     pub fn commit_through(&mut self, position: Position) -> Result<(), Error> {
+        assert!(position >= self.applied, "the tables never go back");
         if position != self.applied {
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
@@ -14,7 +14,7 @@ use crate::queue::{Job, Queue};
 use crate::server::Errand;
 use crate::shared::Shared;
 use crate::writer::Writer;
-use crate::{Error, audit, snapshot};
+use crate::{Error, audit, set_aside, snapshot};
 
 /// Takes one engine's actions. It ignores them once the directory has been opened again.
 #[derive(Clone)]
@@ -22,6 +22,7 @@ pub struct Run {
     pub(crate) shared: Arc<Shared>,
     pub(crate) member: MemberId,
     pub(crate) origin: OriginId,
+    pub(crate) is_over: Arc<AtomicBool>,
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) snapshots: mpsc::Sender<snapshot::Input>,
     pub(crate) audits: mpsc::SyncSender<audit::Input>,
@@ -56,6 +57,9 @@ impl Run {
             Action::State(state) => {
                 self.shared.is_ready.store(state == State::Ready, Relaxed);
                 self.tell_snapshots(snapshot::Input::State(state));
+                if state == State::Joining {
+                    self.enqueue(|queue| queue.tasks.push_back(Box::new(replay_set_aside)));
+                }
                 return Some(action);
             }
             other => return Some(other),
@@ -91,6 +95,8 @@ impl Run {
 
     /// Ends the threads that serve this run.
     pub(crate) fn stop(&self) {
+        self.is_over.store(true, Relaxed);
+        meshrow_store::Alarm::wake_all();
         self.send(Errand::Stop);
         self.tell_snapshots(snapshot::Input::Stop);
         let _ = self.audits.send(audit::Input::Stop);
@@ -124,6 +130,16 @@ impl Run {
             self.emit(Event::Carry { to, lane, channel, payload: payload.into() });
         }
     }
+}
+
+/// The next engine takes what this brings back for what the disk came with, and hands it to the
+/// fleet before it joins.
+fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
+    if set_aside::awaits_replay(writer.dir)?.is_some() {
+        set_aside::replay(writer.dir, &mut writer.replica)?;
+        writer.restart = true;
+    }
+    Ok(())
 }
 
 impl fmt::Debug for Run {

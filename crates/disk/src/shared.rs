@@ -12,6 +12,7 @@ use meshrow_core::timeline::Timeline;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
+use crate::directory::scratch_in;
 use crate::queue::{Queue, Status, Terms, Work, Write};
 use crate::{Error, Notice, Options, Stats, Written};
 
@@ -80,6 +81,11 @@ impl Shared {
         self.queue.lock().push_write(Write { work, terms, reply, since: Instant::now() })?;
         self.wake.notify_one();
         Ok(answer)
+    }
+
+    /// As [`Directory::scratch`](crate::Directory::scratch).
+    pub fn scratch(&self) -> PathBuf {
+        scratch_in(&self.db_path.with_file_name(""))
     }
 
     /// The time for a new stamp.

@@ -58,6 +58,7 @@ impl Staging {
         if total <= IN_MEMORY && total + in_memory.sum::<usize>() <= ALL_IN_MEMORY {
             return Ok(Place::Memory(vec![0; total]));
         }
+        std::fs::create_dir_all(&self.dir)?;
         tempfile::tempfile_in(&self.dir).map(Place::File)
     }
 
@@ -131,7 +132,8 @@ mod tests {
         pieces.iter().chain(&pieces_of(4 * IN_MEMORY).1[..1]).for_each(|p| staging.stage(p));
         assert!(staging.assemble(txn.id()).is_none());
 
-        dir.close().unwrap();
+        // A file in the folder's place makes every write fail.
+        std::fs::remove_dir(dir.path()).and_then(|()| std::fs::write(dir.path(), "")).unwrap();
         pieces.iter().for_each(|piece| staging.stage(piece));
         assert!(staging.assemble(txn.id()).is_none());
     }

@@ -13,7 +13,8 @@ use crate::shared::Shared;
 use crate::snapshot::{self, Context};
 use crate::writer::Writer;
 use crate::{
-    Directory, Error, Notice, Opened, Run, audit, full, random_id, server, stranded, vote,
+    Directory, Error, Notice, Opened, Run, audit, full, random_id, rebuild, scrub, server,
+    set_aside, stranded, vote,
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -40,6 +41,10 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
             failure = None;
             continue;
         };
+        if matches!(error, Error::Damaged(_)) {
+            // A wrong index gives wrong answers, and recovery may go back before it goes on.
+            std::mem::replace(&mut readers, Readers::open(&shared.db_path)).withdraw();
+        }
         announce_failure(shared, error.to_string());
         failure = Some(error);
         retry = if began.elapsed() > SLOWEST_RETRY { FIRST_RETRY } else { retry };
@@ -73,15 +78,13 @@ fn open(
     readers: &mut Readers,
 ) -> Result<Recovered, Error> {
     let options = &shared.options.log;
-    let has_peers = shared.committed.lock().ledger.members().nth(1).is_some();
     let in_place = match failure {
-        // The only member of a fleet has nowhere to get a better copy.
-        Some(Error::Damaged(reason)) if has_peers => Err(Error::Damaged(reason.clone())),
+        Some(Error::Damaged(reason)) => rebuild::recheck(dir, options, reason),
         _ => recovery::recover_in_place(dir, options),
     };
     if let Err(Error::Damaged(reason)) = in_place {
         std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
-        return recovery::start_over(dir, options, &reason);
+        return rebuild::rebuild(dir, options, &reason);
     }
     let mut recovered = in_place?;
     if failure.is_some() {
@@ -102,8 +105,10 @@ fn serve(
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
-    let run = Run { shared: shared.clone(), member, origin, errands, snapshots, audits };
+    let is_over = Arc::default();
+    let run = Run { shared: shared.clone(), member, origin, is_over, errands, snapshots, audits };
     let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
+    let rebuilding = set_aside::awaits_replay(dir)?.filter(|_| ledger.member(member).is_none());
     let context = Context { dir, run: &run, log: &log };
     let mut writer = Writer::new(dir, shared, member, origin, replica);
     writer.publish_state();
@@ -119,8 +124,19 @@ fn serve(
             queue.close(Status::Running(origin));
             queue.failure = None;
             drop(queue);
+            named("scrub").spawn_scoped(scope, || scrub::run(&run))?;
             let run = run.clone();
-            let opened = Opened { run, readers, member, new_member, origin, ledger, vote, warning };
+            let opened = Opened {
+                run,
+                readers,
+                member,
+                new_member,
+                origin,
+                ledger,
+                vote,
+                warning,
+                rebuilding,
+            };
             shared.announce(Some(origin), Notice::Opened(Box::new(opened)));
             writer.work()
         };

@@ -37,6 +37,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         drop(bar);
         draft.as_file().sync_all().with_context(unwritable)?;
+        meshrow_node::check_backup(draft.as_file())
+            .context("the backup that came is not usable")?;
         draft.persist(&file).with_context(unwritable)?;
         std::fs::File::open(&folder)?.sync_all()?;
         println!("Wrote {} ({})", file.display(), size(bytes));

@@ -35,8 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // The verdict decides the exit code even if nobody read the output.
         ensure!(
             verdict.identical,
-            "{} of {} differ or did not answer. Nodes also differ while writes are on their way: \
-             pause writes, and use --wait",
+            "{} of {} differ, are damaged or did not answer. Nodes also differ while writes are \
+             on their way: pause writes, and use --wait",
             verdict.nodes.iter().filter_map(fault).count(),
             count(verdict.nodes.len() as u64, "node")
         );
@@ -46,7 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn fault(node: &VerifiedNode) -> Option<String> {
     if node.digest.is_none() {
-        return Some(format!("did not answer: {}", node.error.as_deref().unwrap_or("no reply")));
+        let error = node.error.as_deref().unwrap_or("no reply");
+        let is_damaged = error.starts_with("it is damaged");
+        return Some(if is_damaged { error.into() } else { format!("did not answer: {error}") });
     }
     (!node.differs.is_empty()).then(|| format!("differs in {}", node.differs.join(", ")))
 }

@@ -13,6 +13,8 @@ pub(crate) struct Gate {
     /// The storage error that the node has not recovered from yet.
     failure: Option<String>,
     obstacle: Option<engine::Obstacle>,
+    /// What was found wrong with the files that the node is replacing.
+    damage: Option<String>,
     /// No peer has been heard since the engine started.
     alone: bool,
     stopping: bool,
@@ -49,6 +51,10 @@ impl Gate {
             engine::State::Outcast | engine::State::Joining => self.caught_up = false,
             engine::State::Waiting | engine::State::CatchingUp => {}
         }
+    }
+
+    pub fn set_damage(&mut self, damage: Option<String>) {
+        self.damage = damage;
     }
 
     pub fn set_alone(&mut self, alone: bool) {
@@ -97,6 +103,12 @@ impl Gate {
                     "it was retired, rolled back or cloned, and is starting again from a snapshot";
                 (State::CatchingUp, why.into())
             }
+        };
+        let reason = match &self.damage {
+            Some(damage) => format!(
+                "its files were damaged ({damage}), and it needs its peers to rebuild them; {reason}"
+            ),
+            None => reason,
         };
         Health { state, reason: Some(reason) }
     }

@@ -26,10 +26,17 @@ impl Alarm {
         Self { heard: *COUNT.lock() }
     }
 
+    /// Ends every wait that is under way, with no alarm.
+    pub fn wake_all() {
+        RAISED.notify_all();
+    }
+
     /// Waits for up to `time`, and says whether an alarm was raised since the last call.
     pub fn wait(&mut self, time: Duration) -> bool {
         let mut count = COUNT.lock();
-        RAISED.wait_while_for(&mut count, |count| *count == self.heard, time);
+        if *count == self.heard {
+            RAISED.wait_for(&mut count, time);
+        }
         std::mem::replace(&mut self.heard, *count) != *count
     }
 }

@@ -2,34 +2,10 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
-
-use rusqlite::Connection;
-use rusqlite::backup::{Backup, StepResult};
-
-use crate::{Error, Result};
 
 /// For a file that is thrown away after any failure.
 pub(crate) const UNSAFE_AND_FAST: &str =
     "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF; PRAGMA cache_size = -16384;";
-const PAGES_PER_STEP: i32 = 1024;
-
-/// Copies the pages that `from` sees into a new file. Hold a read open on `from`, or a writer
-/// makes the copy start again.
-pub fn copy_to_file(from: &Connection, path: &Path, cancel: &AtomicBool) -> Result<()> {
-    let mut to = Connection::open(path)?;
-    to.execute_batch(UNSAFE_AND_FAST)?;
-    let backup = Backup::new(from, &mut to)?;
-    loop {
-        match backup.step(PAGES_PER_STEP)? {
-            StepResult::Done => return Ok(()),
-            StepResult::More if !cancel.load(Ordering::Relaxed) => {}
-            StepResult::More => return Err(Error::Storage("the copy was cancelled".into())),
-            _ => return Err(Error::Storage("another program has locked the file".into())),
-        }
-    }
-}
 
 /// Sends a growing file to the disk as it is written. Many dirty pages would make the kernel hold
 /// up every writer, and a sync of the log wait behind them.

@@ -30,7 +30,7 @@ use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
-use crate::{Error, Limits, Result, copy, file};
+use crate::{Error, Limits, Result, copy, file, structure};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -156,12 +156,13 @@ impl Database {
     }
 
     fn reload_schema(&mut self) -> Result<()> {
-        let catalog = Catalog::load(&self.conn).map_err(|e| Error::from(e).blame_storage())?;
+        let catalog = structure::load_catalog(&self.conn)?;
         self.capture.detach(&self.conn)?;
         self.adopt(catalog)
     }
 
     fn adopt(&mut self, catalog: Catalog) -> Result<()> {
+        structure::check_catalog(&self.conn, &catalog)?;
         let layouts = Layout::all(&catalog)?;
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
         self.replica.set_layouts(&layouts);
@@ -323,7 +324,7 @@ impl Database {
         self.replica.inspect(&self.conn, table, key)
     }
 
-    /// Sets a row to what `inspect` should have given, and leaves its versions alone. Any later
+    /// Sets a row to what `inspect` should have given. Its versions keep their stamps. Any later
     /// failure loses the whole batch.
     pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
         self.batch.push(Step::Unrepeatable);

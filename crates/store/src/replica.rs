@@ -119,7 +119,16 @@ impl Replica {
         key: &[Value],
         row: Option<Vec<Value>>,
     ) -> Result<()> {
-        self.table_for(id, key)?.set(conn, key, row)
+        let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
+        table.layout.encode_key(key, &mut encoded);
+        let (old, live) = (table.read(conn, key)?.unwrap_or_default(), row.is_some());
+        let old: Vec<_> = table.layout.columns.iter().map(|column| column.id).zip(old).collect();
+        table.set(conn, key, row)?;
+        // An update that found no row, or found one that should not be there, noted that.
+        let known = self.versions.get(&encoded, Stamp::default(), Op::Update)?;
+        let Some(mut versions) = known.filter(|it| it.life.live != live) else { return Ok(()) };
+        versions.set_live(live, &old);
+        self.versions.put(&encoded, versions)
     }
 
     /// Runs an effect that the merge rule has already settled.

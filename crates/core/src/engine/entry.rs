@@ -96,6 +96,11 @@ impl Engine {
         }
     }
 
+    /// Makes a node that is not a member catch up as far as [`State::Joining`], and never ask to join.
+    pub fn postpone_joining(&mut self) {
+        self.timers.join_at = Micros::MAX;
+    }
+
     fn approach(&mut self, now: Micros) -> State {
         let is_new = !self.durable.has_started(self.member);
         let fleet = if is_new { self.find_fleet(now) } else { Ok(()) };

@@ -1,6 +1,6 @@
 //! What a donor's snapshot means for the node that receives it.
 
-use super::{Base, Ledger};
+use super::{Base, DIGESTS, Decreed, Ledger};
 use crate::ids::MemberId;
 
 /// How to install a snapshot.
@@ -15,6 +15,16 @@ pub enum Install {
     Replace,
     /// Try another donor, or this one later.
     Refuse(&'static str),
+}
+
+impl Decreed {
+    /// Whether each decree that it names is one that it counts.
+    fn is_well_formed(&self) -> bool {
+        let latest = [self.schema_number, self.epoch, self.seal_number];
+        self.digests.len() as u64 == self.number.min(DIGESTS as u64)
+            && latest.iter().all(|number| *number <= self.number)
+            && self.retired.values().all(|number| (1..=self.number).contains(number))
+    }
 }
 
 impl Ledger {
@@ -37,6 +47,9 @@ impl Ledger {
         if donor.is_empty() || donor.closed_out {
             return Install::Refuse("the donor is not in step with the fleet");
         }
+        if !donor.decreed.is_well_formed() {
+            return Install::Refuse("the donor's ledger is damaged");
+        }
         if self.is_empty() {
             return Install::Merge(Box::new(donor.clone()));
         }
@@ -51,6 +64,9 @@ impl Ledger {
         }
         if forked {
             return Install::Refuse("the donor passed other decrees than this node");
+        }
+        if let Some(why) = self.contradiction_in(donor).filter(|_| !outcast) {
+            return Install::Refuse(why);
         }
         let missed_a_seal = donor.prune_point() < self.prune_point();
         if missed_a_seal && (!changes || donor.is_left_out_by(self)) {
@@ -69,6 +85,34 @@ impl Ledger {
             return Install::Refuse("the donor lacks decrees that this node knows");
         }
         Install::Replace
+    }
+
+    /// What the ledger of a donor that has not forked says that cannot be so. Only damage or a bug
+    /// leads there, and neither may spread.
+    fn contradiction_in(&self, donor: &Self) -> Option<&'static str> {
+        if self.closed_out {
+            return None;
+        }
+        let (ours, theirs) = (&self.decreed, &donor.decreed);
+        let agree = ours.prune_point == theirs.prune_point
+            && ours.voters == theirs.voters
+            && ours.retired == theirs.retired
+            && ours.schema_number == theirs.schema_number;
+        if ours.number == theirs.number && !agree {
+            return Some("the donor's ledger differs from this node's after the same decrees");
+        }
+        // A node that has applied a seal knows by itself whether that left anything out.
+        let is_known = theirs.seal_number <= ours.number;
+        let is_mutual = ours.seal_number <= theirs.number && donor.is_left_out_by(self);
+        (is_known && self.is_left_out_by(donor) || is_mutual)
+            .then_some("the donor's ledger contradicts a seal that both have applied")
+    }
+
+    /// Whether nothing but the donor's account of its seals says that this node's state must go, and
+    /// some other member could say otherwise. A retirement is the word of the voters.
+    pub fn needs_second_opinion(&self, donor: &Self, me: MemberId) -> bool {
+        let is_decreed = self.is_retired(me) || self.closed_out || donor.is_retired(me);
+        !is_decreed && self.members().filter(|(id, _)| *id != me).nth(1).is_some()
     }
 
     /// Whether this node holds any transaction that the other lacks.

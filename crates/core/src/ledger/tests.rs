@@ -308,3 +308,26 @@ fn merging_two_halves_gives_the_ledger_of_applying_both() {
     assert_eq!(left.plan_install(&right, nodes[0].id, false), both);
     assert_eq!(right.plan_install(&left, nodes[1].id, false), both);
 }
+
+#[test]
+fn no_flipped_bit_in_a_donors_ledger_evicts_a_node_that_is_in_step() {
+    let mut nodes = fleet::<3>();
+    nodes[2].restart(301);
+    nodes[1].write(&[]);
+    share(&mut nodes);
+    seal(&mut nodes);
+    nodes[1].write(&[]);
+    let (sound, donor) = (&nodes[0], postcard::to_stdvec(&nodes[1].ledger).unwrap());
+    let mut refused = 0;
+    for bit in 0..donor.len() * 8 {
+        let mut bytes = donor.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let Ok(damaged) = postcard::from_bytes::<Ledger>(&bytes) else { continue };
+        match sound.ledger.plan_install(&damaged, sound.id, false) {
+            Install::Replace => panic!("bit {bit} evicts it"),
+            Install::Refuse(_) => refused += 1,
+            Install::Merge(merged) => assert_eq!(merged.prune_point(), sound.ledger.prune_point()),
+        }
+    }
+    assert!(refused > 100, "{refused}");
+}

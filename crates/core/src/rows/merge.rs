@@ -219,6 +219,19 @@ impl RowVersions {
         }
     }
 
+    /// Makes them fit a table that was wrong about whether the key has a row, and has been set right.
+    /// `old` has the cells of the row that it held.
+    pub fn set_live(&mut self, live: bool, old: &[Cell]) {
+        for (column, _) in self.assigned.iter().filter(|(_, at)| self.life.shows(*at)) {
+            if let Some(value) = find(old, *column) {
+                set(&mut self.hidden, *column, value.clone());
+            }
+        }
+        self.life.live = live;
+        let (life, assigned) = (self.life, &self.assigned);
+        self.hidden.retain(|cell| !find(assigned, cell.0).is_some_and(|at| life.shows(*at)));
+    }
+
     /// Completes versions that were built without a look at `older`. Only two kinds of effect may
     /// do without that look, and only if they are newer than all of it: an update, and anything
     /// that lies over [a bare insert](Self::encodes_bare_insert).

@@ -9,6 +9,7 @@
 //! [`Transfer::tick`] when [`Transfer::deadline`] comes, and after each call carries out every
 //! [`Output`].
 
+mod accusation;
 mod fetch;
 mod message;
 mod source;
@@ -20,6 +21,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 
+use self::accusation::Accusation;
 use self::fetch::Fetch;
 pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
@@ -94,6 +96,7 @@ pub struct Transfer {
     avoid: Option<ImageId>,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
+    accusation: Option<Accusation>,
     pacer: Pacer,
     rng: fastrand::Rng,
     out: Outputs,
@@ -111,6 +114,7 @@ impl Transfer {
             partial: None,
             avoid: None,
             changes_failed: false,
+            accusation: None,
             pacer: Pacer::new(budget),
             rng: fastrand::Rng::with_seed(seed),
             out: Outputs::new(),
@@ -246,6 +250,13 @@ impl Transfer {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
+            Install::Replace
+                if !fetch.outcast
+                    && held.needs_second_opinion(&offer.ledger, self.me)
+                    && !Accusation::is_upheld(&mut self.accusation, now, from, offer.id, held) =>
+            {
+                false
+            }
             Install::Replace => {
                 self.out.extend((!fetch.outcast).then_some(Output::LeftOut));
                 (fetch.outcast, fetch.held) = (true, None);

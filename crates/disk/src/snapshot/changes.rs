@@ -28,7 +28,7 @@ pub fn make(
     let (run, began) = (context.run, Instant::now());
     let db_bytes = run.shared.stats.lock().db_bytes;
     shelf::check_room(&context.dir.scratch(), db_bytes / 2)?;
-    let Moment { pages, ledger, .. } = Moment::take(context)?;
+    let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let (file, tail) = (moment::read(pages, context.dir)?, make::recent_log(context.log, &ledger));
     let manifest = Manifest::of_changes(id, ledger, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));

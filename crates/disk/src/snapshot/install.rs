@@ -67,7 +67,7 @@ pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result
 pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
-    let local = Moment::take(context)?;
+    let local = Moment::take(context.run)?;
     merged_ledger(&local.ledger, &image.manifest, context.run.member)?;
     let (staged, recent) = if starts_from_local(&local.ledger, &image.manifest.ledger) {
         let Moment { pages, ledger, .. } = local;
@@ -150,7 +150,7 @@ fn merge_into_local(
         memory::give_back();
         Ok(())
     })?;
-    let Moment { pages, ledger, position } = Moment::take(context)?;
+    let Moment { pages, ledger, position } = Moment::take(context.run)?;
     merged_ledger(&ledger, image, context.run.member)?;
     let original = moment::read(pages.clone(), context.dir)?;
     let mut db = Database::fork(pages, &scratch)?;

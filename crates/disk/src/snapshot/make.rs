@@ -97,7 +97,7 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
     // For the pages that change meanwhile.
     let db_bytes = context.run.shared.stats.lock().db_bytes;
     shelf::check_room(&scratch, db_bytes / 4)?;
-    let Moment { pages, ledger, .. } = Moment::take(context)?;
+    let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let tail = recent_log(context.log, &ledger);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
     Ok((Plain { id, pages, tail }, Manifest::of_pages(id, ledger, db_bytes, total_bytes)))

@@ -34,6 +34,7 @@ use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 use self::changes::Incoming;
 use self::leftover::Leftover;
 use self::load::{Load, SAMPLE_EVERY};
+pub(crate) use self::moment::Moment;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
 use self::receive::{Received, Receiving};

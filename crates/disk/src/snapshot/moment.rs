@@ -7,8 +7,7 @@ use meshrow_log::Position;
 use meshrow_store::Still;
 use rusqlite::Connection;
 
-use super::Context;
-use crate::{Directory, Error};
+use crate::{Directory, Error, Run};
 
 /// It holds no read open, which would make the WAL grow and slow every lookup.
 pub struct Moment {
@@ -19,9 +18,9 @@ pub struct Moment {
 }
 
 impl Moment {
-    pub fn take(context: &Context) -> Result<Self, Error> {
-        let scratch = context.dir.scratch();
-        let (pages, ledger, position) = context.run.on_writer(move |writer| {
+    pub fn take(run: &Run) -> Result<Self, Error> {
+        let scratch = run.shared.scratch();
+        let (pages, ledger, position) = run.on_writer(move |writer| {
             let replica = &mut writer.replica;
             replica.save_ledger()?;
             Ok((replica.db.still(&scratch), replica.ledger.clone(), replica.applied()))

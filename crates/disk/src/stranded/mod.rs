@@ -10,7 +10,6 @@ mod rivals;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use meshrow_api::StrandedTransaction;
 use meshrow_core::ids::{OriginId, Stamp};
@@ -22,10 +21,9 @@ use meshrow_schema::Catalog;
 use rusqlite::{Connection, Row};
 
 pub use self::replay::Replay;
-use crate::directory::remove_if_there;
 use crate::shared::Shared;
 use crate::snapshot::Context;
-use crate::{Directory, Error};
+use crate::{Directory, Error, set_aside};
 
 const FILE: &str = "stranded.db";
 const SCHEMA: &str = "
@@ -34,8 +32,6 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS whole (
         time INTEGER, origin INTEGER, PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
-/// Marks a set-aside folder that could not be read in full, and is left for the operator.
-const SALVAGED: &str = "salvaged";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
 const SHOWN: i64 = 10;
@@ -123,7 +119,7 @@ pub fn keep_from_replica(
     keep_from_file(dir, file, fleet)
 }
 
-fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
+pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
     let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
     keep(dir, &catalog, false, |add| {
         let add = |stamp, effect: &Effect| {
@@ -134,14 +130,14 @@ fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<
 }
 
 /// Gives false if the log is damaged, having kept what could be read.
-fn keep_from_log(context: &Context, log: &Path, fleet: &Ledger) -> Result<bool, Error> {
+pub fn keep_from_log(dir: &Directory, log: &Path, fleet: &Ledger) -> Result<bool, Error> {
     let Some((log, findings)) = Log::open(log, meshrow_log::Options::default())? else {
         return Ok(true);
     };
-    let live = meshrow_store::open_to_read(&context.dir.db_path())?;
+    let live = meshrow_store::open_to_read(&dir.db_path())?;
     let catalog = Catalog::load(&live).unwrap_or_default();
     let is_stranded = |txn: &Txn| !is_kept_by(fleet, txn.stamp());
-    Ok(keep_logged(context.dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
+    Ok(keep_logged(dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
 }
 
 /// Says whether every record could be read.
@@ -169,46 +165,21 @@ fn keep_logged(
 
 /// Whether [`salvage`] has anything to look at.
 pub fn awaits_salvage(dir: &Directory) -> bool {
-    dir.path().join(FILE).exists() || dir.set_aside_states().is_ok_and(|states| !states.is_empty())
+    dir.path().join(FILE).exists() || set_aside::folders(dir).is_ok_and(|states| !states.is_empty())
 }
 
 /// Once the node has caught up, takes what the fleet lacks from files that were set aside.
 pub fn salvage(context: &Context) {
     let (dir, shared) = (context.dir, &context.run.shared);
     let fleet = shared.committed.lock().ledger.clone();
-    let states = dir.set_aside_states().unwrap_or_default();
-    for state in states.iter().filter(|state| !state.join(SALVAGED).exists()) {
-        // The log goes first, because it has whole transactions.
-        let log = keep_from_log(context, &state.join("log"), &fleet);
-        let db = state.join("data.db");
-        let file = match db.exists() {
-            true => meshrow_store::repair(&db)
-                .and_then(|()| meshrow_store::open_to_read(&db))
-                .map_err(Error::from)
-                .and_then(|conn| keep_from_file(dir, &conn, &fleet)),
-            false => Ok(()),
-        };
-        let tidied = match (log, file) {
-            (Ok(true), Ok(())) => remove_if_there(state),
-            (Err(Error::Storage(why)), _) | (_, Err(Error::Storage(why))) => {
-                Err(io::Error::other(why))
-            }
-            _ => {
-                tracing::warn!("{} could be read only in part, so it is kept", state.display());
-                fs::write(state.join(SALVAGED), "")
-            }
-        };
-        if let Err(error) = tidied {
-            tracing::warn!("cannot salvage {} until the next start: {error}", state.display());
-        }
-    }
+    set_aside::salvage(dir, &fleet);
     count(dir, shared);
 }
 
 /// Tells the operator of stranded transactions, and of files that may hold more.
 pub fn count(dir: &Directory, shared: &Shared) {
     let counted = Stranded::open(shared).map(drop);
-    let set_aside = dir.set_aside_states().is_ok_and(|states| !states.is_empty());
+    let set_aside = set_aside::folders(dir).is_ok_and(|states| !states.is_empty());
     let mut stats = shared.stats.lock();
     stats.unsalvaged = match counted {
         Err(error) => Some(format!("the stranded transactions cannot be counted: {error}")),

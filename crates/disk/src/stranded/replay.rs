@@ -122,7 +122,7 @@ impl Stranded<'_> {
     fn spool(&self, unit: &[Stamp]) -> Result<Bytes, Error> {
         let sql = "SELECT effect FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
-        let mut spool = Spool::new(self.shared.db_path.with_file_name("tmp"));
+        let mut spool = Spool::new(self.shared.scratch());
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
         for &stamp in unit {
             let found = select.query_map(columns(stamp), |row| row.get::<_, Vec<u8>>(0));

@@ -23,7 +23,7 @@ fn rows_as_new_member(dir: &Path, old: MemberId) -> Option<i64> {
     assert!(host.opened.member != old && host.opened.new_member && host.opened.warning.is_some());
     assert!(host.write("DELETE FROM t").is_err());
     let rows = (!host.opened.ledger.is_empty()).then(|| host.rows());
-    assert_eq!(rows.is_none(), dir.join("set-aside").exists());
+    assert_eq!(rows.is_none(), dir.join("set-aside/0001/data.db").exists());
     let member = host.opened.member;
     drop(host);
     assert_eq!(Host::open(dir, Options::default()).opened.member, member);
@@ -117,7 +117,7 @@ fn no_flipped_bit_in_the_identity_file_gives_another_members_id_or_stops_the_nod
 #[test]
 fn a_log_or_identity_that_is_old_or_missing_is_caught() {
     for (piece, old, rows) in [
-        ("log", true, None),
+        ("log", true, Some(2)),
         ("log", false, Some(2)),
         ("identity", true, Some(2)),
         ("identity", false, Some(2)),
@@ -135,25 +135,32 @@ fn a_log_or_identity_that_is_old_or_missing_is_caught() {
 #[test]
 fn a_sqlite_file_from_another_directory_or_of_garbage_is_set_aside() {
     let (dir, _, member) = directory_and_backup();
+    cut_the_log(dir.path());
     copy(&directory_and_backup().0.path().join("data.db"), &dir.path().join("data.db"));
     assert_eq!(rows_as_new_member(dir.path(), member), None);
 
     let (dir, _, member) = directory_and_backup();
+    cut_the_log(dir.path());
     fs::write(dir.path().join("data.db"), [7; 9000]).unwrap();
     assert_eq!(rows_as_new_member(dir.path(), member), None);
 }
 
-#[test]
-fn a_sqlite_file_older_than_the_whole_log_is_set_aside() {
-    let (dir, backup, member) = directory_and_backup();
+/// Empties the table, and leaves a log that no longer reaches back to the fleet's start.
+fn cut_the_log(dir: &Path) {
     let mut options = Options { log_bytes: Some(1), ..Options::default() };
     options.log.segment_bytes = 1;
-    let host = Host::start(dir.path(), options);
+    let host = Host::start(dir, options);
     host.write("DELETE FROM t").unwrap();
-    wait_until("the log is cut", || !dir.path().join("log/0000000000000000.log").exists());
-    drop(host);
+    wait_until("the log is cut", || !dir.join("log/0000000000000000.log").exists());
+}
+
+#[test]
+fn a_sqlite_file_older_than_the_whole_log_is_kept_as_a_copy_would_be() {
+    let (dir, backup, member) = directory_and_backup();
+    cut_the_log(dir.path());
     copy(&backup.path().join("data.db"), &dir.path().join("data.db"));
-    assert_eq!(rows_as_new_member(dir.path(), member), None);
+    assert_eq!(rows_as_new_member(dir.path(), member), Some(1));
+    assert!(dir.path().join("set-aside/0001/log").exists());
 }
 
 #[test]

@@ -301,24 +301,6 @@ fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed()
 }
 
 #[test]
-fn unsent_writes_outlive_a_ruined_sqlite_file_and_can_be_discarded() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(2);
-    node.rows_after(&fleet.n(0).write("INSERT INTO items VALUES (1, 1)").token(), "SELECT 1");
-    fleet.partition("n2").unwrap();
-    let token = node.write("INSERT INTO items VALUES (2, 2)").token();
-    fleet.stop("n2").unwrap();
-    std::fs::write(db_path(&fleet, "n2"), [7; 9000]).unwrap();
-    fleet.heal().unwrap();
-    fleet.start("n2").unwrap();
-    node.await_health();
-    eventually("the write is stranded", || node.status()["stranded"] == 1);
-    assert_eq!(node.get("/v1/stranded").ok()["transactions"][0]["token"], token);
-    assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 1);
-    assert_eq!((node.count(), &node.status()["stranded"]), (1, &json!(0)));
-}
-
-#[test]
 fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
     let fleet = TestFleet::up(3, 1);
     let peer = fleet.n(0);

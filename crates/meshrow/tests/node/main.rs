@@ -6,6 +6,7 @@ mod budgets;
 mod catch_up;
 mod clocks;
 mod confined;
+mod damage;
 mod disks;
 mod file;
 mod harness;

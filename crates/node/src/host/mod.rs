@@ -214,7 +214,8 @@ impl Host {
     }
 
     fn on_opened(&mut self, opened: Opened) {
-        let Opened { run, readers, member, origin, ledger, vote, warning, new_member } = opened;
+        let Opened { run, readers, member, origin, ledger, vote, warning, new_member, rebuilding } =
+            opened;
         if new_member {
             self.node.change_gate(Gate::start_over);
         }
@@ -223,7 +224,10 @@ impl Host {
         }
         tracing::info!(%member, %origin, "opened the data directory");
         self.node.use_readers(readers);
-        self.node.change_gate(Gate::opened);
+        self.node.change_gate(|gate| {
+            gate.opened();
+            gate.set_damage(rebuilding.clone());
+        });
         let boot = Boot {
             member,
             origin,
@@ -235,8 +239,12 @@ impl Host {
             waits_for_voters: self.node.config().wait_for_voters,
             seed: fastrand::u64(..),
         };
+        let mut engine = Engine::new(boot, self.clock.now());
+        if rebuilding.is_some() {
+            engine.postpone_joining();
+        }
         self.running = Some(Running {
-            engine: Engine::new(boot, self.clock.now()),
+            engine,
             member,
             origin,
             lag: LagMeter::new(),

@@ -107,7 +107,24 @@ impl Node {
     async fn own_digest(&self, member: MemberId) -> Result<Digest, String> {
         match self.0.engine.inspect(|running| running.member).await {
             Some(me) if me != member => Err("another member has taken its address".into()),
-            _ => self.digest().await.map_err(|error| error.error),
+            _ => {
+                self.check_structure().await?;
+                self.digest().await.map_err(|error| error.error)
+            }
+        }
+    }
+
+    /// A wrong index or a misordered tree leaves the digest as it is.
+    async fn check_structure(&self) -> Result<(), String> {
+        let Some(run) = self.0.engine.inspect(|running| running.run.clone()).await else {
+            return Ok(());
+        };
+        self.readers().map_err(|error| error.error)?;
+        let _turn = self.0.audits.scanning.lock().await;
+        match unblock(move || Ok(run.check_structure())).await.map_err(|error| error.error)? {
+            Err(meshrow_disk::Error::Damaged(fault)) => Err(format!("it is damaged: {fault}")),
+            // A node whose disk is full can still give its digest.
+            _ => Ok(()),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod capture;
 mod changes;
+mod damage;
 mod merge;
 mod node;
 mod pages;

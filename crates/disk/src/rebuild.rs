@@ -1,0 +1,99 @@
+//! What a node does when its files are damaged: it keeps whichever of them is sound.
+
+use meshrow_core::ledger::{Ledger, Verdict};
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Options};
+use meshrow_store::Database;
+
+use crate::directory::remove_if_there;
+use crate::identity::Identity;
+use crate::recovery::{IF_ALONE, Recovered, recover_in_place};
+use crate::replica::Bookmarks;
+use crate::set_aside::{self, Files};
+use crate::{Directory, Error};
+
+/// Opens a directory in which a running node met damage. The files stay if it cannot be found again.
+pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
+    let mut recovered = recover_in_place(dir, options)?;
+    let finding = match recovered.replica.db.check_and_reindex()? {
+        Some(fault) => format!("{fault}, so the indexes were built again"),
+        None => format!("{reason}, but the files are sound when they are read again"),
+    };
+    recovered.warning.get_or_insert(finding);
+    Ok(recovered)
+}
+
+/// Opens a directory that failed with [`Error::Damaged`].
+pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
+    let mut files = if holds(log_has_everything(dir, options))? {
+        Files::Tables
+    } else if holds(tables_stand_alone(dir, options))? {
+        Files::Log
+    } else {
+        Files::Both
+    };
+    let folder = set_aside::put(dir, files, reason)?;
+    let recovered = match recover_in_place(dir, options) {
+        Err(Error::Damaged(_)) if files != Files::Both => {
+            let rest = if files == Files::Log { Files::Tables } else { Files::Log };
+            set_aside::move_files(rest, dir.path(), &folder)?;
+            set_aside::discard_live_files(dir)?;
+            files = Files::Both;
+            recover_in_place(dir, options)?
+        }
+        other => other?,
+    };
+    let place = folder.display();
+    let outcome = match files {
+        Files::Tables => {
+            remove_if_there(&folder)?;
+            "data.db was built again from the log".into()
+        }
+        Files::Log => format!(
+            "the log was moved to {place}, and this node keeps its tables and joins as a new \
+             member {IF_ALONE}"
+        ),
+        Files::Both => format!(
+            "the files were moved to {place}, and this node starts again as a new member {IF_ALONE}"
+        ),
+    };
+    Ok(Recovered { warning: Some(format!("{reason}; {outcome}")), ..recovered })
+}
+
+/// Takes damage for a no.
+fn holds(answer: Result<bool, Error>) -> Result<bool, Error> {
+    if matches!(answer, Err(Error::Damaged(_))) { Ok(false) } else { answer }
+}
+
+/// Whether the log is whole from the fleet's first transaction to all that this member held.
+fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error> {
+    let (Some(identity), Some((log, _))) =
+        (Identity::load(dir)?, Log::open(&dir.log_path(), options.clone())?)
+    else {
+        return Ok(false);
+    };
+    let mut ledger = Ledger::default();
+    for record in log.reader().replay(0)? {
+        match Txn::decode(record?.1.payload) {
+            Ok(txn) if ledger.check(&txn) == Verdict::Ready => _ = ledger.apply(&txn),
+            _ => return Ok(false),
+        }
+    }
+    Ok(!ledger.is_empty() && identity.mismatch(dir, log.id(), &ledger)?.is_none())
+}
+
+/// Whether the tables are sound and this directory's, and the ledger in them says all that they hold.
+fn tables_stand_alone(dir: &Directory, options: &Options) -> Result<bool, Error> {
+    let mut db = Database::open(&dir.db_path())?;
+    let Some(Bookmarks { applied, saved }) = Bookmarks::read(&db)? else { return Ok(false) };
+    let is_strange = match Log::open(&dir.log_path(), options.clone()) {
+        Ok(log) => log.is_some_and(|(log, _)| log.id() != saved.log_id),
+        Err(meshrow_log::Error::Damaged(_)) => false,
+        Err(error) => return Err(error.into()),
+    };
+    if is_strange || applied != saved.position || saved.ledger.is_empty() {
+        return Ok(false);
+    }
+    db.check_and_reindex()?;
+    Ok(true)
+}

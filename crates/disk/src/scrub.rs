@@ -1,0 +1,85 @@
+//! Reads all of the SQLite file in the background, so that damage is found before anyone needs the
+//! page, and where only other programs read. `journal/damage.md` has the costs.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use meshrow_store::Alarm;
+
+use crate::snapshot::Moment;
+use crate::{Error, Run};
+
+/// A check, how long the scrub rests between two for each GiB of file, and its shortest rest.
+struct Pass {
+    check: fn(&Run) -> Result<(), Error>,
+    rest_per_gib: Duration,
+    least_rest: Duration,
+}
+
+const PAGES: Pass = Pass {
+    check: Run::check_pages,
+    rest_per_gib: Duration::from_secs(2 * 60),
+    least_rest: Duration::from_secs(10),
+};
+const STRUCTURE: Pass = Pass {
+    check: Run::check_structure,
+    rest_per_gib: Duration::from_secs(6 * 3600),
+    least_rest: Duration::from_secs(60),
+};
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub fn run(run: &Run) {
+    // On Linux this concerns only the calling thread.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+    let (mut alarm, began) = (Alarm::listen(), Instant::now());
+    // Nodes that start together do not check together, and one that restarts often still checks.
+    let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
+    while run.is_current() {
+        let is_alarmed = alarm.wait(LOOK_EVERY);
+        let gib = run.shared.stats.lock().db_bytes as f64 / f64::from(1 << 30);
+        for (pass, since, share) in &mut passes {
+            let rest = pass.rest_per_gib.mul_f64(gib).max(pass.least_rest).mul_f64(*share);
+            // An empty node's file must not be touched while a snapshot is written into it.
+            if (is_alarmed || since.elapsed() >= rest) && run.shared.is_ready.load(Relaxed)
+                || is_alarmed && !run.shared.committed.lock().ledger.is_empty()
+            {
+                if let Err(error) = (pass.check)(run) {
+                    tracing::debug!("the scrub stopped: {error}");
+                }
+                (*since, *share) = (Instant::now(), 1.0);
+            }
+        }
+    }
+}
+
+impl Run {
+    fn is_current(&self) -> bool {
+        !self.is_over.load(Relaxed)
+    }
+
+    /// Damage that `outcome` names is in the live file, so the node stops using that.
+    pub(crate) fn fail_if_damaged<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Damaged(why)) = &outcome {
+            self.shared.fail(self.origin, Error::Damaged(why.clone()));
+        }
+        outcome
+    }
+
+    fn check_pages(&self) -> Result<(), Error> {
+        let check = || Ok(Moment::take(self)?.pages.verify(|| self.is_current())?);
+        self.fail_if_damaged(check())
+    }
+
+    /// Checks the file's B-trees, indexes and catalog, while writes go on. This blocks. A fault that
+    /// it finds also makes the node repair itself.
+    pub fn check_structure(&self) -> Result<(), Error> {
+        let check = || {
+            let mut conn = meshrow_store::fork(Moment::take(self)?.pages, &self.shared.scratch())?;
+            let run = self.clone();
+            conn.progress_handler(100_000, Some(move || !run.is_current()))?;
+            Ok(meshrow_store::check_structure(&conn)?)
+        };
+        self.fail_if_damaged(check())
+    }
+}

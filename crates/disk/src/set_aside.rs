@@ -1,0 +1,166 @@
+//! `set-aside/`: files that could not be believed, and what a node takes back from them.
+//!
+//! A node that lost its tables catches up as an empty one. Before it joins, it applies what only its
+//! old log has, and so comes to the fleet like a copy of its old directory. What cannot be applied
+//! any more, or was left only in the old tables, is stranded.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use meshrow_core::ledger::{Ledger, Verdict};
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Options};
+
+use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
+use crate::replica::Replica;
+use crate::{Directory, Error, replies, stranded};
+
+const FOLDER: &str = "set-aside";
+/// Says why the files were set aside.
+const REASON: &str = "reason";
+/// Marks a folder whose log has been applied.
+const REPLAYED: &str = "replayed";
+/// Marks a folder that could not be read in full, and is left for the operator.
+const SALVAGED: &str = "salvaged";
+/// Applying commits after this many bytes, to bound the open transaction.
+const BATCH_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Files {
+    Tables,
+    Log,
+    Both,
+}
+
+/// The folders that have been filled, oldest first.
+pub fn folders(dir: &Directory) -> io::Result<Vec<PathBuf>> {
+    let entries = if_there(dir.path().join(FOLDER).read_dir())?.into_iter().flatten();
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// Moves files out of the way, and gives their folder.
+pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
+    let last = folders(dir)?.pop();
+    let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());
+    let parent = dir.path().join(FOLDER);
+    let folder = parent.join(format!("{:04}", number.unwrap_or(0) + 1));
+    fs::create_dir_all(&folder)?;
+    // A full disk costs only the explanation.
+    let _ = fs::write(folder.join(REASON), reason);
+    meshrow_log::sync_dir(&parent)?;
+    move_files(files, dir.path(), &folder)?;
+    Ok(folder)
+}
+
+/// Puts the last folder's files in the place of the directory's, which are discarded.
+pub fn take_back(dir: &Directory) -> io::Result<bool> {
+    let Some(folder) = folders(dir)?.pop() else { return Ok(false) };
+    discard_live_files(dir)?;
+    move_files(Files::Both, &folder, dir.path())?;
+    fs::remove_dir_all(folder)?;
+    Ok(true)
+}
+
+pub fn discard_live_files(dir: &Directory) -> io::Result<()> {
+    move_files(Files::Both, dir.path(), tempfile::tempdir_in(dir.scratch())?.path())
+}
+
+pub fn move_files(files: Files, from: &Path, to: &Path) -> io::Result<()> {
+    if files != Files::Log {
+        meshrow_store::disconnect_readers(&from.join(DB))?;
+    }
+    let log = (files != Files::Tables).then_some(LOG);
+    let tables = DB_FILES.into_iter().filter(|_| files != Files::Log);
+    for name in log.into_iter().chain(tables) {
+        if_there(fs::rename(from.join(name), to.join(name)))?;
+    }
+    meshrow_log::sync_dir(to)?;
+    meshrow_log::sync_dir(from)
+}
+
+fn unreplayed(dir: &Directory) -> io::Result<Vec<PathBuf>> {
+    let mut folders = folders(dir)?;
+    folders.retain(|it| !it.join(REPLAYED).exists() && !it.join(SALVAGED).exists());
+    Ok(folders)
+}
+
+/// Why files were set aside, if [`replay`] has yet to look at them.
+pub fn awaits_replay(dir: &Directory) -> io::Result<Option<String>> {
+    let reason = |folder: PathBuf| fs::read_to_string(folder.join(REASON)).unwrap_or_default();
+    Ok(unreplayed(dir)?.pop().map(reason))
+}
+
+/// Applies, between batches, each transaction of the old logs that the replica can take next. It
+/// also keeps their replies, so that a client's retry is still known.
+pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<(), Error> {
+    for folder in unreplayed(dir)? {
+        let count = match Log::open(&folder.join(LOG), Options::default()) {
+            Ok(Some((log, _))) => replay_log(&log, replica)?,
+            Ok(None) | Err(meshrow_log::Error::Damaged(_)) => 0,
+            Err(error) => return Err(error.into()),
+        };
+        replica.settle()?;
+        meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
+        tracing::info!("took {count} transactions that the peers lack from {}", folder.display());
+    }
+    Ok(())
+}
+
+fn replay_log(log: &Log, replica: &mut Replica) -> Result<u64, Error> {
+    let (mut count, mut bytes) = (0, 0);
+    replica.begin()?;
+    // What cannot be read stays for `salvage` to report.
+    for record in log.reader().intact().flatten() {
+        bytes += record.note.len();
+        let txn = Some(record.payload).filter(|_| !replica.ledger.contains(record.id));
+        let txn = txn.and_then(|payload| Txn::decode(payload).ok());
+        if let Some(txn) = txn.filter(|txn| replica.ledger.check(txn) == Verdict::Ready) {
+            match replica.carry_out(&txn) {
+                Err(meshrow_store::Error::Unappliable(_)) => continue,
+                other => other?,
+            };
+            replica.record(&txn, &record.note)?;
+            (count, bytes) = (count + 1, bytes + txn.encoded_len());
+        }
+        if replica.ledger.contains(record.id) {
+            replies::save(&mut replica.db, &record.note)?;
+        }
+        if bytes > BATCH_BYTES {
+            replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;
+            bytes = 0;
+        }
+    }
+    replica.sync().and_then(|()| replica.commit()).map(|()| count)
+}
+
+/// Strands what the old files hold and `fleet` lacks, and removes those that were read in full.
+pub fn salvage(dir: &Directory, fleet: &Ledger) {
+    let folders = folders(dir).unwrap_or_default();
+    for folder in folders.iter().filter(|folder| !folder.join(SALVAGED).exists()) {
+        // The log goes first, because it has whole transactions.
+        let log = stranded::keep_from_log(dir, &folder.join(LOG), fleet);
+        let db = folder.join(DB);
+        let file = match db.exists() {
+            true => meshrow_store::repair(&db)
+                .and_then(|()| meshrow_store::open_to_read(&db))
+                .map_err(Error::from)
+                .and_then(|conn| stranded::keep_from_file(dir, &conn, fleet)),
+            false => Ok(()),
+        };
+        let tidied = match (log, file) {
+            (Ok(true), Ok(())) => remove_if_there(folder),
+            (Err(Error::Storage(why)), _) | (_, Err(Error::Storage(why))) => {
+                Err(io::Error::other(why))
+            }
+            _ => {
+                tracing::warn!("{} could be read only in part, so it is kept", folder.display());
+                fs::write(folder.join(SALVAGED), "")
+            }
+        };
+        if let Err(error) = tidied {
+            tracing::warn!("cannot salvage {} until the next start: {error}", folder.display());
+        }
+    }
+}

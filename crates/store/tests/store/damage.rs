@@ -1,0 +1,97 @@
+//! Faults that pass every checksum, as those of a bug do.
+
+use meshrow_core::rows::Value;
+use meshrow_store::{Database, Error, check_structure, check_trees};
+
+use crate::node::{Node, fleet};
+
+fn with_rows(ddl: &str) -> Node {
+    let [mut node] = fleet(ddl);
+    node.write(1, &["INSERT INTO t VALUES (1, 30), (2, 20), (3, 10)"]);
+    node
+}
+
+/// Changes the file through the node's own connection, so that its checksums are right.
+fn tamper(node: &mut Node, sql: &str) {
+    node.batch(|db| db.connection().execute_batch(sql)).unwrap();
+}
+
+/// Changes a definition, and leaves the B-tree as it is.
+fn redefine(node: &mut Node, name: &str, from: &str, to: &str) {
+    let config = rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
+    node.db.connection().set_db_config(config, false).unwrap();
+    let update = format!(
+        "UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}') WHERE name = '{name}'"
+    );
+    tamper(node, &format!("PRAGMA writable_schema = ON; {update}; PRAGMA writable_schema = OFF"));
+    node.reopen();
+}
+
+#[track_caller]
+fn assert_damaged<T>(outcome: Result<T, Error>, words: &str) {
+    let error = outcome.map(drop).unwrap_err();
+    assert!(matches!(&error, Error::Damaged(why) if why.contains(words)), "{error}");
+}
+
+#[test]
+fn a_wrong_index_is_found_and_built_again() {
+    let mut node = with_rows("CREATE TABLE t (k INTEGER PRIMARY KEY, a)");
+    node.migrate("CREATE INDEX by_a ON t (a + 1)");
+    redefine(&mut node, "by_a", "+ 1", "+ 2");
+    check_trees(node.db.connection()).unwrap();
+    assert_damaged(check_structure(node.db.connection()), "index by_a");
+    assert!(node.db.check_and_reindex().unwrap().unwrap().contains("by_a"));
+    assert_eq!(node.db.check_and_reindex().unwrap(), None);
+    let key = "SELECT k FROM t INDEXED BY by_a WHERE a + 2 = 22";
+    assert_eq!(node.db.connection().query_row(key, [], |row| row.get(0)), Ok(2));
+}
+
+#[test]
+fn a_table_that_is_out_of_order_is_damaged() {
+    let mut node = with_rows("CREATE TABLE t (k INT, a, PRIMARY KEY (k ASC)) WITHOUT ROWID");
+    redefine(&mut node, "t", " ASC", " DESC");
+    assert_damaged(check_structure(node.db.connection()), "order");
+    assert_damaged(node.db.check_and_reindex(), "");
+}
+
+#[test]
+fn a_catalog_that_names_another_key_is_damaged() {
+    let mut node = with_rows("CREATE TABLE t (k INTEGER PRIMARY KEY, a)");
+    let ids: Vec<_> = node.db.catalog().tables[0].columns.iter().map(|column| column.id).collect();
+    let set = format!("json_set(catalog, '$.tables[0].key[0].column', {})", ids[1]);
+    tamper(&mut node, &format!("UPDATE _meshrow_schema SET catalog = {set}"));
+    assert_damaged(check_structure(node.db.connection()), "catalog");
+    let (path, other) = (node.path(), node.path().with_file_name("other.db"));
+    node.db = Database::open(&other).unwrap();
+    assert_damaged(Database::open(&path), "catalog");
+}
+
+#[test]
+fn rows_that_break_a_constraint_or_raise_an_error_are_no_damage() {
+    let mut node = with_rows("CREATE TABLE t (k INTEGER PRIMARY KEY, a CHECK (a IS NOT 5))");
+    node.migrate("CREATE TABLE u (k INTEGER PRIMARY KEY, a, b AS (a + 1))");
+    node.migrate("CREATE INDEX by_b ON u (b)");
+    node.write(2, &["INSERT INTO u VALUES (1, 'not JSON')", "UPDATE t SET a = NULL WHERE k = 1"]);
+    redefine(&mut node, "t", "a CHECK (a IS NOT 5)", "a NOT NULL CHECK (a IS NOT 10)");
+    redefine(&mut node, "u", "a + 1", "json(a)");
+    check_trees(node.db.connection()).unwrap();
+    assert_eq!(node.db.check_and_reindex().unwrap(), None);
+}
+
+#[test]
+fn a_row_that_was_restored_while_updates_came_takes_later_changes() {
+    let [mut origin, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY, a)");
+    node.apply(&[&origin.write(1, &["INSERT INTO t VALUES (1, 0), (2, 0)"])]);
+    [&mut origin, &mut node].into_iter().for_each(|node| node.prune(1));
+    tamper(&mut node, "DELETE FROM t");
+    node.apply(&[&origin.write(2, &["UPDATE t SET a = 1"])]);
+    let table = node.db.catalog().tables[0].id;
+    for key in [1, 2].map(|key| [Value::Integer(key)]) {
+        let (row, versions) = origin.db.inspect(table, &key).unwrap();
+        node.batch(|db| db.mend(table, &key, row.clone())).unwrap();
+        assert_eq!(node.db.inspect(table, &key).unwrap(), (row, versions));
+    }
+    assert_eq!(node.db.markers(), 0);
+    node.apply(&[&origin.write(3, &["UPDATE t SET a = 2", "DELETE FROM t WHERE k = 2"])]);
+    assert_eq!(node.rows("t"), origin.rows("t"));
+}

@@ -104,6 +104,7 @@ pub struct Passed {
 
 #[derive(Debug, Default)]
 pub struct History {
+    pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<Stamp, Write>,
     /// By the digest of the sequence that each one ends.
     pub decrees: BTreeMap<u64, Passed>,

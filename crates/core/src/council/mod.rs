@@ -76,7 +76,7 @@ pub enum Refusal {
     #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
     MajorityAnswers,
     #[error(
-        "nothing changed: the voters agreed on a seal that this node cannot apply, because a rolled-back disk has spread older writes since; if every node says so, retire that disk's member with force"
+        "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes, or a migration that follows writes of a lost disk; if every node says so, retire that disk's member with force"
     )]
     Blocked,
     #[error("the voters were asked but no decision arrived in time; it may still take effect")]

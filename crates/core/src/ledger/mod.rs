@@ -35,7 +35,7 @@ use crate::txn::Txn;
 const DIGESTS: usize = 256;
 
 /// What a node holds of one origin. Order leaves no gaps, so it is versions 1 to `version`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub member: MemberId,
     /// The time of version 1.

@@ -176,3 +176,121 @@ impl Ledger {
         open.chain(closed).filter(move |(_, held)| *held >= time).map(|(id, _)| id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::ids::{FleetId, MemberId, SECOND, TxnId};
+    use crate::ledger::Origin;
+    use crate::txn::Txn;
+
+    fn ledger_of(origins: impl IntoIterator<Item = u64>) -> Ledger {
+        let mut ledger = Ledger { fleet: FleetId(9), ..Ledger::default() };
+        for id in origins {
+            let started = Origin {
+                member: MemberId(id),
+                started: 1,
+                version: 1,
+                time: 1,
+                ..Origin::default()
+            };
+            ledger.origins.insert(OriginId(id), started);
+        }
+        ledger
+    }
+
+    fn write(ledger: &mut Ledger, origin: u64, time: Micros) -> Txn {
+        let id = TxnId { origin: OriginId(origin), version: ledger.version(OriginId(origin)) + 1 };
+        let txn = Txn::of_rows(id, time, Vec::new(), Bytes::from_static(b"rows"));
+        ledger.apply(&txn);
+        txn
+    }
+
+    fn token(ledger: &Ledger) -> Token {
+        Token::from(ledger.position()).to_string().parse().unwrap()
+    }
+
+    /// A fleet in which all origins write, 1,500 times a second together. It gives their ids, and
+    /// the ledger as it was before each one's last write.
+    fn busy(count: usize, rng: &mut fastrand::Rng) -> (Ledger, Vec<(u64, Origin)>) {
+        let ids: Vec<_> = (0..count).map(|_| rng.u64(..)).collect();
+        let (mut ledger, mut time) = (ledger_of(ids.clone()), 1_800_000_000 * SECOND);
+        let mut before = std::collections::BTreeMap::new();
+        for _ in 0..20 * count {
+            let id = ids[rng.usize(..count)];
+            time += rng.u64(1..2 * SECOND / 1500);
+            before.insert(id, ledger.origins[&OriginId(id)]);
+            write(&mut ledger, id, time);
+        }
+        (ledger, before.into_iter().collect())
+    }
+
+    #[test]
+    fn a_position_of_900_busy_origins_fits_in_4_kib_and_needs_the_last_write_of_each() {
+        let (ledger, before) = busy(900, &mut fastrand::Rng::with_seed(1));
+        let token = token(&ledger);
+        assert!(token.to_string().len() < 4096, "{}", token.to_string().len());
+        assert!(ledger.covers(&token));
+        for (id, earlier) in before {
+            let mut behind = ledger.clone();
+            behind.origins.insert(OriginId(id), earlier);
+            let mut awaited = Awaited::new(token.clone());
+            assert!(!behind.covers(&token) && !awaited.is_held_by(&behind));
+            assert!(awaited.is_held_by(&ledger));
+        }
+    }
+
+    #[test]
+    fn an_origin_with_a_similar_id_or_another_fleet_cannot_stand_in() {
+        let (meant, similar) = (7 << 60, (7 << 60) + 1);
+        let (mut issuer, mut reader) = (ledger_of([meant]), ledger_of([meant, similar]));
+        let txn = write(&mut issuer, meant, 100);
+        write(&mut reader, similar, 200);
+        assert!(!reader.covers(&token(&issuer)));
+        reader.apply(&txn);
+        assert_eq!(reader.causes(&token(&issuer)), Some(vec![txn.stamp()]));
+        reader.fleet = FleetId(10);
+        assert!(!reader.covers(&token(&issuer)));
+    }
+
+    #[test]
+    fn a_damaged_token_is_refused_or_claims_nothing_that_a_node_lacks() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        let (ledger, _) = busy(20, &mut rng);
+        let (text, empty) = (token(&ledger).to_string(), ledger_of([]));
+        for _ in 0..20_000 {
+            let mut damaged = text.clone().into_bytes();
+            damaged[rng.usize(..text.len())] = rng.alphanumeric() as u8;
+            damaged.truncate(if rng.bool() { text.len() } else { rng.usize(..text.len()) });
+            if let Ok(token) = String::from_utf8(damaged).unwrap().parse::<Token>() {
+                ledger.covers(&token);
+                assert!(!empty.covers(&token));
+            }
+        }
+    }
+
+    /// Prints the figures in `docs/http.md`. Run it with `--release -- --ignored --nocapture`.
+    #[test]
+    #[ignore = "a measurement"]
+    fn measure_positions() {
+        for count in [3, 50, 900, 2000] {
+            let (ledger, _) = busy(count, &mut fastrand::Rng::with_seed(1));
+            let least = |work: &dyn Fn() -> bool| {
+                let once =
+                    |_| Some(std::time::Instant::now()).filter(|_| work()).unwrap().elapsed();
+                (0..2000).map(once).min().unwrap()
+            };
+            let text = token(&ledger).to_string();
+            let make = least(&|| !ledger.position().is_sealed());
+            let print = least(&|| !Token::from(ledger.position()).to_string().is_empty());
+            let check = least(&|| ledger.covers(&text.parse().unwrap()));
+            println!(
+                "{count}: {} bytes; make {make:?}, and print {print:?}; read and check {check:?}",
+                text.len()
+            );
+            assert!(text.len() < 80 + 4 * count);
+        }
+    }
+}

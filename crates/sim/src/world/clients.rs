@@ -103,6 +103,11 @@ impl World {
         });
         let encoded = rows::encode(sent.into_iter().chain(pad).chain([last.clone()]));
         inserts.extend(run.author.seal_for(&disk.ledger, disk.tables.pruned));
+        if serial % 4 == 0 {
+            inserts.extend(self.follow_token(host, stamp));
+        }
+        let machine = &mut self.machines[host];
+        let (run, disk) = (machine.run.as_mut()?, machine.disk.as_ref()?);
         let txn = run.author.rows(&disk.ledger, stamp, &inserts, encoded.into());
         let lineage = disk.past.lineage;
         trace!(self, 2, host, "writes {stamp} v{} #{serial} {:?}", txn.id().version, &effects[1..]);
@@ -126,9 +131,17 @@ impl World {
         self.count("write: acknowledged");
         let write = self.history.writes.get_mut(&txn.stamp()).expect("a recorded write");
         write.acknowledged = true;
+        let (serial, position) = (write.serial, self.issue_token(host));
+        if serial % 16 == 1 {
+            self.ask_barrier(host);
+        }
         let Mode::Strict { other_region } = mode else { return };
         let request = self.next_serial();
         self.run_mut(host).strict.insert(request, (txn.stamp(), other_region));
+        let found = (serial % 2 == 0).then_some(position);
+        if found.is_some() {
+            self.need_copies(host, request);
+        }
         if self.has_bug(Bug::ConfirmAtOnce) {
             return self.on_confirmed(host, request, true);
         }
@@ -137,7 +150,7 @@ impl World {
             Event::Confirm {
                 request,
                 txn: Some(txn.id()),
-                found: None,
+                found,
                 other_region,
                 timeout: STRICT_TIMEOUT,
             },
@@ -148,6 +161,7 @@ impl World {
         let Some((stamp, other_region)) = self.run_mut(host).strict.remove(&request) else {
             return self.violate(Check::Strict, format!("n{host} answered a strict write twice"));
         };
+        self.check_copies_of_found(host, request, confirmed);
         if !confirmed {
             return self.count("strict: unconfirmed");
         }
@@ -205,6 +219,9 @@ impl World {
     }
 
     pub(super) fn on_decided(&mut self, host: Host, request: u64, result: Outcome) {
+        if self.on_barrier(host, request, &result) {
+            return;
+        }
         trace!(self, 1, host, "replies {result:?}");
         let run = self.run_mut(host);
         run.forcing &= run.proposals.len() > 1;

@@ -5,6 +5,7 @@ mod checks;
 mod clients;
 mod faults;
 mod host;
+pub mod tokens;
 mod transfer;
 mod writer;
 

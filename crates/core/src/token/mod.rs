@@ -3,6 +3,8 @@
 //!
 //! A token names transactions and not the node that issued it, so it outlives that node.
 
+mod bits;
+
 use std::fmt;
 use std::str::FromStr;
 
@@ -11,13 +13,16 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::bits::{BitReader, BitWriter};
 use crate::ids::{Micros, Stamp};
-use crate::rows::{put_varint, take_varint};
 
 /// Stands for the stamp in a token that names no write.
 const NO_WRITE: &str = "at";
-/// The bits of an encoded age that hold its power of four.
-const SCALE_BITS: u32 = 4;
+/// The bits of an encoded age that hold its power of two. The highest power stands for zero.
+const POWER_BITS: u32 = 6;
+const ZERO_AGE: u32 = 63;
+/// About how many bits a time since 1970 has.
+const TIME_BITS: u32 = 51;
 
 /// What a statement changed, and what it may have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,38 +68,41 @@ impl Position {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(32 + 4 * self.entries.len());
-        out.extend(self.check.to_le_bytes());
-        let head = [self.floor, self.top - self.floor, self.schema_number, self.shift.into()];
-        for number in head.into_iter().chain([self.entries.len() as u64]) {
-            put_varint(&mut out, number);
-        }
-        let mut last = 0;
+        let mut out = BitWriter::default();
+        out.fixed(self.check, u64::BITS);
+        out.golomb(self.schema_number, 8);
+        out.golomb(self.floor, TIME_BITS);
+        out.golomb(self.top - self.floor, TIME_BITS / 2);
+        out.fixed(self.shift.into(), POWER_BITS);
+        out.golomb(self.entries.len() as u64, 2);
+        let (mut last, order) = (0, gap_bits(self.shift, self.entries.len() as u64));
         for &(id, time) in &self.entries {
+            out.golomb(id - std::mem::replace(&mut last, id), order);
             let age = self.top - time;
-            let scale = (age.trailing_zeros() / 2).min((1 << SCALE_BITS) - 1);
-            put_varint(&mut out, id - std::mem::replace(&mut last, id));
-            put_varint(&mut out, age >> (2 * scale) << SCALE_BITS | u64::from(scale));
+            let power = age.trailing_zeros().min(ZERO_AGE);
+            out.fixed(power.into(), POWER_BITS);
+            // What is left of the age is odd.
+            out.golomb(age >> power >> 1, 0);
         }
-        out
+        out.finish()
     }
 
     /// Reads all of `input`, or gives `None` if [`encode`](Self::encode) did not write it.
-    pub fn decode(mut input: &[u8]) -> Option<Self> {
-        let input = &mut input;
-        let check = u64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
-        let floor = take_varint(input)?;
-        let top = floor.checked_add(take_varint(input)?)?;
-        let schema_number = take_varint(input)?;
-        let shift = u32::try_from(take_varint(input)?).ok().filter(|shift| *shift < u64::BITS)?;
-        let (mut id, mut entries) = (0_u64, Vec::new());
-        for _ in 0..take_varint(input)? {
-            id = id.checked_add(take_varint(input)?).filter(|id| *id <= u64::MAX >> shift)?;
-            let age = take_varint(input)?;
-            let unit = 1 << (2 * (age % (1 << SCALE_BITS)));
-            entries.push((id, top.checked_sub((age >> SCALE_BITS).checked_mul(unit)?)?));
+    pub fn decode(input: &[u8]) -> Option<Self> {
+        let mut input = BitReader::new(input);
+        let (check, schema_number) = (input.fixed(u64::BITS)?, input.golomb(8)?);
+        let floor = input.golomb(TIME_BITS)?;
+        let top = floor.checked_add(input.golomb(TIME_BITS / 2)?)?;
+        let (shift, count) = (input.fixed(POWER_BITS)? as u32, input.golomb(2)?);
+        let (mut id, mut entries, order) = (0_u64, Vec::new(), gap_bits(shift, count));
+        for _ in 0..count {
+            id = id.checked_add(input.golomb(order)?).filter(|id| *id <= u64::MAX >> shift)?;
+            let power = input.fixed(POWER_BITS)? as u32;
+            let odd = input.golomb(0)?.checked_mul(2)? + 1;
+            let age = if power == ZERO_AGE { 0 } else { odd.checked_mul(1 << power)? };
+            entries.push((id, top.checked_sub(age)?));
         }
-        input.is_empty().then_some(Self { floor, schema_number, check, shift, top, entries })
+        input.is_finished().then_some(Self { floor, schema_number, check, shift, top, entries })
     }
 
     /// The time after `before`, and up to `time`, whose age from `top` is shortest to encode.
@@ -104,6 +112,11 @@ impl Position {
         let differing = (least.saturating_sub(1) ^ most).checked_ilog2().unwrap_or(0);
         if least == 0 { time } else { top - (most >> differing << differing) }
     }
+}
+
+/// About how many bits the gap between two of `count` random shortened ids has.
+fn gap_bits(shift: u32, count: u64) -> u32 {
+    (u64::BITS - 1 - shift).saturating_sub(count.max(1).ilog2())
 }
 
 impl From<Position> for Bytes {

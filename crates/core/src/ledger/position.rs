@@ -128,7 +128,14 @@ impl Ledger {
     pub fn causes(&self, token: &Token) -> Option<Vec<Stamp>> {
         match (token.write, &token.found) {
             (Some(write), _) => self.holds(write).then(|| vec![write]),
-            (None, Some(found)) => self.resolve(found),
+            (None, Some(found)) => {
+                // A position's times are rounded, and a dependency must be a transaction's own.
+                let exact = |Stamp { origin, .. }| {
+                    let open = self.origins.get(&origin).map(|held| held.wrote.time);
+                    Some(Stamp { time: open.or(self.end_of(origin).map(|end| end.time))?, origin })
+                };
+                self.resolve(found)?.into_iter().map(exact).collect()
+            }
             (None, None) => Some(Vec::new()),
         }
     }

@@ -130,10 +130,8 @@ impl Ledger {
             (Some(write), _) => self.holds(write).then(|| vec![write]),
             (None, Some(found)) => {
                 // A position's times are rounded, and a dependency must be a transaction's own.
-                let exact = |Stamp { origin, .. }| {
-                    let open = self.origins.get(&origin).map(|held| held.wrote.time);
-                    Some(Stamp { time: open.or(self.end_of(origin).map(|end| end.time))?, origin })
-                };
+                let exact =
+                    |Stamp { origin, .. }| Some(Stamp { time: self.end_of(origin)?.time, origin });
                 self.resolve(found)?.into_iter().map(exact).collect()
             }
             (None, None) => Some(Vec::new()),
@@ -240,6 +238,7 @@ mod tests {
         let token = token(&ledger);
         assert!(token.to_string().len() < 4096, "{}", token.to_string().len());
         assert!(ledger.covers(&token));
+        assert_eq!(ledger.causes(&token), Some(ledger.frontier()));
         for (id, earlier) in before {
             let mut behind = ledger.clone();
             behind.origins.insert(OriginId(id), earlier);

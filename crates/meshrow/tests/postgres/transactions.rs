@@ -371,3 +371,20 @@ async fn a_transaction_in_one_query_string_never_conflicts() {
     numbers.sort();
     assert_eq!(numbers, (101..=400).collect::<Vec<_>>());
 }
+
+#[tokio::test]
+async fn a_slow_statement_ends_as_soon_as_its_transaction_cannot_commit() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    send(&client, "BEGIN; SELECT * FROM accounts FOR UPDATE; INSERT INTO things (n) VALUES (1)")
+        .await;
+    let endless =
+        "INSERT INTO things (n) WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n)
+                   SELECT max(i) FROM n";
+    let overtake = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        send(&other, "UPDATE accounts SET balance = 0").await;
+    };
+    let (outcome, ()) = tokio::join!(client.batch_execute(endless), overtake);
+    assert_eq!(state(outcome), "40001");
+}

@@ -3,6 +3,7 @@
 mod blocks;
 mod commands;
 mod copy;
+mod doom;
 mod extended;
 mod finish;
 mod lease;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::lease::Lease;
 use super::locks::Check;
 use super::transaction::Transaction;
-use super::{Committed, Outcome, Session, Tag};
+use super::{Committed, Outcome, Session, Tag, doom};
 use crate::error::{Error, Result, fail};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
@@ -168,6 +168,8 @@ impl Session {
         let (steps, change) = (transaction.steps.clone(), transaction.change());
         let follows = transaction.isolation != Isolation::Serializable;
         let kept = transaction.rehearsal.take().and_then(Lease::take);
+        let watched = transaction.has_writes() && change.is_none();
+        let doomed = doom::conflict(&self.server.node, rehearsals.clone(), steps.clone());
         let run = self.server.node.read_aside(self.settings.timeout, move |_, deadline, cancel| {
             let kept = match kept {
                 Some((rehearsal, ends)) if follows => rehearsal.follow()?.map(|it| (it, ends)),
@@ -189,6 +191,13 @@ impl Session {
             let keeps = is_sound && rehearsal.reserve(steps.len());
             Ok((result, keeps.then_some((rehearsal, ends))))
         });
+        let run = async {
+            tokio::select! {
+                biased;
+                outcome = run => outcome,
+                conflict = doomed, if watched => Err(conflict),
+            }
+        };
         let (result, kept) = self.link.attend(run).await?;
         self.begin().rehearsal = kept.map(|(rehearsal, ends)| Lease::new(rehearsal, ends));
         Ok(result)

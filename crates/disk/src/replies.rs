@@ -10,6 +10,7 @@ use meshrow_core::control::MigrationKey;
 use meshrow_core::ids::{Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
+use meshrow_core::token::Position;
 use meshrow_store::Database;
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use crate::{Error, Written};
 pub const REPLIES_KEPT: i64 = 200_000;
 /// A note over this size is large.
 const SMALL_BYTES: usize = 512;
-/// Once this much of newer large notes has come, a large note is cut down to its key and token. The
+/// Once this much of newer large notes has come, a large note loses its position, and its results if they are large. The
 /// key stays, so that a late retry still does not run.
 const LARGE_BYTES_KEPT: i64 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
@@ -50,6 +51,27 @@ struct Note<K> {
     results: String,
 }
 
+/// What follows a note: the rest of its token. Notes of version 0.1.0 have none.
+#[derive(Serialize, Deserialize)]
+struct Coverage {
+    changed: bool,
+    found: Found,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Found {
+    Nothing,
+    Position(Position),
+    /// Too large to keep. The node's present position covers it.
+    Cut,
+}
+
+fn decode(bytes: &[u8]) -> Result<(Note<Key>, Coverage), Error> {
+    let (note, rest) = postcard::take_from_bytes(bytes)?;
+    let released = Coverage { changed: true, found: Found::Nothing };
+    Ok((note, if rest.is_empty() { released } else { postcard::from_bytes(rest)? }))
+}
+
 impl Key {
     pub fn new(text: String, statements: &[Statement]) -> Result<Self, ApiError> {
         check_length(&text)?;
@@ -73,9 +95,7 @@ impl Key {
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         let Some(bytes) = found else { return Ok(None) };
-        let (Note::<Self> { key, txn, token, results }, rest) = postcard::take_from_bytes(&bytes)?;
-        let (changed, found) =
-            if rest.is_empty() { (true, None) } else { postcard::from_bytes(rest)? };
+        let (Note { key, txn, token, results }, Coverage { changed, found }) = decode(&bytes)?;
         if key.fingerprint != self.fingerprint {
             let error = format!(
                 "the Idempotency-Key {:?} was already used for different statements; \
@@ -87,10 +107,14 @@ impl Key {
         let is_cut = results.is_empty();
         let results = serde_json::from_str(if is_cut { "[]" } else { &results });
         let results = results.map_err(io::Error::from)?;
+        let (is_kept, found) = match found {
+            Found::Nothing => (is_kept_by(ledger, token), None),
+            Found::Cut => (is_kept_by(ledger, token), Some(ledger.position())),
+            Found::Position(found) if changed => (is_kept_by(ledger, token), Some(found)),
+            Found::Position(found) => (ledger.covers(&found.clone().into()), Some(found)),
+        };
         let written = Written { results, txn, token, changed, found, repeated: true };
-        if changed && !is_kept_by(ledger, token)
-            || !changed && !ledger.covers(&written.client_token())
-        {
+        if !is_kept {
             let replayed = Self::of_replay(token).ok().map(|key| key.earlier_reply(db, ledger));
             if let Some(Ok(replayed)) = replayed.transpose()?.flatten() {
                 return Ok(Some(Ok(Written { results: written.results, ..replayed })));
@@ -119,8 +143,8 @@ impl Key {
     pub fn note(&self, written: &Written) -> Result<Vec<u8>, Error> {
         let results = serde_json::to_string(&written.results).map_err(io::Error::from)?;
         let note = Note { key: self, txn: written.txn, token: written.token, results };
-        // Notes of version 0.1.0 end before the last two.
-        Ok(postcard::to_stdvec(&(note, written.changed, &written.found))?)
+        let found = written.found.clone().map_or(Found::Nothing, Found::Position);
+        Ok(postcard::to_stdvec(&(note, Coverage { changed: written.changed, found }))?)
     }
 }
 
@@ -169,9 +193,11 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
 /// Lists the newest note as large, under the total size of all such notes so far, and cuts down
 /// those that it pushes out.
 fn make_room_for(db: &mut Database, note: &[u8]) -> Result<(), Error> {
-    let (whole, rest) = postcard::take_from_bytes::<Note<Key>>(note)?;
-    let changed = rest.is_empty() || postcard::take_from_bytes(rest)?.0;
-    let cut = (Note { results: String::new(), ..whole }, changed, None::<()>);
+    let (whole, Coverage { changed, found }) = decode(note)?;
+    let found = if matches!(found, Found::Nothing) { found } else { Found::Cut };
+    // In a large fleet it is often just the position that makes a note large.
+    let results = Some(whole.results).filter(|it| it.len() <= SMALL_BYTES).unwrap_or_default();
+    let cut = (Note { results, ..whole }, Coverage { changed, found });
     db.execute(
         "INSERT INTO _meshrow_large_replies
          VALUES (coalesce((SELECT max(total) FROM _meshrow_large_replies), 0) + ?,

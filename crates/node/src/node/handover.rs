@@ -8,8 +8,9 @@ use meshrow_core::ledger::Ledger;
 use super::Node;
 use crate::host::Running;
 
-/// How long a stopping node waits for a peer to take writes that only it holds.
-const STOP_TIME: Duration = Duration::from_secs(60);
+/// How long a stopping node waits for a peer to take writes that only it holds. It is within
+/// the time that the systemd unit allows.
+const STOP_TIME: Duration = Duration::from_secs(45);
 /// How long it waits for more copies, once some peer is known to have its writes.
 const SPARE_COPY_TIME: Duration = Duration::from_secs(2);
 /// Peers that are alive are counted again after each round. Rounds double up to the second length.

@@ -103,7 +103,7 @@ impl World {
         });
         let encoded = rows::encode(sent.into_iter().chain(pad).chain([last.clone()]));
         inserts.extend(run.author.seal_for(&disk.ledger, disk.tables.pruned));
-        if serial % 4 == 0 {
+        if serial.is_multiple_of(4) {
             inserts.extend(self.follow_token(host, stamp));
         }
         let machine = &mut self.machines[host];
@@ -138,7 +138,7 @@ impl World {
         let Mode::Strict { other_region } = mode else { return };
         let request = self.next_serial();
         self.run_mut(host).strict.insert(request, (txn.stamp(), other_region));
-        let found = (serial % 2 == 0).then_some(position);
+        let found = serial.is_multiple_of(2).then_some(position);
         if found.is_some() {
             self.need_copies(host, request);
         }

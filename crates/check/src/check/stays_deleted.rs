@@ -1,4 +1,7 @@
-//! 8. Stays deleted: a deleted row comes back only by a later insert.
+//! 8. Stays deleted: only a node that knew of a key's delete can create it again.
+//!
+//! No read may show a contested row's insert beside a delete that the inserter did not know of, unless the
+//! conflict rule leaves that open.
 //!
 //! Each key of the insert-once table is inserted by one transaction, while all nodes, cut-off ones included,
 //! keep updating the rows. A transaction's reply names the rows that it deleted. Whoever holds that
@@ -8,7 +11,7 @@
 //!
 //! A retry on a disk that forgot its key can insert a key twice, so those keys are left out.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::Finding;
 use crate::{
@@ -49,6 +52,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     check_large(model, finding);
+    check_contested(model, finding);
     let pruned_past = model.timeline.pruned_past();
     let pruned = |txns: &&Vec<&Txn>| {
         txns.iter().any(|txn| txn.stamp.and_then(|stamp| pruned_past(stamp.time)).is_some())
@@ -58,6 +62,24 @@ pub fn check(model: &Model, finding: &mut Finding) {
         "deleted rows fell behind the prune point",
     );
     finding.note(deleters.len(), "deleted");
+}
+
+fn check_contested(model: &Model, finding: &mut Finding) {
+    let (keys, mut lost) = (model.contested(), HashSet::new());
+    for holder in model.holders() {
+        let ((first, last), rows) = holder.contest();
+        for (&key, edits) in keys.range(first..=last) {
+            let Some(insert) = edits.ruling(holder).and_then(|it| it.skipped) else { continue };
+            lost.insert(insert);
+            if rows.iter().any(|&(at, a, b)| at == key && [a, b].contains(&insert)) {
+                let (holder, insert) = (holder.describe(model), model.describe(insert));
+                finding.violation(format_args!(
+                    "{holder} has key {key} from {insert}, which did not know of its delete"
+                ));
+            }
+        }
+    }
+    finding.note(lost.len(), "inserts lost to a delete that was stamped before them");
 }
 
 fn check_large(model: &Model, finding: &mut Finding) {

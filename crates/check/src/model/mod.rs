@@ -1,5 +1,6 @@
 //! A history, arranged for the checks. Nothing here passes judgement.
 
+pub mod contest;
 mod live;
 mod timeline;
 mod txn;

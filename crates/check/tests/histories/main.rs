@@ -284,6 +284,28 @@ fn the_manuals_conflicts_have_one_right_result_each() {
 }
 
 #[test]
+fn an_insert_must_undo_a_delete_that_its_node_knew_of_and_no_other() {
+    for (knew, shows) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut script = Script::new();
+        let first = script.edit(0, Edit::InsertIfAbsent, None);
+        let delete = script.edit(0, Edit::Delete, Some((first, first)));
+        let before = if knew { vec![first, delete] } else { Vec::new() };
+        script.read(1, &before);
+        let again = script.edit(1, Edit::UpsertA, None);
+        let row = vec![(0, again, again)];
+        script.read_with(1, &[before, vec![again]].concat(), |seen| seen.contest = row.clone());
+        let contest = if shows { row } else { Vec::new() };
+        let broken = match (knew, shows) {
+            (true, false) => &[SameWinner][..],
+            (false, true) => &[SameWinner, StaysDeleted],
+            _ => &NONE,
+        };
+        let report = script.report(&[first, delete, again], |it| it.contest = contest);
+        assert_eq!(report.violated(), broken);
+    }
+}
+
+#[test]
 fn a_slow_clock_must_not_lose_an_edit_to_one_that_it_had_seen() {
     let mut script = Script::new();
     let first = script.edit(0, Edit::InsertIfAbsent, None);

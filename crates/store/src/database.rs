@@ -189,7 +189,7 @@ impl Database {
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.replica.versions.committed();
-        self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts);
+        self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
         Ok(())
     }
 
@@ -367,7 +367,7 @@ impl Database {
         if !self.conn.is_autocommit() {
             self.own("ROLLBACK", &[])?;
         }
-        self.replica.lost_inserts = 0;
+        self.replica.lost_inserts.clear();
         self.replica.versions.rolled_back(&self.conn)?;
         let same = Catalog::load(&self.conn).is_ok_and(|old| old.version == self.catalog.version);
         if same { Ok(()) } else { self.reload_schema() }

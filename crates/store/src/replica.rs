@@ -3,9 +3,10 @@
 mod local;
 mod ordered;
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use meshrow_core::ids::Stamp;
 use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
 use rusqlite::Connection;
@@ -21,15 +22,15 @@ pub(crate) struct Replica {
     pub versions: Versions,
     /// Whether this node's inserts and deletes say what it knew.
     pub has_causal_deletes: bool,
-    /// The inserts that have lost to a delete in the open batch.
-    pub lost_inserts: u64,
+    /// Hashes of the keys and stamps of the inserts that have lost to a delete in the open batch.
+    pub lost_inserts: HashSet<u64>,
     key: Vec<u8>,
 }
 
 impl Replica {
     pub fn new(versions: Versions) -> Self {
-        let (tables, key) = Default::default();
-        Self { tables, versions, has_causal_deletes: true, lost_inserts: 0, key }
+        let (tables, lost_inserts, key) = Default::default();
+        Self { tables, versions, has_causal_deletes: true, lost_inserts, key }
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {
@@ -79,7 +80,13 @@ impl Replica {
         let (before, pruned) = (versions.life, self.versions.pruned());
         let read = |column| table.cell(conn, &effect.key, column);
         let write = versions.merge(stamp, effect, pruned, read)?;
-        self.lost_inserts += u64::from(versions.life.lost_an_insert(&before, stamp, effect.op));
+        let lost = &mut self.lost_inserts;
+        if versions.life.lost_an_insert(&before, stamp, effect.op) {
+            lost.insert(lost.hasher().hash_one((&self.key, stamp.max(before.since))));
+        } else if effect.op == Op::Delete && !lost.is_empty() {
+            // Its own transaction deletes it, as one does that asserts a row.
+            lost.remove(&lost.hasher().hash_one((&self.key, stamp)));
+        }
         let mut run = |op, cells| table.write(conn, op, &effect.key, cells);
         let found = match &write {
             Write::Nothing => true,

@@ -47,7 +47,7 @@ impl Merge {
     /// Writes what a [`Judge`](crate::Judge) of this file, or of the one that it is a copy of,
     /// decided.
     pub fn carry_out(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
-        db.replica.lost_inserts += verdicts.lost_inserts;
+        db.lost_inserts += verdicts.lost_inserts;
         let written = verdicts.for_each(|verdict| match verdict {
             Verdict::Row(effect) => self.write(db, effect),
             Verdict::Versions(key, versions) => db.replica.versions.append(key, versions),

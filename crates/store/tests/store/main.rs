@@ -14,5 +14,6 @@ mod power_install;
 mod property;
 mod readers;
 mod sandbox;
+mod seals;
 mod uncomputable;
 mod workspace;

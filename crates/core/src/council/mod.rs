@@ -90,6 +90,8 @@ struct Request {
     began: Micros,
     expires: Micros,
     forced: bool,
+    /// It is stale in any slot before which this is false of the ledger.
+    condition: fn(&Ledger) -> bool,
     /// The decree went out for acceptance in the current slot.
     offered: bool,
     /// A forced request has seen that there is no majority. If one comes back, it uses that.
@@ -169,6 +171,23 @@ impl Council {
         self.enqueue(request, decree, now, timeout, false);
     }
 
+    /// Like [`propose`](Self::propose), but refused as stale unless the decrees before it leave
+    /// `condition` true.
+    pub fn propose_if(
+        &mut self,
+        now: Micros,
+        request: u64,
+        decree: Decree,
+        timeout: Micros,
+        condition: fn(&Ledger) -> bool,
+    ) {
+        self.propose(now, request, decree, timeout);
+        self.requests
+            .iter_mut()
+            .filter(|it| it.id == request)
+            .for_each(|it| it.condition = condition);
+    }
+
     /// Waits until this node holds every decree that has been agreed by now. Exactly one
     /// [`Output::Done`] follows within `timeout`, with the number of the latest.
     pub fn catch_up(&mut self, now: Micros, request: u64, timeout: Micros) {
@@ -242,8 +261,16 @@ impl Council {
             return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
         }
         let expires = began.saturating_add(timeout);
-        let request =
-            Request { id, decree, began, expires, forced, offered: false, justified: false };
+        let request = Request {
+            id,
+            decree,
+            began,
+            expires,
+            forced,
+            condition: |_| true,
+            offered: false,
+            justified: false,
+        };
         if forced {
             // The requests before it are waiting for the majority that it is to restore.
             self.requests.push_front(request);
@@ -297,7 +324,7 @@ impl Council {
             let expired = now >= request.expires;
             if request.offered {
                 expired.then_some(Err(Refusal::Undecided))
-            } else if !ledger.allows(&request.decree) {
+            } else if !ledger.allows(&request.decree) || !(request.condition)(ledger) {
                 Some(Err(Refusal::Stale))
             } else {
                 expired.then(|| Err(timed_out(request.began)))

@@ -159,6 +159,12 @@ pub enum Event {
         decree: Decree,
         timeout: Micros,
     },
+    /// Like `Propose` for a retirement, but refused as stale if it might strand a strict write.
+    Retire {
+        request: u64,
+        member: MemberId,
+        timeout: Micros,
+    },
     /// Wait until this node holds every decree agreed so far; answered by [`Action::Decided`].
     Barrier {
         request: u64,

@@ -43,7 +43,7 @@ use self::serve::Server;
 use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
-use self::strict::Strict;
+use self::strict::{Strict, can_spare_a_member};
 use self::upkeep::Upkeep;
 pub use self::upkeep::{REPLACED_GRACE, report_period};
 use crate::control::{Candidate, Card, Control, Decree};
@@ -250,6 +250,7 @@ impl Engine {
             }
             Event::Propose { request, .. }
             | Event::Force { request, .. }
+            | Event::Retire { request, .. }
             | Event::Barrier { request, .. }
                 if !self.is_ready() =>
             {
@@ -257,6 +258,10 @@ impl Engine {
             }
             Event::Propose { request, decree, timeout } => {
                 self.council.propose(steady, request, decree, timeout);
+            }
+            Event::Retire { request, member, timeout } => {
+                let decree = Decree::Retire { member, heir: self.member };
+                self.council.propose_if(steady, request, decree, timeout, can_spare_a_member);
             }
             Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
             Event::Force { request, decree, timeout } => {

@@ -24,6 +24,13 @@ const MAX_WATCHED: usize = 4096;
 /// An asker that still cares has asked again by then.
 const WATCH_LIFE: Micros = 5 * SECOND;
 
+/// Whether one more member can be retired without stranding a strict write. A seal shows that the
+/// members have such a write from whichever of its holders are left, so it is in danger only if
+/// they all go between two seals.
+pub fn can_spare_a_member(ledger: &Ledger) -> bool {
+    ledger.unsealed_retirements() < STRICT_COPIES
+}
+
 /// Live members, nearest first, and whether each is in another region.
 pub type Circle<'a> = &'a [(SocketAddr, bool)];
 

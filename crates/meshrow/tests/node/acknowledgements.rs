@@ -50,17 +50,21 @@ fn a_strict_write_that_changes_nothing_waits_for_copies_of_what_it_found() {
 
 #[test]
 fn a_write_that_changes_some_rows_also_covers_those_that_it_found_gone() {
-    let fleet = with_a_delete_on_one_node();
-    let reply = fleet.n(1).write("DELETE FROM items");
-    assert_eq!(reply.ok()["results"][0]["rows_affected"], 1);
-    let token = reply.token();
-    // A node that gets this write by a push, and the earlier delete only later, must not pass it.
-    let stamp = token.split_once('.').expect("a token that names more than its own write").0;
-    fleet.heal().unwrap();
-    for index in 2..5 {
-        assert_eq!(fleet.n(index).rows_after(&token, "SELECT count(*) FROM items"), json!([[0]]));
+    let fleet = TestFleet::up(4, 1);
+    cut(&fleet, "n0", "n2,n3");
+    for id in 1..=20 {
+        let own = fleet.n(1).write(&format!("INSERT INTO items VALUES ({id}, 0), (-{id}, 0)"));
+        let first = format!("DELETE FROM items WHERE id = {id}");
+        let first = fleet.n(0).write_with(&format!("after={}&timeout=90", own.token()), &first);
         // This is the form of version 0.1.0's tokens.
-        fleet.n(index).rows_after(stamp, "SELECT 1");
+        fleet.n(1).rows_after(first.token().split('.').next().unwrap(), "SELECT 1");
+        // n2 gets this write by a push, and the first delete only later.
+        let rest = fleet.n(1).write("DELETE FROM items");
+        assert_eq!(rest.ok()["results"][0]["rows_affected"], 1);
+        assert_eq!(
+            fleet.n(2).rows_after(&rest.token(), "SELECT count(*) FROM items"),
+            json!([[0]])
+        );
     }
 }
 
@@ -198,12 +202,20 @@ fn the_last_holder_of_a_strict_write_is_retired_only_with_force() {
     fleet.partition("n4,n5,n6").unwrap();
     let token =
         fleet.n(6).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").token();
-    let retire = |name: &str| fleet.n(0).post(&format!("/v1/members/{name}/retire"), "");
-    eventually("n6 is retired", || retire("n6").status == 200);
-    eventually("n5 is retired", || retire("n5").status == 200);
-    retire("n4").refused(409, "conflict", "strict write");
+    let (asked, token) = (fleet.all(), token.as_str());
+    let is_up = |node: &Http| node.members().iter().filter(|it| it["alive"] == true).count() > 4;
+    eventually("the three are missed", || !asked[..3].iter().any(is_up));
+    // All at once and on different nodes, so that none of those knows of the other two.
+    let retire =
+        |index: usize| asked[index].post(&format!("/v1/members/n{}/retire", 4 + index), "");
+    let mut replies = std::thread::scope(|scope| {
+        [0, 1, 2].map(|index| scope.spawn(move || retire(index))).map(|it| it.join().unwrap())
+    });
+    replies.sort_by_key(|reply| reply.status);
+    assert_eq!((replies[0].status, replies[1].status), (200, 200), "{replies:?}");
+    replies[2].refused(409, "conflict", "strict write");
     fleet.heal().unwrap();
-    assert_eq!(fleet.n(0).rows_after(&token, "SELECT id FROM items"), json!([[1]]));
+    assert_eq!(fleet.n(0).rows_after(token, "SELECT id FROM items"), json!([[1]]));
 }
 
 #[test]

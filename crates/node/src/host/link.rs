@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Lane};
-use meshrow_core::ids::{Micros, TxnId};
+use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::token::Position;
 use meshrow_disk::Notice;
 use tokio::sync::{mpsc, oneshot};
@@ -77,6 +77,12 @@ impl Link {
 
     pub async fn force(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
         self.decide(timeout, |request, timeout| Event::Force { request, decree, timeout }).await
+    }
+
+    /// Retires a member, unless that might strand a strict write.
+    pub async fn retire(&self, member: MemberId, timeout: Duration) -> Result<u64, Refusal> {
+        self.decide(timeout, move |request, timeout| Event::Retire { request, member, timeout })
+            .await
     }
 
     /// Waits until this node holds every decree that has been agreed by now.

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::control::Decree;
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
-use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::Ledger;
 
@@ -29,20 +28,12 @@ impl Node {
             let message = "a node cannot retire itself: stop it, and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
-        if !force {
-            self.await_silence(id, &name).await?;
-            self.await_seal(&name).await?;
-        }
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         if force {
-            let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
-            match self.0.engine.force(Decree::Voters(vec![me]), timeout).await {
-                Err(Refusal::MajorityAnswers) => {}
-                outcome => _ = self.decided(outcome)?,
-            }
+            self.retire_by_force(id, me).await?;
+        } else {
+            self.await_silence(id, &name).await?;
+            self.retire_with_care(id, &name).await?;
         }
-        let decree = Decree::Retire { member: id, heir: me };
-        self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
         tracing::info!(member = %id, name, force, "retired a member");
         let token = self.0.disk.with_ledger(Ledger::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
@@ -65,20 +56,32 @@ impl Node {
         Ok(())
     }
 
-    /// A strict write has three holders. A seal shows that the remaining members have it from
-    /// whichever are left, so it is in danger only if three go between two seals.
-    async fn await_seal(&self, name: &str) -> Result<(), ApiError> {
+    async fn retire_by_force(&self, member: MemberId, me: MemberId) -> Result<(), ApiError> {
+        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
+        match self.0.engine.force(Decree::Voters(vec![me]), timeout).await {
+            Err(Refusal::MajorityAnswers) => {}
+            outcome => _ = self.decided(outcome)?,
+        }
+        let decree = Decree::Retire { member, heir: me };
+        self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
+    }
+
+    /// It waits a while for a seal, if the member might be a strict write's last holder until then.
+    async fn retire_with_care(&self, member: MemberId, name: &str) -> Result<(), ApiError> {
         let deadline = Instant::now() + DECREE_TIME;
         loop {
-            self.catch_up_on_decrees(Instant::now() + DECREE_TIME).await?;
-            let gone = self.0.disk.with_ledger(Ledger::unsealed_retirements);
-            if gone < STRICT_COPIES {
-                return Ok(());
+            let turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+            let outcome = self.0.engine.retire(member, DECREE_TIME).await;
+            drop(turn);
+            let is_gone = self.0.disk.with_ledger(|ledger| ledger.is_retired(member));
+            if outcome != Err(Refusal::Stale) || is_gone {
+                return self.decided(outcome).map(drop);
             }
             if deadline <= Instant::now() {
                 let message = format!(
-                    "nothing changed: {name} and the {gone} members retired just before it may be \
-                     the only holders of an acknowledged strict write. Start {name} again, or try \
+                    "nothing changed: {name} and the members retired just before it may be the \
+                     only holders of an acknowledged strict write. Start {name} again, or try \
                      again once pruning has moved on. If its disk is gone for good, use --force"
                 );
                 return Err(ApiError::new(Code::Conflict, message));

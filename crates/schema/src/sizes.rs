@@ -9,7 +9,7 @@ use crate::lexer::{Token, closing, items, starts_with};
 use crate::syntax::{TableSyntax, Tokens, clauses};
 
 /// What the generated columns that one definition reads may add to it, once they are written out.
-const MAX_ADDED_TOKENS: u64 = 50_000;
+const MAX_ADDED_TOKENS: u64 = 20_000;
 
 /// Upper bounds for one expression.
 #[derive(Clone, Copy)]

@@ -105,10 +105,10 @@ impl<'a> Runner<'a> {
                         .map_err(|error| error.in_statement(index))?;
                     continue;
                 }
-                Step::Mark => ("SAVEPOINT mark", 1),
-                Step::Undo => ("ROLLBACK TO mark; RELEASE mark", -1),
+                Step::Mark => (&["SAVEPOINT mark"][..], 1),
+                Step::Undo => (&["ROLLBACK TO mark", "RELEASE mark"][..], -1),
             };
-            self.visit.step_out(sql)?;
+            sql.iter().try_for_each(|sql| self.visit.step_out(sql))?;
             marks = marks.saturating_add_signed(change);
             self.capture.pause(marks > 0);
         }

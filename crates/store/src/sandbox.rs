@@ -161,10 +161,10 @@ impl Visit<'_> {
         self.conn.is_autocommit()
     }
 
-    /// Runs the store's own SQL.
+    /// Runs one of the store's own statements.
     pub fn step_out(&mut self, sql: &str) -> Result<()> {
         let deadline = self.sandbox.watch.lock().deadline.take();
-        let outcome = self.conn.execute_batch(sql);
+        let outcome = self.conn.prepare_cached(sql).and_then(|mut it| it.execute([]).map(drop));
         self.sandbox.watch.lock().deadline = deadline;
         Ok(outcome?)
     }

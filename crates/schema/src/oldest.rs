@@ -60,6 +60,8 @@ const NOT_CALLS: &[&str] = &[
     "WHEN",
     "WHERE",
 ];
+/// Words that only newer versions take for a function's name.
+const RESERVED: &[&str] = &["CROSS", "FULL", "INNER", "LEFT", "NATURAL", "OUTER", "RAISE", "RIGHT"];
 /// Binary operators, from those that bind least. `NOT` ranks between the second and the third.
 const OPERATORS: &[&[&str]] = &[
     &["OR"],
@@ -83,20 +85,28 @@ const CLAUSES: &[(&[&str], usize)] = &[
 /// Refuses a statement that the oldest SQLite cannot parse, and gives notes on the functions that
 /// it lacks. The node's own SQLite must have accepted the statement.
 pub(crate) fn check(statement: Tokens) -> Result<Vec<String>, Error> {
-    judge(statement).map_err(|reason| {
-        Error::refused(format!(
-            "programs with SQLite {OLDEST_SQLITE} could no longer read any table in data.db, \
-             since it {reason}"
-        ))
-    })
+    check_depth(statement)?;
+    judge(statement).map_err(unreadable)
+}
+
+/// The part of [`check`] that takes any tokens. It is quick, and bounds the work of other checks.
+pub(crate) fn check_depth(statement: Tokens) -> Result<(), Error> {
+    match is_too_deep(statement) {
+        true => Err(unreadable("cannot parse such deep nesting. Use views or generated columns")),
+        false => Ok(()),
+    }
+}
+
+fn unreadable(reason: impl std::fmt::Display) -> Error {
+    Error::refused(format!(
+        "programs with SQLite {OLDEST_SQLITE} could no longer read any table in data.db, since it \
+         {reason}"
+    ))
 }
 
 fn judge(statement: Tokens) -> Result<Vec<String>, Error> {
     if let Some(it) = statement.iter().find(|it| it.kind == Kind::Number && it.text.contains('_')) {
         refuse!("cannot parse {}. Write {}", it.text, it.text.replace('_', ""));
-    }
-    if most_symbols(statement) > MAX_SYMBOLS {
-        refuse!("cannot parse such deep nesting. Use several views, or generated columns");
     }
     // A view's functions are looked up only when it is read.
     let is_view = starts_with(statement, &["CREATE", "VIEW"]);
@@ -108,7 +118,13 @@ fn judge(statement: Tokens) -> Result<Vec<String>, Error> {
             continue;
         }
         let inside = &statement[at + 2..closing(statement, at + 1).unwrap_or(at + 2)];
+        if inside.first().is_some_and(|it| it.is_any(&["SELECT", "VALUES", "WITH"])) {
+            continue;
+        }
         let (name, count) = (pair[0].unquoted().to_ascii_lowercase(), items(inside).len());
+        if pair[0].is_any(RESERVED) {
+            refuse!("cannot parse {name}(), and there is no such function");
+        }
         if has_words(inside, &["ORDER", "BY"]) {
             refuse!("cannot parse ORDER BY inside {name}(). Order the rows in a subquery");
         }
@@ -190,11 +206,12 @@ impl Level {
     }
 }
 
-/// At least as many symbols as the oldest parser holds at once, besides the statement's head.
-fn most_symbols(statement: Tokens) -> usize {
-    let (mut levels, mut most) = (vec![Level::default()], 0);
+/// Follows the oldest parser's stack, and errs on the high side.
+fn is_too_deep(statement: Tokens) -> bool {
+    let mut levels = vec![Level::default()];
     for pair in statement.windows(2) {
         let (previous, token) = (&pair[0], &pair[1]);
+        let is_outermost = levels.len() == 1;
         let Some(level) = levels.last_mut() else { break };
         if token.is_any(&["(", "CASE"]) {
             let opening = match () {
@@ -206,14 +223,16 @@ fn most_symbols(statement: Tokens) -> usize {
             };
             let outer = level.symbols() + opening;
             levels.push(Level { outer, is_case: token.is("CASE"), ..Level::default() });
-        } else if token.is(")") {
-            while levels.pop().is_some_and(|level| level.is_case) {}
+        } else if token.is(")") && !is_outermost {
+            while levels.len() > 1 && levels.pop().is_some_and(|level| level.is_case) {}
         } else if token.is("END") && level.is_case {
             levels.pop();
         } else {
             level.take(token, previous);
         }
-        most = most.max(levels.last().map_or(0, Level::symbols));
+        if levels.last().is_some_and(|level| level.symbols() > MAX_SYMBOLS) {
+            return true;
+        }
     }
-    most
+    false
 }

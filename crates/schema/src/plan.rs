@@ -174,6 +174,7 @@ impl Draft {
     }
 
     fn create_table(&mut self, tokens: Tokens, name: String) -> Result<(), Error> {
+        oldest::check_depth(tokens)?;
         let (sizes, outline) = (Sizes::new(tokens), TableSyntax::parse(tokens));
         outline.iter().flat_map(|it| it.definitions()).try_for_each(|it| sizes.check(it))?;
         self.conn.prepare(&render(tokens)).map(drop).or_else(|error| {

@@ -22,6 +22,8 @@ fn ddl_that_the_oldest_sqlite_cannot_parse_is_refused() {
         "ALTER TABLE t ADD c DEFAULT 10_000".into(),
         "CREATE TABLE x (id PRIMARY KEY, a CHECK (json_valid(a, 6)))".into(),
         "CREATE INDEX i ON t (iif(a, 1))".into(),
+        "CREATE TABLE x (id PRIMARY KEY DEFAULT (left('ab', 1)))".into(),
+        format!("CREATE TABLE x (id PRIMARY KEY, a AS ({}", "hex(".repeat(400_000)),
         format!("CREATE VIEW v AS SELECT coalesce({}b) FROM t", "a, ".repeat(127)),
         format!("CREATE VIEW v AS SELECT {} FROM t", nested("(#)", 100)),
         format!("CREATE INDEX i ON t ({})", nested("replace(#, 'a', 'b')", 33)),
@@ -37,6 +39,7 @@ fn long_and_fairly_deep_ddl_is_accepted() {
     let columns: String = (0..300).map(|n| format!(", c{n} INT NOT NULL DEFAULT -1")).collect();
     for ddl in [
         format!("CREATE TABLE x (id PRIMARY KEY{columns})"),
+        "CREATE VIEW v AS SELECT a LIKE (SELECT b FROM t ORDER BY b) FROM t".into(),
         format!("CREATE INDEX i ON t (a) WHERE b IN ({}1)", "-1, ".repeat(500)),
         format!("CREATE INDEX i ON t (a) WHERE {}1", "b NOT BETWEEN 1 AND 2 OR ".repeat(200)),
         format!("CREATE INDEX i ON t (CASE {}END)", "WHEN a IS NOT 1 THEN b + 1 ".repeat(200)),
@@ -105,6 +108,22 @@ fn deepest(rng: &mut Rng) -> Option<Catalog> {
         last = Some(catalog);
     }
     last
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program"]
+fn functions_that_the_oldest_sqlite_lacks_leave_the_other_columns_readable() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("data.db");
+    let node = Node { conn: rusqlite::Connection::open(&path).unwrap() };
+    let ddl = "CREATE TABLE t (id PRIMARY KEY, a CHECK (octet_length(a)), g AS (concat(a, id)),
+                               s AS (if(a, 1)) STORED, d DEFAULT (jsonb(1)));
+               CREATE INDEX i ON t (a, unhex(a)) WHERE octet_length(a);
+               CREATE VIEW v AS SELECT string_agg(a, ''), json_valid(a, 2) FROM t";
+    node.migrate(ddl).unwrap();
+    node.run("INSERT INTO t (id, a) VALUES (1, 2)");
+    let read = Command::new("sqlite3").arg(&path).arg("SELECT id, s FROM t WHERE a = 2").output();
+    assert_eq!(read.unwrap().stdout, b"1|1\n");
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn an_expression_that_could_take_a_node_too_long_is_refused() {
     let hex = format!("CREATE INDEX i ON t ({}a{})", "hex(".repeat(11), ")".repeat(11));
     assert_refused(&node, &hex, "times as long");
     assert_refused(&node, "CREATE INDEX i ON t (instr(a, b))", "hours");
-    for (operator, length, words) in [("||", 13, "times as long"), ("+", 60, "tokens")] {
+    for (operator, length, words) in [("||", 11, "times as long"), ("+", 60, "tokens")] {
         let chain = (1..length).rev().map(|n| format!(", g{n} AS (g{0} {operator} g{0})", n - 1));
         let chain: String = chain.collect();
         let ddl = format!("CREATE TABLE x (id PRIMARY KEY, a, b, g0 AS (a + b){chain})");

@@ -149,3 +149,21 @@ fn put_word(out: &mut Vec<u8>, word: u64) {
 fn take_word(input: &mut &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_of_format_3_have_their_own_stamp_as_era_and_newest_delete() {
+        let words = |time: u64, origin: u64| [time.to_le_bytes(), origin.to_le_bytes()].concat();
+        // A row that was inserted at 5, and whose column 2 was assigned at 9.
+        let bytes = [&[3, 1][..], &words(5, 7), &[5], &words(9, 8)].concat();
+        let since = Stamp { time: 5, origin: OriginId(7) };
+        let life = Life { since, era: since, deleted: since, displaced: 0, live: true };
+        let assigned = vec![(2, Stamp { time: 9, origin: OriginId(8) })];
+        let versions = RowVersions { life, assigned, hidden: Vec::new() };
+        assert_eq!(RowVersions::decode(&bytes), Some(versions));
+        assert_eq!(RowVersions::newest_encoded(&bytes), Some(9));
+    }
+}

@@ -29,6 +29,9 @@ pub enum Fault {
     MixedBurst,
     SkewHour,
     SkewYear,
+    BootSkewed,
+    StepAllClocks,
+    UnawareInsert,
     Join,
     Retire,
     SchemaChange,
@@ -48,7 +51,7 @@ pub enum Fault {
 }
 
 /// Each fault with its name in the counts and its weight.
-const FAULTS: [(Fault, &str, usize); 27] = [
+const FAULTS: [(Fault, &str, usize); 30] = [
     (Fault::Crash, "fault: crash", 6),
     (Fault::CrashAtAMoment, "fault: crash at a chosen moment", 4),
     (Fault::FailedSync, "fault: failed sync", 2),
@@ -62,6 +65,9 @@ const FAULTS: [(Fault, &str, usize); 27] = [
     (Fault::MixedBurst, "fault: burst of large and small transactions", 1),
     (Fault::SkewHour, "fault: clock off by an hour", 1),
     (Fault::SkewYear, "fault: clock off by a year", 1),
+    (Fault::BootSkewed, "fault: boots cut off with a wrong clock", 1),
+    (Fault::StepAllClocks, "fault: all clocks are stepped while one node is cut off", 1),
+    (Fault::UnawareInsert, "fault: a cut-off node inserts a key that the rest deleted", 2),
     (Fault::Join, "fault: join", 2),
     (Fault::Retire, "fault: retirement", 3),
     (Fault::SchemaChange, "fault: schema change", 8),
@@ -199,6 +205,26 @@ impl Scenario {
                     self.afterwards(Undo::SetClock(host));
                 }
             }
+            Fault::BootSkewed => {
+                self.cut_off(host);
+                self.world.crash(host);
+                self.world.machines[host].skew = pick(&mut self.rng, &[-HOUR, HOUR, YEAR]);
+                self.world.boot(host);
+                self.afterwards(Undo::SetClock(host));
+            }
+            Fault::StepAllClocks => {
+                self.cut_off(host);
+                let step = pick(&mut self.rng, &[-HOUR, HOUR]);
+                self.world.machines.iter_mut().for_each(|machine| machine.skew += step);
+            }
+            Fault::UnawareInsert => {
+                self.cut_off(host);
+                let key = self.rng.i64(1000..1004);
+                let both = vec![Statement::Upsert(1, key), Statement::Delete(1, key)];
+                self.world.write(self.anchor, both, Mode::Local);
+                self.world.run(50 * MILLI)?;
+                self.world.write(host, vec![Statement::Upsert(1, key)], Mode::Local);
+            }
             Fault::SchemaChange => {
                 let asked = self
                     .some_hosts(host)
@@ -229,6 +255,11 @@ impl Scenario {
             _ => return Ok(self.tamper(fault, host).is_some()),
         }
         Ok(true)
+    }
+
+    fn cut_off(&mut self, host: Host) {
+        let cut = self.world.isolate(&[host]);
+        self.afterwards(Undo::Heal(cut));
     }
 
     fn restart(&mut self, host: Host) {

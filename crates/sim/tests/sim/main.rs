@@ -1,6 +1,7 @@
 //! The simulator's quick runs, and histories that chance seldom reaches.
 
 mod admission;
+mod clocks;
 mod decoders;
 mod doubles;
 mod forks;

@@ -45,6 +45,41 @@ fn a_stale_node_s_upsert_does_not_revive_a_deleted_row() {
 }
 
 #[test]
+fn an_insert_that_knew_of_no_delete_loses_and_is_counted_on_both_nodes() {
+    let [mut a, mut b] = fleet(T);
+    let delete = a.write(1, &["INSERT INTO t VALUES (1, 0, 0)", "DELETE FROM t"]);
+    let unaware = b.write(5, &["INSERT INTO t VALUES (1, 5, 5), (2, 5, 5)"]);
+    assert_every_order_gives(T, &[&delete, &unaware], &["2 5 5"]);
+    a.apply(&[&unaware]);
+    b.apply(&[&delete]);
+    assert_eq!([a.db.take_lost_inserts(), b.db.take_lost_inserts()], [1, 1]);
+}
+
+#[test]
+fn an_update_that_a_skipped_insert_overwrote_shows_again() {
+    let [mut a, mut b] = fleet(T);
+    let again = a.write(
+        1,
+        &["INSERT INTO t VALUES (1, 0, 0)", "DELETE FROM t", "INSERT INTO t VALUES (1, 1, 1)"],
+    );
+    let update = a.write(2, &["UPDATE t SET a = 2"]);
+    let unaware = b.write(3, &["INSERT INTO t VALUES (1, 3, 3)"]);
+    assert_every_order_gives(T, &[&again, &update, &unaware], &["1 2 1"]);
+}
+
+#[test]
+fn a_spilled_insert_that_lost_does_not_show_again_when_the_delete_is_pruned() {
+    let [mut a, mut b] = fleet(T);
+    let delete = a.write(1, &["INSERT INTO t VALUES (1, 0, 0)", "DELETE FROM t"]);
+    b.db.set_recent_versions_limit(0);
+    b.write(5, &["INSERT INTO t VALUES (1, 5, 5)"]);
+    b.apply(&[&delete]);
+    b.prune(3);
+    meshrow_store::write_changes(b.db.connection(), |_| true, &mut Vec::new()).unwrap();
+    assert!(b.db.inspect(delete.effects()[0].table, &[1.into()]).unwrap().1.is_marker());
+}
+
+#[test]
 fn replacing_a_set_keeps_its_members_against_an_earlier_delete() {
     let ddl = "CREATE TABLE t (s, member, PRIMARY KEY (s, member))";
     let ([mut a, mut b], first) = starting_from(ddl, "INSERT INTO t VALUES (1, 'x'), (1, 'y')");

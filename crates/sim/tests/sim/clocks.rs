@@ -1,0 +1,75 @@
+//! Wrong clocks, and inserts that did not know of a delete.
+
+use meshrow_core::ids::SECOND;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::World;
+
+use crate::stage::{Outcome, Stage, play};
+
+const HOUR: i64 = 3600 * SECOND as i64;
+
+fn boot_cut_off(world: &mut World, host: usize, skew: i64) -> Outcome {
+    world.isolate(&[host]);
+    world.crash(host);
+    world.machines[host].skew = skew;
+    world.start(host)
+}
+
+#[test]
+fn an_insert_that_knew_of_no_delete_loses_whatever_its_clock_says() {
+    for skew in [-HOUR, 0, HOUR] {
+        play(4, |world| {
+            boot_cut_off(world, 3, skew)?;
+            world.commit(3, Upsert(1, 7))?;
+            for key in [7, 8] {
+                world.commit(0, Upsert(1, key))?;
+                world.commit(0, Delete(1, key))?;
+            }
+            world.commit(3, Upsert(1, 8))?;
+            world.heal();
+            world.prune(0)?;
+            assert_eq!([world.holders(7), world.holders(8)], [[], []]);
+            world.commit(3, Upsert(1, 7))?;
+            world.until("created again", |world| world.holders(7).len() == 4)
+        });
+    }
+}
+
+#[test]
+fn a_wrong_clock_on_a_cut_off_node_leaves_the_others_edits_in_order() {
+    for skew in [HOUR / 60, HOUR, 47 * HOUR, 49 * HOUR, 365 * 24 * HOUR, -2 * HOUR] {
+        for is_put_right in [false, true] {
+            play(5, |world| {
+                boot_cut_off(world, 4, skew)?;
+                world.commit(4, Upsert(1, 7))?;
+                if is_put_right {
+                    world.machines[4].skew = 0;
+                }
+                world.heal();
+                world.run(10 * SECOND)?;
+                world.isolate(&[1]);
+                for (early, late) in [(1, 2), (2, 1)] {
+                    for _ in 0..20 {
+                        world.commit(early, Upsert(1, 7))?;
+                    }
+                    let older = world.commit(early, Upsert(1, 7))?;
+                    world.run(SECOND / 10)?;
+                    assert!(world.commit(late, Upsert(1, 7))? > older, "skewed by {skew}");
+                }
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn a_cut_off_node_goes_with_a_step_of_all_clocks() {
+    play(4, |world| {
+        world.isolate(&[3]);
+        world.machines.iter_mut().for_each(|machine| machine.skew = HOUR);
+        world.run(4 * SECOND)?;
+        let older = world.commit(0, Upsert(1, 7))?;
+        assert!(world.commit(3, Upsert(1, 7))? > older);
+        Ok(())
+    });
+}

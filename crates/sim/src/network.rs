@@ -118,6 +118,10 @@ impl Network {
         self.weather = Weather::default();
     }
 
+    pub fn has_thin_links(&self) -> bool {
+        !self.thin.is_empty()
+    }
+
     pub fn cuts(&self) -> usize {
         self.cuts.len()
     }

@@ -39,12 +39,9 @@ impl Double {
         Self { me, origin, doubted_at: None, cleared: false, taken_until: 0, former }
     }
 
+    /// Whether a peer has shown a starting node that its disk was rolled back.
     pub fn is_doubted(&self) -> bool {
-        self.doubted_at.is_some() && !self.cleared
-    }
-
-    pub fn is_cleared(&self) -> bool {
-        self.cleared
+        self.doubted_at.is_some()
     }
 
     /// Whether a running node should look for a peer that takes its writes.

@@ -110,7 +110,7 @@ impl Engine {
             return State::Outcast;
         }
         let Some(gate) = &mut self.gate else { return self.state };
-        if self.double.is_doubted() || self.double.is_cleared() {
+        if self.double.is_doubted() {
             gate.on_rolled_back();
         }
         let is_alive = |peer| self.overlay.is_alive(peer);

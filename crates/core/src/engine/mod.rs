@@ -217,12 +217,7 @@ impl Engine {
             Event::Seeds(seeds) => self.set_seeds(seeds),
             Event::Committed(txns) => self.on_committed(now, &txns),
             Event::Installed(ledger) => {
-                let before = std::mem::replace(&mut self.durable, *ledger);
-                let mut own = self.durable.holdings_of(self.member).into_iter();
-                if !self.double.is_cleared() && own.any(|it| before.version(it.0) < it.1) {
-                    // Another copy's transactions came before this disk could be checked.
-                    self.move_to(State::Outcast);
-                }
+                self.durable = *ledger;
                 self.inbox.reset(&self.durable);
                 self.repair.on_snapshot_ended(steady);
                 self.on_members_changed();
@@ -288,11 +283,7 @@ impl Engine {
             self.repair.tick(steady, &around, &mut self.out);
             if let Some(donors) = self.repair.take_donors() {
                 let (outcast, site) = (self.state == State::Outcast, self.site());
-                if self.double.is_doubted() && self.gate.is_some() {
-                    self.repair.on_snapshot_ended(steady);
-                } else {
-                    self.out.act(Action::Snapshot { donors, outcast, site });
-                }
+                self.out.act(Action::Snapshot { donors, outcast, site });
             }
         }
         if due(self.strict.deadline()) {

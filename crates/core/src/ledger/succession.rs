@@ -46,6 +46,17 @@ impl Ledger {
         })
     }
 
+    /// Whether merging the donor's ledger would let a rolled-back disk of `me` pass for its other
+    /// copy, with writes that only this one holds.
+    pub fn would_mask_late(&self, donor: &Self, me: MemberId) -> bool {
+        let is_lacked = |(origin, version): &(_, u64)| self.version(*origin) < *version;
+        // The donor takes the rest of what it knows as this member's running origin.
+        let running = donor.last_of(me).map(|last| last.origin);
+        let held = self.origins.iter().filter(|(origin, _)| Some(**origin) != running);
+        let held: Vec<_> = held.map(|(origin, held)| (*origin, held.version)).collect();
+        donor.holdings_of(me).iter().any(is_lacked) && donor.lacks_late(me, &held) > 0
+    }
+
     /// What a report must depend on: where each ended origin stops, and the start of each member
     /// that others may know by another run.
     pub fn vouched(&self) -> Vec<Stamp> {

@@ -54,6 +54,9 @@ impl Manifest {
             Install::Merge(_) if held.is_frozen_in(&self.ledger, self.owner) => {
                 Install::Refuse("the donor holds writes that a seal may leave out")
             }
+            Install::Merge(_) if held.would_mask_late(&self.ledger, me) => Install::Refuse(
+                "another copy of this disk has run, and this one holds writes that the donor lacks",
+            ),
             plan => plan,
         }
     }

@@ -12,6 +12,7 @@ mod disks;
 mod file;
 mod harness;
 mod jams;
+mod joining;
 mod limits;
 mod live;
 mod members;

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::harness::{Http, TestFleet, eventually};
 
-fn await_voters(fleet: &TestFleet, count: usize) {
+pub fn await_voters(fleet: &TestFleet, count: usize) {
     let voters = |node: &Http| node.members().iter().filter(|m| m["voter"] == true).count();
     eventually("the voters are chosen", || fleet.all().iter().all(|node| voters(node) == count));
 }

@@ -45,7 +45,10 @@ impl World {
         let voters: Vec<_> = voters.collect();
         let spare = voters.len().saturating_sub(majority(ledger.voters().len()));
         let living = self.living();
-        let sound = living.iter().filter(|peer| !self.disk(**peer).past.tampered);
+        // A clone may have answered in its original's name.
+        let is_sound =
+            |disk: &Disk| !disk.past.tampered && !self.history.usurped.contains(&disk.member);
+        let sound = living.iter().filter(|peer| is_sound(self.disk(**peer)));
         let of_voters = sound.clone().filter(|peer| voters.contains(&&self.disk(**peer).member));
         let of_region =
             sound.filter(|peer| undisturbed && self.card(**peer).region == self.card(host).region);

@@ -22,7 +22,7 @@ The starting design says that a restarted voter first recovers its votes from en
 
 1. **A lost acceptance.** A accepts, replies and is rolled back. It reads B and C before the proposer's message reaches B. B then accepts, so the value is chosen, yet A and C know nothing of it. So recovery asks twice: the second pass has a higher ballot promised, and the old majority can then never be completed.
 2. **A lost promise.** A promises, is rolled back, and recovers before anyone else has promised. Its old promise still counts at the proposer. So a proposer asks its promisers again, and counts one only if it is still in the same run. That is the third round trip.
-3. **"I became a voter during this run, so I have lost nothing" is false.** A disk rolled back to before it was seated sees the seating decree a second time. Only a member that has never started skips recovery.
+3. **"I became a voter during this run, so I have lost nothing" is false.** A disk rolled back to before it was seated sees the seating decree a second time. Only the first run of a member that was admitted once skips recovery.
 4. **A sole voter has no other voter to ask.** It asks any one other member. In a fleet of two that is complete protection against a decree that the other holds.
 
 The price is availability: with three voters, one down and one restarted, no decree passes until the third returns or an operator uses force. We first kept the count odd, which left a fleet of four with that flaw. Four voters recover from two others, so fleets of four and six now seat everyone; the cost is that an even split decides on neither side. The votes survive one rolled-back voter at a time, not two.

@@ -26,6 +26,8 @@ We chose 3. Convergence no longer depends on the reporting rules being airtight:
 
 ## Late writes
 
+This section describes 0.1.0. [The next](#frozen-starts) says what replaced it.
+
 "Rare" was not good enough. A disk that is rolled back unseen can return with an unsent write after its other copy has reported past it. A member that took the write while the seal was on its way was cast out, and its own acknowledged writes were stranded. The window is not small: a member that is cut off after its report never hears of the seal at all. A first fix held such a write back only if the node could itself see that a seal was possible.
 
 Now a settled report is a promise to take nothing that the next seal could leave out. The argument that no seal exceeds a member Y that keeps it:
@@ -57,11 +59,37 @@ No seed has reached these. Each needs an unseen rollback, a seal on its way, and
 - With no majority in reach, a member that can get vouched-for writes only by a snapshot withdraws its promise for snapshots, and could then take one from the wrong donor.
 - With no majority in reach, a rolled-back disk that has fetched its lost writes and restarted again passes for sound, and may vouch for a third member's origin.
 
+## Frozen starts
+
+Promises had two causes: newcomers that a sponsor alone had recorded, and starts that branch off their member's line.
+[Admission by decree](admission.md) removed the first. The second is now refused where it enters: a start is frozen unless it depends on
+the last transaction that the node holds of its member, and only the reports of a member's newest run count. Promises, reopenings,
+withdrawals and vouching messages are gone.
+
+Nodes can disagree on whether a start is in line, since one may lack the other branch. So a frozen start is still taken when another
+member's transaction depends on it. The argument that no seal leaves out what a member holds:
+
+1. A seal rests on a *heard* report of the member's newest run, and every other member holds that before it is *settled*.
+2. A node that holds that report finds every start frozen that does not follow it.
+3. So the first member to take a branching start did so before it was settled. Its settled report depends on the start, and the proposer
+   holds it. If the branch is the newer run, the seal also needs that run's reports, which name all else that its disk holds.
+
+The three histories above:
+
+| History | Now | Test, in `sim/tests/sim/late_writes.rs` |
+|---|---|---|
+| A backup from between joining and the first start | Closed. An admission names one run, and the backup needs another decree. That voids all reports, and later ones name the member's first start | `a_backup_from_between_…` |
+| A promise withdrawn for snapshots | Impossible: there are no promises. An image names its maker, and is refused if that is a frozen branch | `without_a_majority_members_take_…` |
+| A rolled-back disk that fetched its lost writes and restarted | Closed. It fetches them, by pull or snapshot, only once a peer has all that it could bring in late | `a_disk_that_holds_a_late_write_…` |
+
+The argument assumes that one member at a time has a double, as vote recovery does. Two doubles that meet can vouch for each other. The
+seal still decides then, and a member that took their writes starts again from a snapshot.
+
 ## 900 members
 
 `--example large 900`, simulated. Joining and pruning needed nothing. Replacing 45 members did.
 
-- **Replacements outbid each other.** Each proposed its own retirement at once. With 300 members, 15 took 20 s and a schema change meanwhile took 1.7 s. They now take turns in the order of their starts: 45 take 30 s, and the schema change 0.4 s.
+- **Replacements outbid each other.** Each proposed its own retirement at once. With 300 members, 15 took 20 s and a schema change meanwhile took 1.7 s. In 0.1.0 they took turns in the order of their starts: 45 took 30 s, and the schema change 0.4 s. One voter now [admits them in batches](admission.md).
 - **Every retirement made all members report within 6 s**, because a member that had planned a claim made it even after another's had arrived.
 - **Checking a seal was quadratic** in the origins that it names, and the first one names them all. Choosing voters sorted the fleet seven times, twice a second.
 

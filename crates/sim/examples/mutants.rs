@@ -1,97 +1,152 @@
-//! Plants one bug at a time in a copy of the protocol's source, and shows which check catches it.
+//! Plants bugs in a copy of the protocol's source, and fails unless some check catches each one.
 //!
-//! `cargo run -p meshrow-sim --example mutants [SEEDS [NAME…]]`
+//! `cargo run -p meshrow-sim --example mutants [NAME…]`
+//!
+//! The copy is built once, with every bug behind a switch that an environment variable turns on.
 
 use std::error::Error;
-use std::path::Path;
-use std::process::Command;
-use std::{env, fs};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::sync::Mutex;
+use std::{env, fs, thread};
 
 use meshrow_sim::scenario::LATE_WRITES_FROM;
 
-/// A name, a file under `crates/core/src`, text in it, and what to put there instead.
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// A name, a file under `crates/core/src`, an expression in it, and what to use instead.
 #[rustfmt::skip]
 const MUTANTS: &[(&str, &str, &str, &str)] = &[
-    ("one-strict-copy", "engine/strict.rs", "waiting.holders.len() >= STRICT_COPIES", "true"),
-    ("confirm-before-sync", "engine/frames.rs", "if self.durable.contains(id) {", "if true {"),
-    ("any-region", "engine/strict.rs", "needs_other_region: other_region", "needs_other_region: false"),
+    ("one-strict-copy", "engine/strict.rs", "holders >= STRICT_COPIES", "true"),
+    ("confirm-before-sync", "engine/strict.rs", "self.txn.is_none_or(|id| durable.contains(id))", "true"),
+    ("any-region", "engine/strict.rs", "waiting.holders.iter().any(|it| it.elsewhere)", "true"),
     ("skip-versions", "ledger/mod.rs", "id.version != held.map_or(0, |held| held.version) + 1", "held.is_none() && id.version != 1"),
-    ("no-schema-dependency", "author.rs", "unsealed.chain([ledger.schema_stamp()])", "unsealed"),
+    ("no-schema-dependency", "author.rs", "ledger.schema_stamp()", "Stamp::default()"),
     ("wall-clock-stamps", "author.rs", "wall.max(ledger.clock() + 1)", "wall.max(ledger.prune_point() + 1)"),
-    ("old-update-wins", "rows/merge.rs", "filter(|(_, at)| *at > stamp).map", "filter(|_| false).map"),
-    ("no-hidden-updates", "rows/merge.rs", "self.hidden = newer;", "self.assigned.clear();"),
+    ("inserts-by-stamp", "rows/merge.rs", "(era, stamp) >= (life.era, life.since)", "stamp >= life.since"),
+    ("no-hidden-updates", "rows/merge.rs", "*at > life.deleted", "*at > stamp.max(life.deleted)"),
     ("seal-one-round-early", "ledger/horizon.rs", "self.heard_by_all().min(heard)", "heard"),
-    ("no-claims", "author.rs", "ledger.vouched(report.heard)", "ledger.vouched(report.heard).into_iter().take(0)"),
+    ("no-claims", "author.rs", "ledger.vouched()", "Vec::new()"),
     ("count-old-reports", "ledger/horizon.rs", "r.decree >= self.decreed.epoch", "true"),
-    ("break-promises", "engine/restraint.rs", "let late = could_be_late", "let late = false && could_be_late"),
-    ("merge-against-a-promise", "ledger/install.rs", "self.is_late_in(donor, me)", "false && self.is_late_in(donor, me)"),
-    ("anyone-vouches", "engine/restraint.rs", "late.is_empty()", "true || late.is_empty()"),
-    ("seal-unannounced", "engine/upkeep.rs", "seal.ends.iter().any(is_own)", "false && seal.ends.iter().any(is_own)"),
-    ("never-reopen", "engine/upkeep.rs", "now >= since + REOPEN_AFTER + turn", "now < since + turn && false"),
-    ("take-ended-origins", "engine/inbox.rs", "is_ended(txn, &self.admitted) && !needed()", "false && needed()"),
+    ("take-frozen-origins", "engine/inbox.rs", "self.admitted.is_frozen(head)", "false"),
+    ("take-branching-starts", "ledger/succession.rs", "self.last_of(*member).is_none_or(follows)", "true"),
+    ("merge-a-branch", "transfer/message.rs", "held.is_frozen_in(&self.ledger, self.owner)", "false"),
+    ("merge-the-other-copy", "transfer/message.rs", "held.would_mask_late(&self.ledger, me)", "false"),
+    ("pull-the-other-copy", "engine/frames.rs", "self.double.bars(piece, self.inbox.admitted())", "false"),
     ("leave-short-origins-open", "ledger/horizon.rs", "held.time < point && self.is_ended(origin)", "false"),
-    ("merge-what-is-left-out", "ledger/install.rs", "self.is_left_out_by(donor)", "false"),
-    ("take-older-snapshots", "ledger/install.rs", "donor.prune_point() < self.prune_point()", "false"),
     ("seal-without-own-writes", "ledger/horizon.rs", "self.short_of(seal).next().is_none()", "true"),
-    ("start-after-a-double", "engine/gate.rs", "!self.had_a_double(held)", "(true || self.had_a_double(held))"),
-    ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "(true || self.goal.held.iter().all(reached))"),
-    ("trust-old-summaries", "engine/frames.rs", "echo == Some(self.run_tag())", "true"),
+    ("seal-unannounced", "engine/upkeep.rs", "seal.ends.iter().any(is_own)", "false"),
+    ("merge-what-is-left-out", "ledger/install.rs", "self.closed_out || self.is_left_out_by(donor)", "self.closed_out"),
+    ("take-older-snapshots", "ledger/install.rs", "donor.prune_point() < self.prune_point()", "false"),
+    ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "true"),
+    ("trust-old-summaries", "engine/summaries.rs", "reply.tag.is_of(self.origin)", "true"),
+    ("ask-no-voters", "engine/gate.rs", "heard.len() < needed", "false"),
+    ("ask-no-neighbours", "engine/gate.rs", "is_awaited(&member.card)", "false"),
+    ("one-admission-for-any-run", "engine/gate.rs", "it.origin == self.me.origin", "true"),
+    ("reorder-a-copys-writes", "author.rs", "is_copy || it.1.member == *member", "it.1.member == *member"),
+    ("no-grace", "engine/upkeep.rs", "*left == 0", "true"),
+    ("clone-takes-over", "engine/frames.rs", "self.double.former_address() == Some(from)", "false"),
     ("half-is-a-majority", "council/mod.rs", "voters / 2 + 1", "(voters / 2).max(1)"),
     ("ignore-accepted-values", "council/attempt.rs", "found.or_else(|| own.cloned())", "own.cloned().or(found)"),
-    ("no-vote-recovery", "council/voter.rs", "trust: Trust::None,", "trust: Trust::All,"),
+    ("no-vote-recovery", "council/voter.rs", "self.trust == Trust::All", "true"),
+    ("wait-for-wiped-voters", "council/voter.rs", "canvass.is_complete()", "false"),
     ("refuse-what-may-pass", "council/mod.rs", "expired.then_some(Err(Refusal::Undecided))", "expired.then_some(Err(Refusal::Busy))"),
 ];
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let seeds = env::args().nth(1).unwrap_or_else(|| "500".to_owned());
-    let names: Vec<_> = env::args().skip(2).collect();
+const SWITCH: &str = r#"
+fn is_planted(name: &str) -> bool {
+    static PLANTED: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    PLANTED.get_or_init(|| std::env::var("MESHROW_MUTANT").unwrap_or_default()) == name
+}
+"#;
+
+/// How many threads each check runs on.
+const THREADS: usize = 4;
+
+/// A name, a program, and its arguments.
+type Check = (&'static str, PathBuf, String);
+
+fn main() -> Result<ExitCode> {
+    let names: Vec<_> = env::args().skip(1).collect();
+    if let Some(name) = names.iter().find(|name| MUTANTS.iter().all(|it| it.0 != *name)) {
+        return Err(format!("no bug is called {name}").into());
+    }
+    let checks = build(&plant()?)?;
+    if let Some(check) = first_failure(&checks, "") {
+        return Err(format!("{check} fail with no bug planted").into());
+    }
+    let chosen = MUTANTS.iter().filter(|it| names.is_empty() || names.iter().any(|n| n == it.0));
+    let (queue, missed) = (Mutex::new(chosen), Mutex::new(0));
+    let next = || queue.lock().expect("no panic under the lock").next();
+    let workers = thread::available_parallelism()?.get().div_ceil(THREADS);
+    thread::scope(|scope| {
+        for _ in 0..workers {
+            scope.spawn(|| {
+                while let Some((name, ..)) = next() {
+                    let check = first_failure(&checks, name);
+                    println!("{name:28}{}", check.unwrap_or("NOT CAUGHT"));
+                    *missed.lock().expect("no panic under the lock") +=
+                        usize::from(check.is_none());
+                }
+            });
+        }
+    });
+    Ok(if missed.into_inner()? == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Makes the copy, and gives its directory.
+fn plant() -> Result<PathBuf> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let copy = root.join("target/mutants");
     fs::create_dir_all(copy.join("crates"))?;
     fs::remove_dir_all(copy.join("crates"))?;
-    Command::new("cp")
-        .current_dir(&root)
-        .args(["-R", "Cargo.toml", "Cargo.lock", "crates"])
-        .arg(&copy)
-        .status()?;
-    for (name, file, from, to) in
-        MUTANTS.iter().filter(|m| names.is_empty() || names.iter().any(|name| name == m.0))
-    {
-        let path = copy.join("crates/core/src").join(file);
-        let source = fs::read_to_string(&path)?;
-        if !source.contains(from) {
-            println!("{name:26}its text is no longer in {file}");
-            continue;
-        }
-        fs::write(&path, source.replacen(from, to, 1))?;
-        let caught = catch(&copy, &seeds);
-        fs::write(&path, source)?;
-        println!("{name:26}{}", caught?);
+    let mut cp = Command::new("cp");
+    cp.current_dir(&root).args(["-R", "Cargo.toml", "Cargo.lock", "crates"]).arg(&copy);
+    if !cp.status()?.success() {
+        return Err("cannot copy the source".into());
     }
-    Ok(())
+    let core = copy.join("crates/core/src");
+    for (name, file, from, to) in MUTANTS {
+        let source = fs::read_to_string(core.join(file))?;
+        if !source.contains(from) {
+            return Err(format!("the text of {name} is no longer in {file}").into());
+        }
+        let switched = format!("(if crate::is_planted({name:?}) {{ {to} }} else {{ {from} }})");
+        fs::write(core.join(file), source.replacen(from, &switched, 1))?;
+    }
+    let lib = fs::read_to_string(core.join("lib.rs"))?;
+    fs::write(core.join("lib.rs"), format!("#![allow(warnings)]\n{lib}{SWITCH}"))?;
+    Ok(copy)
 }
 
-/// Tries the random runs, then the fixed histories and the protocol's own tests.
-fn catch(copy: &Path, seeds: &str) -> Result<String, Box<dyn Error>> {
-    let cargo = |args: &str| {
-        let output = Command::new("cargo").current_dir(copy).args(args.split(' ')).output()?;
-        Ok::<_, Box<dyn Error>>(String::from_utf8(output.stdout)?)
+/// Builds the copy, and gives its checks, quickest first.
+fn build(copy: &Path) -> Result<Vec<Check>> {
+    let mut cargo = Command::new("cargo");
+    cargo.current_dir(copy).env("CARGO_TARGET_DIR", "target").env("CARGO_TERM_COLOR", "never");
+    let args = "test --no-run -p meshrow-core -p meshrow-sim --lib --test sim";
+    let log = String::from_utf8(cargo.args(args.split(' ')).output()?.stderr)?;
+    let tests = |name: &str| {
+        let mut paths = log.lines().filter_map(|line| line.rsplit_once('(')?.1.strip_suffix(')'));
+        let path = paths.find(|path| path.contains(&format!("/deps/{name}-")));
+        path.map(|path| copy.join(path)).ok_or_else(|| format!("the copy does not build:\n{log}"))
     };
-    for (from, kind) in [(0, ""), (LATE_WRITES_FROM, " with late writes")] {
-        let report =
-            cargo(&format!("run --release -p meshrow-sim -- --from {from} --seeds {seeds}"))?;
-        if report.is_empty() {
-            return Ok("did not build".to_owned());
-        }
-        let checks: Vec<_> =
-            report.lines().filter_map(|line| Some(line.split_once("; see one")?.0)).collect();
-        if !checks.is_empty() {
-            return Ok(checks.join(", ") + kind);
-        }
-    }
-    let tests = cargo(
-        "test --no-fail-fast -p meshrow-core -p meshrow-sim --lib --test sim -- --skip seeds::",
-    )?;
-    let failed = tests.lines().find_map(|line| line.strip_suffix(" ... FAILED"));
-    Ok(failed.unwrap_or("not caught").to_owned())
+    let (sweep, threads) =
+        (copy.join("target/debug/meshrow-sim"), format!("--test-threads {THREADS}"));
+    let seeds = |from| format!("--from {from} --seeds 200 --threads {THREADS}");
+    Ok(vec![
+        ("scripted histories", tests("sim")?, format!("--skip seeds:: {threads}")),
+        ("the protocol's tests", tests("meshrow_core")?, threads),
+        ("random faults", sweep.clone(), seeds(0)),
+        ("random faults with late writes", sweep, seeds(LATE_WRITES_FROM)),
+    ])
+}
+
+fn first_failure(checks: &[Check], mutant: &str) -> Option<&'static str> {
+    let fails = |(_, program, args): &&Check| {
+        let mut command = Command::new(program);
+        command.args(args.split(' ')).env("MESHROW_MUTANT", mutant).env("RUST_BACKTRACE", "0");
+        let status = command.stdout(Stdio::null()).stderr(Stdio::null()).status();
+        !status.expect("the check was just built").success()
+    };
+    checks.iter().find(fails).map(|check| check.0)
 }

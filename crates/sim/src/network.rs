@@ -59,7 +59,7 @@ pub struct Network {
     cuts: BTreeMap<CutId, Cut>,
     cuts_made: u64,
     thin: BTreeMap<Host, ThinLink>,
-    /// The last arrival on each connection. Never iterated, so its order cannot leak into a run.
+    /// The last arrival on each connection. Its order must not leak into a run.
     last_arrival: HashMap<(Host, Host, u8), Micros>,
 }
 
@@ -118,8 +118,9 @@ impl Network {
         self.weather = Weather::default();
     }
 
-    pub fn has_thin_links(&self) -> bool {
-        !self.thin.is_empty()
+    /// Whether a thin link delays frames, or frames that one delayed are still a second away.
+    pub fn is_congested(&self, now: Micros) -> bool {
+        !self.thin.is_empty() || self.last_arrival.values().any(|at| *at > now + SECOND)
     }
 
     pub fn cuts(&self) -> usize {

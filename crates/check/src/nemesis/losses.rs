@@ -26,7 +26,7 @@ pub enum Lasting {
 impl Nemesis<'_> {
     pub(super) fn lose(&mut self, fault: Lasting) -> Result<()> {
         if fault == Lasting::RolledBackDisk {
-            // The manual: do not boot such a disk while it is cut off.
+            // One that boots while it is cut off answers from its old state, as the manual says.
             self.heal()?;
             self.revive()?;
             self.linger(1000..2000);

@@ -72,6 +72,8 @@ struct Target {
     is_witness: bool,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
+    /// Whether what it holds of frozen origins is left for later.
+    skips_frozen: bool,
     first_at: Micros,
     latest_at: Micros,
 }
@@ -178,6 +180,7 @@ impl Gate {
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
+                    skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
                     latest_at: now,
                 };
@@ -201,14 +204,17 @@ impl Gate {
             // The process was paused, so the silence was its own.
             (self.quiet_since, self.unshared) = (now, None);
         }
+        let is_new = !held.has_started(self.me.member);
         self.targets.retain(|_, target| {
+            // If this node took a rolled-back disk's start, the peer vouches for the other copy's
+            // last writes only after this node has started and reported that.
+            target.skips_frozen |= !is_new && now >= target.first_at + HANDOVER;
             // Nobody asks a witness again while its answer needs no update.
             if target.is_witness && (held.is_empty() || target.is_reached(held, inbox)) {
                 target.latest_at = now;
             }
             now < target.latest_at + ALONE
         });
-        let is_new = !held.has_started(self.me.member);
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // One of the peers may be a rolled-back disk, which takes what nobody else does.
         let takers = if self.is_rolled_back { 1 } else { 2 * usize::from(may_be_late) };
@@ -348,11 +354,10 @@ impl Target {
     fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.
-        let starting = self.latest.standing == Standing::Starting;
         let reached = |(origin, version): &(OriginId, u64)| {
             held.version(*origin) >= *version
                 || held.is_closed(*origin)
-                || (starting && inbox.is_ended(*origin))
+                || (self.skips_frozen && inbox.is_ended(*origin))
         };
         held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
     }

@@ -105,7 +105,7 @@ pub enum State {
     Joining,
     /// Answers reads and takes writes.
     Ready,
-    /// Retired or closed out. It needs a snapshot to start again as a new member.
+    /// Retired, closed out, or the losing copy of a disk. It needs a snapshot to start again as a new member.
     Outcast,
 }
 

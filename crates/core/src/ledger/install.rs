@@ -58,7 +58,7 @@ impl Ledger {
         }
         let forked = |a: &Self, b: &Self| a.has_forked_from(b.decree_number(), b.latest_digest());
         let forked = forked(self, donor) || forked(donor, self);
-        if donor.is_retired(me) && !self.is_retired(me) || forked && self.member(me).is_none() {
+        if donor.is_retired(me) && !self.is_retired(me) || forked && !self.has_started(me) {
             // Decrees and seals that only this side passed do not count.
             return Install::Replace;
         }

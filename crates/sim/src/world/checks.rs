@@ -103,7 +103,7 @@ impl World {
                 && !self.network.is_cut(peer, host)
         };
         let calm = weather.loss + weather.reordering == 0.0
-            && !self.network.has_thin_links()
+            && !self.network.is_congested(now)
             && self.living().into_iter().all(|peer| peer == host || reachable(peer));
         let past = &self.disk(host).past;
         let intact = past.served && !past.tampered && !self.settings.waits_for_voters;

@@ -75,14 +75,12 @@ fn a_newcomer_fetches_what_only_a_peer_of_its_region_holds() {
         // Its answers come only after the voters' have.
         world.pause(holder);
         world.boot(new);
-        while world.disk(new).ledger.admitted(world.disk(new).member).is_none() {
-            world.run(MILLI)?;
-        }
+        world.just_until(|world| {
+            world.disk(new).ledger.admitted(world.disk(new).member).is_some()
+        })?;
         world.run(500 * MILLI)?;
         world.resume(holder);
-        while !world.answers(new) {
-            world.run(MILLI)?;
-        }
+        world.just_until(|world| world.answers(new))?;
         assert!(world.holders(7).contains(&new));
         Ok(())
     });
@@ -147,9 +145,7 @@ fn a_seated_newcomer_that_restarts_before_its_first_start_holds_up_no_restarted_
     play(3, |world| {
         world.wipe(2);
         world.boot(2);
-        while !world.disk(0).ledger.voters().contains(&world.disk(2).member) {
-            world.run(100)?;
-        }
+        world.just_until(|world| world.disk(0).ledger.voters().contains(&world.disk(2).member))?;
         world.hosts().for_each(|host| world.crash(host));
         world.heal();
         world.start(2)
@@ -191,9 +187,7 @@ fn a_copied_directorys_new_writes_are_nowhere_without_its_old_ones() {
         world.start(3)?;
         world.commit(3, Upsert(1, 8))?;
         let has = |world: &World, key| world.holders(key).contains(&2);
-        while !has(world, 8) {
-            world.run(MILLI)?;
-        }
+        world.just_until(|world| has(world, 8))?;
         assert!(has(world, 7));
         Ok(())
     });

@@ -79,9 +79,7 @@ fn report_without_a_seal(world: &mut World) -> Outcome<(Stamp, Disk)> {
         world.commit(host, Upsert(1, 1))?;
     }
     world.boot(OLD_DISK);
-    while !world.answers(OLD_DISK) {
-        world.run(MILLI)?;
-    }
+    world.just_until(|world| world.answers(OLD_DISK))?;
     world.network.cut((0..OLD_DISK).collect(), [OLD_DISK].into(), false);
     Ok((unsent, original))
 }
@@ -173,14 +171,12 @@ fn a_backup_from_between_an_admission_and_the_first_start_needs_an_admission_of_
     play(5, |world| {
         let new = world.add_host();
         world.boot(new);
-        while world.disk(new).ledger.admitted(world.disk(new).member).is_none() {
-            world.run(100)?;
-        }
+        world.just_until(|world| {
+            world.disk(new).ledger.admitted(world.disk(new).member).is_some()
+        })?;
         let backup = world.disk(new).clone();
         assert!(!backup.ledger.has_started(backup.member));
-        while !world.disk(new).ledger.has_started(backup.member) {
-            world.run(100)?;
-        }
+        world.just_until(|world| world.disk(new).ledger.has_started(backup.member))?;
         let cut = world.isolate(&[new]);
         world.restore(new, backup, Restore::Undetected);
         world.network.heal(cut);

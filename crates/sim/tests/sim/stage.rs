@@ -36,6 +36,8 @@ pub trait Stage {
     fn must_change_schema(&mut self, host: Host) -> Outcome;
     fn add_host(&mut self) -> Host;
     fn until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Outcome;
+    /// Like `until`, but stops within a tenth of a millisecond.
+    fn just_until(&mut self, done: impl Fn(&World) -> bool) -> Outcome;
     fn start(&mut self, host: Host) -> Outcome;
     fn must_retire(&mut self, host: Host, member: MemberId) -> Outcome;
     /// Waits until `host` has pruned all that is written so far.
@@ -77,6 +79,15 @@ impl Stage for World {
         self.await_that(Check::Converges, 60 * SECOND, |world| {
             (!done(world)).then(|| format!("not yet {what}"))
         })
+    }
+
+    fn just_until(&mut self, done: impl Fn(&World) -> bool) -> Outcome {
+        let limit = self.now() + 60 * SECOND;
+        while !done(self) {
+            assert!(self.now() < limit, "the moment never came");
+            self.run(MILLI / 10)?;
+        }
+        Ok(())
     }
 
     fn start(&mut self, host: Host) -> Outcome {

@@ -267,8 +267,13 @@ impl Table {
         clauses(TableSyntax::parse(&tokenize(&self.sql))?.column(name)?, "AS").pop().map(render)
     }
 
+    /// The columns that are not generated.
+    pub fn stored_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| column.generated.is_none())
+    }
+
     /// The columns that writes can assign, besides the key's.
     pub fn value_columns(&self) -> impl Iterator<Item = &Column> {
-        self.columns.iter().filter(|column| column.generated.is_none() && !self.is_key(column.id))
+        self.stored_columns().filter(|column| !self.is_key(column.id))
     }
 }

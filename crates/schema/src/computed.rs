@@ -127,18 +127,17 @@ pub fn suspend(conn: &Connection, index: &Index) -> Result<(), Error> {
     Ok(conn.execute_batch(&format!("REINDEX main.{}", quote(&index.name)))?)
 }
 
-/// Builds an index from its table's rows, or suspends it if one of them makes it raise. Says
-/// whether it is in force.
-pub fn rebuild(conn: &Connection, name: &str) -> Result<bool, Error> {
+/// Builds an index from its table's rows, or suspends it if one of them makes it raise.
+pub fn rebuild(conn: &Connection, name: &str) -> Result<(), Error> {
     let stored = stored_sql(conn, name)?;
     let declared = resumed(&stored);
     declared.iter().try_for_each(|sql| set_stored_sql(conn, name, sql))?;
     match conn.execute_batch(&format!("REINDEX main.{}", quote(name))) {
         Err(error) if blames_row(&error) => {
             let (name, sql) = (name.to_owned(), declared.unwrap_or(stored));
-            suspend(conn, &Index { name, table: String::new(), sql }).map(|()| false)
+            suspend(conn, &Index { name, table: String::new(), sql })
         }
-        outcome => Ok(outcome.map(|()| true)?),
+        outcome => Ok(outcome?),
     }
 }
 
@@ -188,16 +187,5 @@ impl Table {
             pending.extend(tokenize(&expression).iter().map(Token::unquoted));
         }
         found
-    }
-}
-
-impl Index {
-    /// Expressions that compute for a row all that the index does, as a list for `SELECT`.
-    pub fn expressions(&self) -> Result<String, Error> {
-        let tokens = tokenize(&self.sql);
-        let syntax = IndexSyntax::of(&tokens)?;
-        let condition = if syntax.condition.is_empty() { "1" } else { &render(syntax.condition) };
-        let term = |term| format!("CASE WHEN {condition} THEN {} END", render(term));
-        Ok(syntax.terms.iter().copied().map(term).collect::<Vec<_>>().join(", "))
     }
 }

@@ -84,6 +84,16 @@ fn an_agreed_index_that_cannot_be_built_blocks_no_later_change() {
 }
 
 #[test]
+fn an_index_comes_back_also_if_only_an_index_could_raise_its_error() {
+    let [mut a] = fleet(T);
+    a.write(1, &["INSERT INTO t (id, meta) VALUES (1, '2027-01-01'), (2, 'now')"]);
+    a.migrate_unjudged("CREATE INDEX i ON t (date(meta))");
+    assert!(warning(&a).contains("key 2 (non-deterministic use of date()"), "{}", warning(&a));
+    a.write(2, &["DELETE FROM t WHERE id = 2"]);
+    assert_eq!((warning(&a), a.rows("t INDEXED BY i").len()), (String::new(), 1));
+}
+
+#[test]
 fn a_generated_column_fails_only_in_its_row() {
     let [mut a, mut b] = fleet("CREATE TABLE other (id PRIMARY KEY)");
     for node in [&mut a, &mut b] {
@@ -107,7 +117,7 @@ fn a_generated_column_fails_only_in_its_row() {
     let readers = Readers::open(&a.path());
     query(&readers, "SELECT v FROM g WHERE id = 1").unwrap();
     assert!(query(&readers, "SELECT v FROM g").unwrap_err().error.contains("overflow"));
-    assert!(warning(&a).contains("generated column s") && warning(&a) == warning(&b));
+    assert!(warning(&a).contains("generated column v and s") && warning(&a) == warning(&b));
 
     b.apply(&[&a.write(4, &["UPDATE g SET y = -1 WHERE id = 2"])]);
     assert_alike(&a, &b);

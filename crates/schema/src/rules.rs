@@ -86,7 +86,7 @@ pub(crate) fn check_unique(conn: &Connection, table: &str) -> Result<(), Error> 
 /// Refuses a column whose value in existing rows is invalid, or differs from what an insert that
 /// predates the column would store. SQLite would object only on nodes that hold rows.
 pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(), Error> {
-    let probe = || -> rusqlite::Result<(Value, Value)> {
+    let probe = || -> rusqlite::Result<[Value; 3]> {
         let (name, column) = (quote(&table.name), quote(&definition[0].unquoted()));
         let strict = if table.strict { "STRICT" } else { "" };
         let conn = Connection::open_in_memory()?;
@@ -99,11 +99,16 @@ pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(
         ))?;
         let read = format!("SELECT {column} FROM {name} WHERE _meshrow_row = ?1");
         let value = |row: i32| conn.query_row(&read, [row], |found| found.get(0));
-        Ok((value(1)?, value(2)?))
+        let (old, new) = (value(1)?, value(2)?);
+        // An update of any column writes the default out, and so converts it once more.
+        conn.execute_batch(&format!("UPDATE {name} SET {column} = {column}"))?;
+        Ok([old, new, value(1)?])
     };
     match probe() {
         // As text, so that 0.0 and -0.0 differ.
-        Ok((old, new)) if format!("{old:?}") == format!("{new:?}") => Ok(()),
+        Ok([old, rest @ ..]) if rest.iter().all(|it| format!("{it:?}") == format!("{old:?}")) => {
+            Ok(())
+        }
         Ok(_) => refuse!(
             "SQLite would give old and new rows different forms of this default. Write it as a \
              literal of the column's type"

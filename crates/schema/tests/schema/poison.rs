@@ -44,6 +44,13 @@ fn an_expression_that_could_take_a_node_too_long_is_refused() {
 }
 
 #[test]
+fn an_added_default_must_survive_an_update_of_its_row() {
+    // This is a real in the rows that exist, and an integer once a row is written again.
+    let node = Node::with("CREATE TABLE t (id PRIMARY KEY)");
+    assert_refused(&node, "ALTER TABLE t ADD a INT DEFAULT '-9223372036854775809'", "forms");
+}
+
+#[test]
 fn a_key_must_keep_its_values_and_be_of_a_sensible_width() {
     let node = Node::with("");
     for kind in ["STRING", "ULID", "JSON", "POINT", "ANY"] {

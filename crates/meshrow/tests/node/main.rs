@@ -18,6 +18,7 @@ mod live;
 mod members;
 mod monitoring;
 mod moving_data;
+mod outside;
 mod poison;
 mod process;
 mod proxy;

@@ -1,0 +1,274 @@
+//! Each way in which another program once did harm, or was misled.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use serde_json::json;
+use tempfile::tempdir;
+
+use super::Program;
+use super::volume::{Volume, run, unmount};
+use crate::harness::{ITEMS, StopOnDrop, TestFleet, eventually, numbers};
+use crate::process::Process;
+
+const STATE: &str = "SELECT count(*), count(DISTINCT id), total(value) FROM items";
+
+fn start(dir: &Path) -> Process {
+    let node = Process::start(dir, &[]);
+    node.http.await_health();
+    node
+}
+
+/// A node with 50,000 rows and free pages, all of which were synced before this run.
+fn filled(dir: &Path) -> Process {
+    let mut node = start(dir);
+    node.http.migrate("CREATE TABLE items (id INTEGER PRIMARY KEY, value, pad)").ok();
+    let rows = "SELECT i, 0, randomblob(100) FROM n";
+    node.http.write(&format!("{} INSERT INTO items {rows}", numbers(60_000))).ok();
+    node.http.write("DELETE FROM items WHERE id > 50000").ok();
+    assert!(node.terminate().success());
+    start(dir)
+}
+
+/// Makes small updates and inserts through several checkpoints, and gives the [`STATE`] after them.
+fn churn(node: &Process) -> &'static str {
+    for i in 1..=250 {
+        let update =
+            format!("UPDATE items SET value = value + 1 WHERE id % 500 = {i} AND id <= 50000");
+        let insert = format!("INSERT INTO items VALUES (-{i}, 0, randomblob(3000))");
+        node.http.post("/v1/transactions", json!([update, insert])).ok();
+    }
+    "50250|50250|25000.0"
+}
+
+#[track_caller]
+fn assert_whole(dir: &Path, node: &Process, state: &str) {
+    assert!(!dir.join("set-aside").exists());
+    assert_eq!(node.http.members().len(), 1);
+    let mut program = Program::open(dir);
+    assert_eq!(program.ask(STATE), state);
+    assert_eq!(program.ask("PRAGMA integrity_check"), "ok");
+    node.http.write("UPDATE items SET pad = 1 WHERE id = 1").ok();
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn after_a_power_cut_a_program_gets_an_error_and_then_the_last_state() {
+    let temp = tempdir().unwrap();
+    let volume = Volume::new(temp.path());
+    let dir = &volume.path.join("node");
+    let node = filled(dir);
+    let state = churn(&node);
+    // The log is on the disk, and the file's pages are not.
+    fs::File::open(dir.join("data.db-wal")).unwrap().sync_all().unwrap();
+    churn_once_more(&node);
+    volume.cut_power();
+    drop(node);
+    volume.remount();
+
+    let mut programs = ["rw", "ro"].map(|mode| Program::open_in_mode(dir, mode));
+    for program in &mut programs {
+        let answer = program.ask(STATE);
+        assert!(answer.contains("disk I/O error"), "{answer}");
+    }
+    let ([closing, mut staying], mut node) = (programs, Process::start(dir, &[]));
+    closing.close();
+    eventually("it is let in", || {
+        let answer =
+            staying.ask(&format!("{STATE} WHERE (SELECT pad FROM items WHERE id = 2) = 2"));
+        assert!(answer == state || answer.contains("disk I/O error"), "{answer}");
+        answer == state
+    });
+    node.http.await_health();
+    assert_whole(dir, &node, state);
+    assert!(node.terminate().success());
+    assert!(node.log.take().unwrap().join().unwrap().contains("mended"));
+}
+
+fn churn_once_more(node: &Process) {
+    node.http.write("UPDATE items SET pad = 2 WHERE id = 2").ok();
+}
+
+#[test]
+fn after_a_kill_a_connection_may_checkpoint_and_close_and_a_new_one_gets_an_error() {
+    let modes = ["PASSIVE", "RESTART", "TRUNCATE"].map(|it| format!("PRAGMA wal_checkpoint({it})"));
+    for (sql, closes) in modes.iter().map(|sql| (&**sql, false)).chain([("PRAGMA optimize", true)])
+    {
+        let dir = &tempdir().unwrap();
+        let (node, mut earlier) = (filled(dir.path()), Program::open(dir.path()));
+        let state = churn(&node);
+        assert_eq!(earlier.ask(STATE), state);
+        drop(node);
+        let answer = Program::open(dir.path()).ask(sql);
+        assert!(answer.contains("disk I/O error"), "{answer}");
+
+        let answer = earlier.ask(sql);
+        assert!(closes || answer.starts_with("0|"), "{answer}");
+        assert_eq!(earlier.ask(STATE), state);
+        let mut earlier = Some(earlier);
+        earlier.take_if(|_| closes).into_iter().for_each(Program::close);
+        let node = start(dir.path());
+        assert_whole(dir.path(), &node, state);
+        if let Some(mut earlier) = earlier {
+            assert_eq!(earlier.ask("SELECT pad FROM items WHERE id = 1"), "1");
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_or_a_write_beside_a_running_node_is_refused_at_once() {
+    let dir = tempdir().unwrap();
+    let (node, mut program) = (start(dir.path()), Program::open(dir.path()));
+    node.http.migrate(ITEMS).ok();
+    // If it were to wait for a lock, the test would never end.
+    program.ask("PRAGMA busy_timeout = 2000000000");
+    for (id, mode) in (1..).zip(["PASSIVE", "FULL", "RESTART", "TRUNCATE"]) {
+        node.http.write(&format!("INSERT INTO items VALUES ({id}, 0)")).ok();
+        assert_eq!(program.ask(&format!("PRAGMA wal_checkpoint({mode})")), "1|-1|-1");
+    }
+    for sql in ["BEGIN IMMEDIATE", "DELETE FROM items", "ANALYZE", "VACUUM"] {
+        program.ask(sql);
+        node.http.write("UPDATE items SET value = value + 1").ok();
+    }
+    assert_eq!(program.ask("ROLLBACK"), "");
+    assert_eq!(program.ask(STATE), "4|4|16.0");
+}
+
+/// With statistics SQLite chooses the other index, and so another first row.
+fn with_two_indexes(dir: &Path) -> (Process, &'static str) {
+    let node = start(dir);
+    let indexes = "CREATE INDEX by_b ON t (b); CREATE INDEX by_a ON t (a)";
+    node.http.migrate(&format!("CREATE TABLE t (k INTEGER PRIMARY KEY, a, b); {indexes}")).ok();
+    node.http.write(&format!("{} INSERT INTO t SELECT i, i % 2, -i FROM n", numbers(5000))).ok();
+    (node, "SELECT k FROM t WHERE a = 0 AND b > -100 AND b < 0 LIMIT 1")
+}
+
+#[test]
+fn no_program_can_change_the_plans_of_a_stopped_node() {
+    let dir = tempdir().unwrap();
+    let (mut node, query) = with_two_indexes(dir.path());
+    let first = node.http.rows(query);
+    assert!(node.terminate().success());
+    let mut program = Program::open(dir.path());
+    assert_eq!(program.ask(query), first[0][0].to_string());
+    program.ask("PRAGMA optimize");
+    for sql in ["ANALYZE", "DELETE FROM t", "VACUUM", "PRAGMA journal_mode = DELETE"] {
+        let answer = program.ask(sql);
+        assert!(answer.contains("readonly"), "{sql}: {answer}");
+    }
+    program.close();
+    assert_eq!(start(dir.path()).http.rows(query), first);
+}
+
+#[test]
+fn statistics_in_a_file_that_had_no_seal_are_dropped() {
+    let dir = tempdir().unwrap();
+    let (mut node, query) = with_two_indexes(dir.path());
+    let first = node.http.rows(query);
+    assert!(node.terminate().success());
+    meshrow_store::unseal(&dir.path().join("data.db")).unwrap();
+    assert_ne!(
+        Program::open(dir.path()).ask(&format!("ANALYZE; {query}")),
+        first[0][0].to_string()
+    );
+    let node = start(dir.path());
+    assert_eq!(node.http.rows(query), first);
+    assert_eq!(Program::open(dir.path()).ask(query), first[0][0].to_string());
+    // The writer plans alike.
+    node.http.write(&format!("UPDATE t SET b = 7 WHERE k = ({query})")).ok();
+    assert_eq!(node.http.rows("SELECT k FROM t WHERE b = 7"), first);
+}
+
+#[test]
+fn the_manuals_way_to_copy_the_file_ends_under_writes_and_gives_an_ordinary_file() {
+    let (dir, copy, stop) = (tempdir().unwrap(), tempdir().unwrap(), AtomicBool::new(false));
+    let node = filled(dir.path());
+    std::thread::scope(|scope| {
+        let _stopper = StopOnDrop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Relaxed) {
+                node.http.write("UPDATE items SET value = value + id - 2 WHERE id IN (1, 3)").ok();
+            }
+        });
+        let sql = format!("VACUUM INTO '{}/data.db'", copy.path().display());
+        assert_eq!(Program::open_in_mode(dir.path(), "ro").ask(&sql), "");
+    });
+    let answer =
+        Program::open(copy.path()).ask(&format!("DELETE FROM items WHERE id = 9; {STATE}"));
+    assert_eq!(answer, "49999|49999|0.0");
+}
+
+#[test]
+fn a_connection_fails_once_its_file_is_set_aside_and_the_inode_shows_a_wipe() {
+    let fleet = TestFleet::up(3, 1);
+    let (dir, peer) = (&fleet.node("n2").unwrap().dir, fleet.n(0));
+    let write = |id| {
+        let token = peer.write(&format!("INSERT INTO items VALUES ({id}, 0)")).token();
+        eventually("it has it", || {
+            fleet.n(2).query(&format!("after={token}"), STATE).status == 200
+        });
+    };
+    write(1);
+    let mut program = Program::open(dir);
+    assert_eq!(program.ask(STATE), "1|1|0.0");
+    fleet.stop("n2").unwrap();
+    let file = fs::File::options().write(true).open(dir.join("data.db")).unwrap();
+    file.write_all_at(b"damage", 4000).unwrap();
+    drop(file);
+    fleet.start("n2").unwrap();
+    write(2);
+    let answer = program.ask(STATE);
+    assert!(answer.contains("unable to open"), "{answer}");
+    program.close();
+
+    let inode = || dir.join("data.db").metadata().unwrap().ino();
+    let (opened, mut program) = (inode(), Program::open(dir));
+    assert_eq!(program.ask(STATE), "2|2|0.0");
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    assert_eq!(inode(), opened);
+    fleet.wipe("n2").unwrap();
+    write(3);
+    assert_ne!(inode(), opened);
+    // Closing the old file must not touch the new one's log.
+    program.close();
+    assert_eq!(Program::open(dir).ask(STATE), "3|3|0.0");
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_sync_that_fails_at_a_stop_is_reported_and_not_forgotten() {
+    let pool = tempdir().unwrap();
+    run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=300m", "none"]).arg(pool.path()));
+    let volume = Volume::new(pool.path());
+    let dir = &volume.path.join("node");
+    let mut node = filled(dir);
+    let state = churn(&node);
+    let grow = "INSERT INTO more SELECT i, randomblob(1000) FROM n";
+    node.http.migrate("CREATE TABLE more (id INTEGER PRIMARY KEY, value)").ok();
+    node.http.write(&format!("{} {grow}", numbers(20_000))).ok();
+    let file_len = || dir.join("data.db").metadata().unwrap().len();
+    eventually("a checkpoint makes the file grow", || {
+        churn_once_more(&node);
+        node.http.write("UPDATE items SET pad = 3 WHERE id = 2").ok();
+        file_len() > 25 << 20
+    });
+    // The log can then still be synced, and only the file's new pages find no room.
+    fs::File::open(dir.join("data.db-wal")).unwrap().sync_all().unwrap();
+    let ballast = pool.path().join("ballast");
+    let room = rustix::fs::statvfs(pool.path()).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    fs::write(&ballast, vec![1; room as usize - (2 << 20)]).unwrap();
+    assert!(!node.terminate().success());
+    assert!(node.log.take().unwrap().join().unwrap().contains("could not be synced"));
+
+    fs::remove_file(ballast).unwrap();
+    assert!(start(dir).terminate().success());
+    volume.remount();
+    let node = start(dir);
+    assert_whole(dir, &node, state);
+    assert_eq!(node.http.rows("SELECT total(length(value)) FROM more"), json!([[2e7]]));
+    drop((node, volume));
+    unmount(pool.path());
+}

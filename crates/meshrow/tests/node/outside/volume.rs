@@ -1,0 +1,78 @@
+//! A private ext4 file system whose power can be cut. It needs root.
+#![allow(unsafe_code)]
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use fastrand::Rng;
+
+pub struct Volume {
+    image: PathBuf,
+    pub path: PathBuf,
+}
+
+pub fn run(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Lazily, since a program that another thread has just forked may still share a descriptor.
+pub fn unmount(path: &Path) {
+    let _ = Command::new("umount").arg("--lazy").arg(path).output();
+}
+
+impl Volume {
+    /// Its blocks take room in `dir` only once they are written.
+    pub fn new(dir: &Path) -> Self {
+        let volume = Self { image: dir.join("image"), path: dir.join("volume") };
+        File::create(&volume.image).unwrap().set_len(1 << 30).unwrap();
+        fs::create_dir(&volume.path).unwrap();
+        run(Command::new("mkfs.ext4").args(["-qF", "-J", "size=4"]).arg(&volume.image));
+        volume.mount();
+        volume
+    }
+
+    fn mount(&self) {
+        run(Command::new("mount").args(["-o", "loop"]).args([&self.image, &self.path]));
+    }
+
+    /// Empties the kernel's cache of it. Nothing may have its files open.
+    pub fn remount(&self) {
+        crate::harness::eventually("it is unmounted", || {
+            Command::new("umount").arg(&self.path).output().unwrap().status.success()
+        });
+        self.mount();
+    }
+
+    /// Loses all that has not been written to the disk. It fails from then on, until a remount.
+    pub fn cut_power(&self) {
+        const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
+        const WITHOUT_FLUSH: u32 = 2;
+        let root = File::open(&self.path).unwrap();
+        // SAFETY: the request reads one integer, and the descriptor is open.
+        let code = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &WITHOUT_FLUSH) };
+        assert_eq!(code, 0);
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        unmount(&self.path);
+    }
+}
+
+/// Writes none, some or all of a file's changed pages to the disk, as the kernel might have.
+pub fn write_back_some(file: &Path, rng: &mut Rng) {
+    const STEP: u64 = 16 << 10;
+    let Ok(file) = File::open(file) else { return };
+    let share = [0.0, 0.1, 0.5, 0.99, 1.0][rng.usize(..5)];
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    for at in (0..file.metadata().unwrap().len()).step_by(STEP as usize) {
+        if rng.f64() < share {
+            // SAFETY: the call takes no pointers, and the descriptor is open.
+            unsafe { libc::sync_file_range(file.as_raw_fd(), at as i64, STEP as i64, flags) };
+        }
+    }
+}

@@ -276,6 +276,13 @@ pub struct StrandedTransaction {
     pub changes: Vec<String>,
 }
 
+/// The reply to `POST /v1/compact`: the sizes of the node's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Compacted {
+    pub before_bytes: u64,
+    pub after_bytes: u64,
+}
+
 /// The reply to `POST /v1/stranded/replay` and `POST /v1/stranded/discard`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StrandedOutcome {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
+    ApiError, Compacted, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
     SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, WriteReply,
 };
 use reqwest::header::HeaderValue;
@@ -245,6 +245,11 @@ impl Client {
     pub async fn force_stranded(&self) -> Result<StrandedOutcome, Error> {
         let url = self.url(&["stranded", "replay"], &[flag("force", true)]);
         self.call(self.http.post(url), SLOW).await
+    }
+
+    /// Gives back the space of deleted rows in the node's file.
+    pub async fn compact(&self) -> Result<Compacted, Error> {
+        self.call(self.http.post(self.url(&["compact"], &[])), SLOW).await
     }
 
     /// Forgets the stranded transactions for good.

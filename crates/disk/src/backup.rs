@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use meshrow_log::Log;
-use meshrow_store::Database;
+use meshrow_store::{Blanked, Database};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::directory::LOG;
@@ -39,10 +39,11 @@ impl Run {
         check_room(&scratch, self.shared.stats.lock().db_bytes)?;
         let (mut file, mut hash) = (tempfile::tempfile_in(&scratch)?, Xxh3::new());
         let (pages, mut bytes) = (Moment::take(self)?.pages, vec![0; READ_BYTES]);
+        let blanked = Blanked::new(pages.clone())?;
         for offset in (0..pages.bytes()).step_by(READ_BYTES) {
             bytes.truncate((pages.bytes() - offset).min(READ_BYTES as u64) as usize);
             // Damage raises the alarm, on which the scrub acts.
-            pages.read(offset, &mut bytes)?;
+            blanked.read(offset, &mut bytes)?;
             if offset == 0 {
                 // Without a write-ahead log, reading a backup leaves no files beside it.
                 bytes[JOURNAL_MODE].fill(1);

@@ -1,11 +1,12 @@
-//! Starting on a full disk. Recovery has to write, so until it can, the node answers reads from
-//! the file as it was found.
+//! Opening the directory on a full disk. The node first gives back what it can of its own files.
+//! Recovery has to write, so until it can, the node answers reads from the file as it was found.
 
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshrow_log::Log;
-use meshrow_store::{Readers, read_meta};
+use meshrow_store::budget::free_disk;
+use meshrow_store::{Readers, consolidate, read_meta};
 
 use crate::identity::Identity;
 use crate::replica::Bookmarks;
@@ -13,20 +14,83 @@ use crate::shared::Shared;
 use crate::{Directory, Error, Notice, supervisor};
 
 const RETRY: Duration = Duration::from_secs(1);
+/// With less than this free, the log gives up all that the file has.
+const LEAST_FREE: u64 = 16 << 20;
+/// A read that kept the WAL from being emptied may have ended after this long. Reads pause during
+/// each new try, so the tries get rarer.
+const RECLAIM_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+
+pub fn wal_bytes(dir: &Directory) -> u64 {
+    dir.path().join("data.db-wal").metadata().map_or(0, |wal| wal.len())
+}
+
+/// If the disk is too full for recovery, gives back the room of the WAL, the page journal and the
+/// log. The file must be closed. A failure is left for recovery to meet and report.
+pub fn reclaim(dir: &Directory, shared: &Shared) {
+    // Recovery journals the WAL's pages, and the file may grow by as many.
+    if free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
+        return;
+    }
+    let work = || {
+        let is_empty = consolidate(&dir.db_path())?;
+        let is_short = !is_empty || free_disk(dir.path()) < LEAST_FREE;
+        if is_short && trim_log(dir, shared)? && !is_empty {
+            // The file may have lacked just that room to take the WAL's pages.
+            consolidate(&dir.db_path())?;
+        }
+        Ok::<_, Error>(())
+    };
+    work().unwrap_or_else(|error| tracing::debug!("cannot make room on the disk: {error}"));
+}
+
+/// Removes the segments that the file, which must be synced, has. Says whether there were any.
+fn trim_log(dir: &Directory, shared: &Shared) -> Result<bool, Error> {
+    let readers = Readers::as_found(&dir.db_path())?;
+    let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
+    let log = Log::open(&dir.log_path(), shared.options.log.clone())?;
+    let (Some(Bookmarks { saved, .. }), Some((mut log, _))) = (bookmarks, log) else {
+        return Ok(false);
+    };
+    if saved.log_id != log.id() || saved.position > log.end() {
+        return Ok(false);
+    }
+    let start = log.reader().start();
+    log.trim(saved.position)?;
+    if saved.position == log.end() && log.end() - log.reader().start() > LEAST_FREE / 16 {
+        let end = log.seal()?;
+        log.trim(end)?;
+    }
+    Ok(log.reader().start() > start)
+}
 
 /// Returns once the disk would take `bytes` more, or is stopped.
-pub fn await_room(dir: &Directory, shared: &Shared, bytes: u64) {
-    let Err(error) = probe(dir, bytes) else { return };
+pub fn await_room(dir: &Directory, shared: &Shared, bytes: impl Fn() -> u64) {
+    let mut patience = RECLAIM_AFTER.0;
+    while !serve_until_room(dir, shared, bytes(), Instant::now() + patience) {
+        reclaim(dir, shared);
+        patience = RECLAIM_AFTER.1.min(2 * patience);
+    }
+}
+
+/// Gives `false` at `give_up`, if the WAL still takes room that another try might give back.
+fn serve_until_room(dir: &Directory, shared: &Shared, bytes: u64, give_up: Instant) -> bool {
+    let Err(error) = probe(dir, bytes) else { return true };
     let mut reason = format!("the disk does not take {} MiB more: {error}", bytes >> 20);
     let readers = as_found(dir).inspect_err(|why| reason += &format!("; {why}")).ok();
     supervisor::announce_failure(shared, reason);
     if let Some(readers) = &readers {
         shared.announce(None, Notice::AsFound(readers.clone()));
     }
-    while !shared.is_stopping() && probe(dir, bytes).is_err() {
+    let may_reclaim = wal_bytes(dir) > 0 && free_disk(dir.path()) < bytes;
+    let is_over = loop {
+        let is_over = shared.is_stopping() || probe(dir, bytes).is_ok();
+        if is_over || may_reclaim && Instant::now() > give_up {
+            break is_over;
+        }
         supervisor::pause(shared, RETRY);
-    }
+    };
     readers.inspect(Readers::withdraw);
+    is_over
 }
 
 fn probe(dir: &Directory, bytes: u64) -> io::Result<()> {

@@ -157,7 +157,10 @@ impl Disk {
         });
         Stats {
             queued,
-            stuck: hung.or_else(|| self.shared.committed.lock().unappliable()),
+            stuck: hung
+                .or(stats.stuck.clone())
+                .or(stats.unstaged.clone())
+                .or_else(|| self.shared.committed.lock().unappliable()),
             mended: undo::warning(&undo::path(&self.shared.db_path)),
             ..stats
         }

@@ -23,6 +23,7 @@ mod rebuild;
 mod recovery;
 mod replica;
 mod replies;
+mod room;
 mod run;
 mod saved_ledger;
 mod scrub;
@@ -153,8 +154,10 @@ pub struct Stats {
     pub log_bytes: u64,
     /// Transactions waiting for the writer.
     pub queued: u64,
-    /// Why replication has stopped: the writer is stuck, or a peer's transaction cannot be applied.
+    /// Why replication has stopped: the writer is stuck, the disk lacks room, or a peer's transaction cannot be applied.
     pub stuck: Option<String>,
+    /// A peer's transaction that waits for room on the disk.
+    pub unstaged: Option<String>,
     /// A read that has been held open on the file for so long that its WAL is growing.
     pub held_read: Option<String>,
     /// Names each index and generated column that raises an error on some row.

@@ -119,6 +119,8 @@ pub struct Queue {
     /// A failure on another thread, for the writer to act on.
     pub failure: Option<Error>,
     pub tasks: VecDeque<Task>,
+    /// What writes get while the writer waits for room on the disk.
+    suspended: Option<ApiError>,
     writes: VecDeque<(Write, usize)>,
     write_bytes: usize,
     /// The engine bounds these.
@@ -191,6 +193,7 @@ impl Queue {
         if !matches!(self.status, Status::Running(_)) {
             return Err(self.refusal());
         }
+        self.suspended.clone().map_or(Ok(()), Err)?;
         let bytes = match &write.work {
             Work::Client(request, _) | Work::Heavy(request, _) => request.size(),
             Work::Aside(_) | Work::Replay(_) => 0,
@@ -207,6 +210,17 @@ impl Queue {
         self.write_bytes += bytes;
         self.writes.push_back((write, bytes));
         Ok(())
+    }
+
+    /// Refuses waiting and new writes with `refusal`, or takes them again. Says whether that is a change.
+    pub fn suspend(&mut self, refusal: Option<ApiError>) -> bool {
+        if let Some(refusal) = &refusal {
+            self.writes
+                .drain(..)
+                .for_each(|(write, _)| drop(write.reply.send(Err(refusal.clone()))));
+            self.write_bytes = 0;
+        }
+        std::mem::replace(&mut self.suspended, refusal).is_some() != self.suspended.is_some()
     }
 
     /// For how long the writer has gone from batch to batch without idling.
@@ -285,6 +299,7 @@ impl Queue {
         }
         self.replication.clear();
         self.tasks.clear();
+        self.suspended = None;
         (self.write_bytes, self.client_lead) = (0, 0.0);
     }
 

@@ -1,6 +1,7 @@
 //! The thread for the engine's disk work that need not wait for the writer.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use meshrow_core::council::Vote;
 use meshrow_core::engine::{Event, Found, Want};
@@ -10,8 +11,10 @@ use meshrow_log::Reader;
 
 use crate::shared::Shared;
 use crate::snapshot::Context;
-use crate::staging::Staging;
+use crate::staging::{COPIES, Staging};
 use crate::vote;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Errand {
     Serve { request: u64, wants: Vec<Want>, budget_bytes: usize },
@@ -26,13 +29,25 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
     let Context { dir, run, log } = context;
     let (shared, origin) = (&*run.shared, run.origin);
     let mut staging = Staging::new(dir.scratch());
-    for errand in errands {
+    let (mut waiting, mut next_look) = (Vec::new(), Instant::now());
+    loop {
+        if !waiting.is_empty() && Instant::now() >= next_look {
+            next_look = Instant::now() + LOOK_EVERY;
+            look_for_room(context, &mut staging, &mut waiting);
+        }
+        let errand =
+            match errands.recv_timeout(if waiting.is_empty() { Duration::MAX } else { LOOK_EVERY })
+            {
+                Err(RecvTimeoutError::Timeout) => continue,
+                errand => errand.unwrap_or(Errand::Stop),
+            };
         match errand {
             Errand::Serve { request, wants, budget_bytes } => {
                 let found = serve(shared, log, &wants, budget_bytes).unwrap_or(Found::Gone);
                 shared.emit(origin, Event::Served { request, found });
             }
             Errand::Stage(piece) => staging.stage(&piece),
+            Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
             Errand::Assemble(id) => {
                 shared.emit(origin, Event::Assembled { id, txn: staging.assemble(id) });
             }
@@ -41,9 +56,29 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
                 Ok(()) => shared.emit(origin, Event::VoteSaved),
                 Err(error) => shared.fail(origin, error),
             },
-            Errand::Stop => return,
+            Errand::Stop => return shared.stats.lock().unstaged = None,
         }
     }
+}
+
+/// The engine fetches a transaction again as soon as it hears that its pieces were lost. So for one
+/// that the disk had no room for, it hears that only once there is.
+fn look_for_room(context: &Context, staging: &mut Staging, waiting: &mut Vec<TxnId>) {
+    let (shared, mut cause) = (&*context.run.shared, None);
+    waiting.retain(|&id| {
+        let is_held = shared.committed.lock().ledger.contains(id);
+        let Some(bytes) = staging.too_large(id).filter(|_| !is_held) else {
+            shared.emit(context.run.origin, Event::Assembled { id, txn: staging.assemble(id) });
+            return false;
+        };
+        cause = Some(format!(
+            "a peer's transaction of {} MiB waits until the disk has {} MiB free",
+            bytes >> 20,
+            (COPIES * bytes).div_ceil(1 << 20)
+        ));
+        true
+    });
+    shared.stats.lock().unstaged = cause;
 }
 
 fn serve(shared: &Shared, log: &Reader, wants: &[Want], budget_bytes: usize) -> Option<Found> {

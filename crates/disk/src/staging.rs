@@ -9,10 +9,13 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use meshrow_core::ids::TxnId;
 use meshrow_core::txn::{Piece, Txn};
+use meshrow_store::budget::free_disk;
 
 /// A transaction is staged in memory if it is at most this long, and all such fit in the total.
 const IN_MEMORY: usize = 1 << 20;
 const ALL_IN_MEMORY: usize = 16 << 20;
+/// A transaction takes the disk this many times: in the log, the WAL, the page journal and the file.
+pub const COPIES: u64 = 4;
 
 enum Place {
     Memory(Vec<u8>),
@@ -59,7 +62,20 @@ impl Staging {
             return Ok(Place::Memory(vec![0; total]));
         }
         std::fs::create_dir_all(&self.dir)?;
+        if !self.has_room_for(total as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         tempfile::tempfile_in(&self.dir).map(Place::File)
+    }
+
+    pub fn has_room_for(&self, total: u64) -> bool {
+        free_disk(&self.dir) >= COPIES * total
+    }
+
+    /// The size of a transaction whose pieces were not kept, if there is still no room for it.
+    pub fn too_large(&self, id: TxnId) -> Option<u64> {
+        let lost = self.stages.get(&id).filter(|stage| stage.place.is_none())?;
+        Some(lost.total.into()).filter(|total| !self.has_room_for(*total))
     }
 
     /// Gives the whole transaction, if every piece was kept and they decode as `id`.

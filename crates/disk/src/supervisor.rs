@@ -28,8 +28,11 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
     let (mut failure, mut retry) = (None, FIRST_RETRY);
     let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
     loop {
+        if !matches!(failure, Some(Error::Damaged(_))) {
+            full::reclaim(dir, shared);
+        }
         if !has_opened {
-            full::await_room(dir, shared, room_to_start(dir, failure.is_some()));
+            full::await_room(dir, shared, || room_to_start(dir, failure.is_some()));
         }
         if shared.is_stopping() {
             return failure.map_or(Ok(()), Err);
@@ -67,8 +70,7 @@ pub fn pause(shared: &Shared, time: Duration) {
 /// Recovery journals the pages in the WAL. Most of that file is usually stale, so it counts only
 /// once a recovery has failed.
 fn room_to_start(dir: &Directory, has_failed: bool) -> u64 {
-    let wal = dir.path().join("data.db-wal").metadata().ok().filter(|_| has_failed);
-    ROOM as u64 + wal.map_or(0, |wal| wal.len())
+    ROOM as u64 + if has_failed { full::wal_bytes(dir) } else { 0 }
 }
 
 fn open(

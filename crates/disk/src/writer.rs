@@ -10,13 +10,18 @@ use meshrow_core::ids::{MemberId, Micros, OriginId};
 use crate::batch::Batch;
 use crate::identity::Identity;
 use crate::replica::Replica;
+use crate::room::{self, Room};
 use crate::shared::Shared;
 use crate::{Directory, Error, aside};
 
 /// The ledger and the identity are saved, and the log is trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
+/// ...or after this much log, since a full disk can give up only the log that comes before.
+const SAVE_BYTES: u64 = 16 << 20;
 /// A snapshot or a digest holds a read open for a few seconds, which is no news.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
+/// While reads wait for a checkpoint, it is taken a step further this often.
+const TEND_EVERY: Duration = Duration::from_millis(2);
 /// How many version entries one pruning step looks at.
 const PRUNE_STEP: usize = 1000;
 /// After a pruning step the writer leaves this many times as long to other work.
@@ -33,6 +38,7 @@ pub struct Writer<'a> {
     pub replica: Replica,
     /// Set by a task to end this origin and open the directory again.
     pub restart: bool,
+    pub room: Room,
     author: Author,
     save_at: Option<Instant>,
     /// The furthest that the ledger has allowed pruning to go.
@@ -48,6 +54,7 @@ impl<'a> Writer<'a> {
         origin: OriginId,
         replica: Replica,
     ) -> Self {
+        shared.stats.lock().stuck = None;
         let (author, prune_at) = (Author::new(origin), Instant::now());
         Self {
             dir,
@@ -56,6 +63,7 @@ impl<'a> Writer<'a> {
             origin,
             replica,
             restart: false,
+            room: Room::default(),
             author,
             save_at: None,
             prunable: 0,
@@ -65,6 +73,10 @@ impl<'a> Writer<'a> {
 
     pub fn work(&mut self) -> Result<(), Error> {
         while !self.restart && !self.shared.is_stopping() {
+            if !self.keep_room()? {
+                self.wait_for_room()?;
+                continue;
+            }
             self.do_chores()?;
             *self.shared.busy_since.lock() = None;
             let has_jobs = self.wait()?;
@@ -80,9 +92,16 @@ impl<'a> Writer<'a> {
         Identity::save(self.dir, self.member, &mut self.replica)
     }
 
+    fn wait_for_room(&self) -> Result<(), Error> {
+        *self.shared.busy_since.lock() = None;
+        std::thread::sleep(2 * room::LOOK_EVERY);
+        self.shared.queue.lock().failure.take().map_or(Ok(()), Err)
+    }
+
     /// Sleeps until there is something to do, and says whether jobs are waiting.
     fn wait(&self) -> Result<bool, Error> {
-        let chore = self.save_at.into_iter().chain(self.next_pruning()).min();
+        let tend = self.replica.db.is_awaited().then(|| Instant::now() + TEND_EVERY);
+        let chore = self.save_at.into_iter().chain(self.next_pruning()).chain(tend).min();
         let mut queue = self.shared.queue.lock();
         let look = queue.aside().map(|running| {
             running.start(self.shared);
@@ -116,6 +135,9 @@ impl<'a> Writer<'a> {
     }
 
     fn do_chores(&mut self) -> Result<(), Error> {
+        if self.replica.db.is_awaited() {
+            self.replica.db.tend()?;
+        }
         let (now, ledger) = (Instant::now(), &self.replica.ledger);
         if self.prunable < ledger.prune_point() && self.prunable < ledger.prunable() {
             (self.prunable, self.prune_at) = (ledger.prunable(), now + PRUNE_AFTER);
@@ -127,7 +149,8 @@ impl<'a> Writer<'a> {
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
             self.count_markers();
         }
-        if self.save_at.take_if(|due| *due <= now).is_some() {
+        let unsaved = self.replica.log.end() - self.replica.saved();
+        if self.save_at.take_if(|due| *due <= now || unsaved > SAVE_BYTES).is_some() {
             self.replica.save_ledger()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim()?;
@@ -143,10 +166,17 @@ impl<'a> Writer<'a> {
     }
 
     /// Cuts the log back once it is a quarter over its bound, since each cut costs several syncs.
-    fn trim(&mut self) -> Result<(), Error> {
+    pub fn trim(&mut self) -> Result<(), Error> {
         let Some(_alone) = self.shared.trimming.try_write() else { return Ok(()) };
         let by_size = (self.shared.stats.lock().db_bytes / 4).clamp(64 << 20, 1 << 30);
-        let bound = self.shared.options.log_bytes.unwrap_or(by_size);
+        let bound = self.shared.options.log_bytes.unwrap_or(by_size).min(self.room.share);
+        let log = &mut self.replica.log;
+        if log.excess(bound).is_none() && (log.end() - log.reader().start()) / 2 > self.room.share {
+            // It is all in the last segment, which is otherwise never removed.
+            let end = log.seal()?;
+            Identity::save(self.dir, self.member, &mut self.replica)?;
+            return Ok(self.replica.log.trim(end)?);
+        }
         let log = &self.replica.log;
         if let Some(position) = log.excess(bound + bound / 4).and(log.excess(bound)) {
             Identity::save(self.dir, self.member, &mut self.replica)?;

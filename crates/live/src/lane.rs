@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_store::{Follower, budget};
+use meshrow_store::{Follower, ReadKind, budget};
 use parking_lot::Mutex;
 
 use crate::Shared;
@@ -154,7 +154,7 @@ impl Lane {
         let mut full_runs = Duration::ZERO;
         for slot in due {
             // SQLite gives up the snapshot when it denies a query memory or disk.
-            if !view.conn.is_autocommit() {
+            if !view.conn.is_autocommit() && (self.own || view.must_stop(0).is_none()) {
                 full_runs += self.advance(slot, &view, &changes);
             } else if let Some(subscription) = self.subscriptions.get_mut(&slot) {
                 subscription.owed = subscription.owed.max(Owed::Rerun);
@@ -227,6 +227,7 @@ impl Lane {
         loop {
             let fresh = kept.is_none();
             let mut view = kept.take().map_or_else(|| View::open(&self.shared.readers), Ok)?;
+            view.take_lease(if self.own { ReadKind::Repeatable } else { ReadKind::Brief });
             let commits = self.follower.between_commits(|| view.snapshot())?;
             if fresh || changes.schema || commits.iter().any(|commit| commit.schema) {
                 view.load_catalog()?;
@@ -250,7 +251,19 @@ impl Lane {
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
         let reran = matches!(outcome, Ok(true)) && !asked_for;
+        let stops = std::mem::take(&mut subscription.stops);
+        let stopped = view.must_stop(stops).filter(|_| matches!(outcome, Err(Stop::OverBudget)));
         match outcome {
+            Err(_) if let Some(error) = stopped => {
+                if error.code == Code::StartOver && subscription.is_query() {
+                    subscription.owed = subscription.owed.max(Owed::Rerun);
+                    subscription.stops = stops + 1;
+                    self.subscriptions.insert(slot, subscription);
+                    self.shared.feed.call();
+                    return Duration::ZERO;
+                }
+                self.end(&subscription, error);
+            }
             Err(Stop::OverBudget) if !self.own => give_own_lane(&self.shared, subscription),
             Err(stop) => self.end(&subscription, stop.into()),
             Ok(_) if !self.own && cost.is_none_or(|cost| cost > SHARED_BUDGET) => {

@@ -45,6 +45,8 @@ pub struct Subscription {
     pub joiners: Vec<Joiner>,
     /// Present while nobody listens.
     pub unheard: Option<Unheard>,
+    /// How many rounds in a row have given way to a checkpoint.
+    pub stops: u32,
     topic: Topic,
     query: Option<Query>,
     /// For [`Topic::Updates`], once it is known.
@@ -62,6 +64,7 @@ impl Subscription {
             owed: Owed::Replan,
             joiners: Vec::new(),
             unheard: None,
+            stops: 0,
             topic,
             query: None,
             table: None,
@@ -85,6 +88,11 @@ impl Subscription {
             (Topic::Query(statement), Some(query)) => 4 * statement.size() + query.rows.memory(),
             _ => 0,
         }
+    }
+
+    /// Whether running it again makes up for changes that it missed.
+    pub fn is_query(&self) -> bool {
+        matches!(self.topic, Topic::Query(_))
     }
 
     pub fn is_volatile(&self) -> bool {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_store::{Readers, bound, budget, owned};
+use meshrow_store::{Lease, ReadKind, Readers, bound, budget, owned};
+use parking_lot::Mutex;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, Row};
 use rustix::time::{ClockId, clock_gettime};
@@ -25,6 +26,8 @@ pub struct View {
     /// The thread's CPU time, in microseconds, at which statements stop. Unlike wall time, it
     /// does not run on while the machine is busy with something else.
     limit: Arc<AtomicU64>,
+    /// Present while a snapshot is open.
+    lease: Arc<Mutex<Option<Lease>>>,
 }
 
 /// The CPU time that this thread has used.
@@ -36,6 +39,10 @@ fn is_past(limit: &AtomicU64) -> bool {
     cpu_time().as_micros() as u64 > limit.load(Relaxed)
 }
 
+fn must_stop(lease: &Mutex<Option<Lease>>, earlier_stops: u32) -> Option<ApiError> {
+    lease.lock().as_ref()?.must_stop(earlier_stops)
+}
+
 impl View {
     pub fn open(readers: &Readers) -> Result<Self> {
         let mut conn = readers.connect().map_err(ApiError::from)?;
@@ -44,20 +51,39 @@ impl View {
         conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let limit = Arc::new(AtomicU64::new(u64::MAX));
-        let shared = limit.clone();
-        conn.progress_handler(PROGRESS_STEPS, Some(move || is_past(&shared)))?;
-        Ok(Self { conn, catalog: Catalog::default(), readers: readers.clone(), limit })
+        let lease = Arc::default();
+        let (shared, held) = (limit.clone(), Arc::clone(&lease));
+        // Only a subscription's own work has a limit, and only that can be taken up again.
+        let should_stop = move || {
+            is_past(&shared) || shared.load(Relaxed) < u64::MAX && must_stop(&held, 0).is_some()
+        };
+        conn.progress_handler(PROGRESS_STEPS, Some(should_stop))?;
+        Ok(Self { conn, catalog: Catalog::default(), readers: readers.clone(), limit, lease })
+    }
+
+    /// Waits until the node's checkpoints allow a read. Call it before [`View::snapshot`].
+    pub fn take_lease(&self, kind: ReadKind) {
+        *self.lease.lock() = Some(self.readers.lease(kind));
+    }
+
+    /// Why the snapshot must be given up for a checkpoint, if it must.
+    pub fn must_stop(&self, earlier_stops: u32) -> Option<ApiError> {
+        must_stop(&self.lease, earlier_stops)
     }
 
     /// Fixes what every read sees, until [`View::release`].
     pub fn snapshot(&self) -> Result<()> {
-        self.release()?;
+        self.end_read()?;
         self.conn.prepare_cached("BEGIN")?.execute([])?;
         self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1")?.exists([])?;
         Ok(())
     }
 
     pub fn release(&self) -> Result<()> {
+        self.end_read().inspect(|()| *self.lease.lock() = None)
+    }
+
+    fn end_read(&self) -> Result<()> {
         if !self.conn.is_autocommit() {
             self.conn.prepare_cached("COMMIT")?.execute([])?;
         }

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod compact;
 mod completions;
 mod exec;
 mod fleet;
@@ -54,6 +55,8 @@ enum Command {
     Stranded(stranded::Args),
     /// Save a node's tables to one file, while it runs
     Backup(backup::Args),
+    /// Give back the space of deleted rows in a node's file, while it runs
+    Compact(compact::Args),
     /// Put a backup in an empty directory
     Restore(node::RestoreArgs),
     /// Copy the tables of a SQLite file, such as Corrosion's, into the fleet
@@ -77,6 +80,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Member(args) => member::run(args),
         Command::Stranded(args) => stranded::run(args),
         Command::Backup(args) => backup::run(args),
+        Command::Compact(args) => compact::run(args),
         Command::Restore(args) => node::restore(args),
         Command::Import(args) => import::run(args),
         Command::Completions(args) => completions::run(args),

@@ -16,6 +16,7 @@ use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Null, ValueRef};
 
+use crate::budget::Appetite;
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
@@ -45,6 +46,7 @@ pub(crate) struct Capture(Arc<Mutex<State>>);
 struct Recorder {
     limits: Limits,
     out: Spool,
+    appetite: Appetite,
     writer: EffectWriter,
     rows: u64,
     /// The changes being made will be rolled back.
@@ -117,6 +119,7 @@ impl Capture {
     pub fn start(&self, limits: Limits, spool_dir: Arc<Path>) {
         self.0.lock().recorder = Some(Recorder {
             limits,
+            appetite: Appetite::new(spool_dir.clone()),
             out: Spool::new(spool_dir),
             writer: EffectWriter::default(),
             rows: 0,
@@ -306,6 +309,7 @@ impl Recorder {
         let effect = Effect::new(layout.id, op, key, cells);
         self.out.add_effect(&mut self.writer, effect)?;
         self.rows += 1;
+        self.appetite.check(self.rows, self.out.len()).map_err(Error::Client)?;
         let limit = if self.rows > self.limits.rows {
             format!("{} rows", self.limits.rows)
         } else if self.out.len() > self.limits.bytes {

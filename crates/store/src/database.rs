@@ -3,12 +3,12 @@
 mod markers;
 mod merge;
 mod pages;
+mod room;
 mod rows;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -178,7 +178,7 @@ impl Database {
     }
 
     pub fn begin(&mut self) -> Result<()> {
-        self.checkpointer.as_mut().map(Checkpointer::tend).transpose()?;
+        self.tend()?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
 
@@ -255,8 +255,12 @@ impl Database {
                 .map(|()| results),
             Err(_) => Ok(results),
         });
+        // After a rollback to the savepoint, the batch's commit still writes the pages that changed.
+        let is_small = captured.as_ref().is_ok_and(|(rows, _)| rows.len() < 1 << 20);
         let results = match results {
-            Err(error @ (Error::Client(_) | Error::Slow)) if !self.conn.is_autocommit() => {
+            Err(error @ (Error::Client(_) | Error::Slow))
+                if is_small && !self.conn.is_autocommit() =>
+            {
                 self.take_back()?;
                 return Err(error);
             }
@@ -342,11 +346,6 @@ impl Database {
 
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
-    }
-
-    /// How long a read that is held open on the file has made the write-ahead log grow.
-    pub fn wal_held_for(&self) -> Option<Duration> {
-        self.checkpointer.as_ref()?.held_for()
     }
 
     /// For reads, and for work between batches. Writes through it are neither captured nor redone.

@@ -17,6 +17,7 @@ mod copy;
 mod database;
 mod describe;
 mod digest;
+mod drain;
 mod durable;
 mod error;
 mod feed;
@@ -55,7 +56,10 @@ pub use copy::WriteBehind;
 pub use database::{Database, Local, Merge, SORTED_BYTES};
 pub use describe::{Describer, Description};
 pub use digest::digest;
-pub use durable::{Exposure, Graft, Still, disconnect_readers, repair, unseal};
+pub use drain::{Lease, ReadKind};
+pub use durable::{
+    Blanked, Exposure, Graft, Still, Usage, consolidate, disconnect_readers, repair, unseal,
+};
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
 pub use file::{keep_temporary_files_in, open_to_read, read_meta};

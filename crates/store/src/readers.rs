@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::durable::beside;
+use crate::drain::{Drain, Lease, ReadKind};
 use crate::sandbox::{Interrupt, Sandbox};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
@@ -18,9 +18,6 @@ use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, budget, digest, pol
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 32;
-/// An open read keeps the write-ahead log from starting over. A query is stopped once the log has
-/// grown by this much under it.
-const MAX_WAL_GROWTH: u64 = 1 << 30;
 
 struct Reader {
     sandbox: Sandbox,
@@ -31,11 +28,13 @@ struct Pool {
     path: PathBuf,
     dir: Arc<Path>,
     connect: fn(&Path) -> Result<Connection>,
+    drain: Arc<Drain>,
     withdrawn: Arc<AtomicBool>,
     idle: Mutex<Vec<Reader>>,
 }
 
-/// Runs queries on the calling thread. They never wait for the writer or for each other.
+/// Runs queries on the calling thread. They never wait for a write, but a long one may wait for
+/// a checkpoint.
 #[derive(Clone)]
 pub struct Readers(Arc<Pool>);
 
@@ -69,7 +68,14 @@ impl Readers {
         withdrawn: Arc<AtomicBool>,
     ) -> Self {
         let (dir, idle) = (path.parent().unwrap_or(Path::new(".")).into(), Mutex::default());
-        Self(Arc::new(Pool { path: path.to_owned(), dir, connect, withdrawn, idle }))
+        Self(Arc::new(Pool {
+            path: path.to_owned(),
+            dir,
+            connect,
+            drain: Drain::of(path),
+            withdrawn,
+            idle,
+        }))
     }
 
     /// Fails every read that has not ended yet. Call it before another file takes this one's name,
@@ -90,6 +96,7 @@ impl Readers {
     }
 
     /// Runs a client's read-only statement, until it ends, `deadline` passes or `cancel` is set.
+    /// After [`Code::StartOver`] it has given way to a checkpoint, and should run again.
     pub fn query(
         &self,
         statement: &Statement,
@@ -97,11 +104,34 @@ impl Readers {
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
-        let interrupt = self.interrupt(cancel);
+        self.query_again(0, statement, deadline, cancel, sink)
+    }
+
+    /// Like [`query`](Self::query), for a statement that has given way `stops` times.
+    pub fn query_again(
+        &self,
+        stops: u32,
+        statement: &Statement,
+        deadline: Instant,
+        cancel: Option<Arc<AtomicBool>>,
+        sink: &mut dyn RowSink,
+    ) -> Result<(), ApiError> {
+        let lease = self.lease(ReadKind::Repeatable);
+        let interrupt = interrupt(cancel, move || lease.must_stop(stops));
         self.borrow(|Reader { sandbox, conn }| {
             sandbox.enter(conn, deadline, Some(interrupt))?.run(statement, |_| {}, sink).map(drop)
         })
         .map_err(ApiError::from)
+    }
+
+    /// Waits until a long read may begin. Reads on a connection from [`connect`](Self::connect) need one.
+    pub fn lease(&self, kind: ReadKind) -> Lease {
+        self.0.drain.lease(kind)
+    }
+
+    /// Whether long reads are waiting for a checkpoint.
+    pub fn is_draining(&self) -> bool {
+        self.0.drain.is_closed()
     }
 
     /// Like [`query`](Self::query), on a thread that others need. It also gives up with
@@ -132,13 +162,15 @@ impl Readers {
     /// Opens a read that goes on seeing this moment. It keeps the write-ahead log from starting
     /// over, so drop it soon.
     pub fn moment(&self) -> Result<Moment> {
+        let lease = Arc::new(self.lease(ReadKind::Firm));
         let reader = self.take(budget::check_files)?;
         let began = reader.conn.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema LIMIT 0");
         self.vouch(began.map_err(Error::from))?;
-        Ok(Moment { reader: Some(reader), readers: self.clone() })
+        Ok(Moment { reader: Some(reader), readers: self.clone(), lease })
     }
 
     pub fn digest(&self) -> Result<Digest> {
+        let _lease = self.lease(ReadKind::Firm);
         self.with(digest)
     }
 
@@ -188,23 +220,19 @@ impl Readers {
             idle.push(reader);
         }
     }
+}
 
-    fn interrupt(&self, cancel: Option<Arc<AtomicBool>>) -> Interrupt {
-        let (pool, mut last_look, mut first_len) = (self.0.clone(), None, None);
-        Box::new(move || {
-            if cancel.as_ref().is_some_and(|cancel| cancel.load(Ordering::Relaxed)) {
-                return Some(ApiError::new(Code::Timeout, "the query was cancelled"));
-            }
-            if last_look.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(1) {
-                return None;
-            }
-            last_look = None;
-            let len = std::fs::metadata(beside(&pool.path, "-wal")).ok()?.len();
-            let message = "the query was stopped, because it held back 1 GiB of newer writes";
-            (len > *first_len.get_or_insert(len) + MAX_WAL_GROWTH)
-                .then(|| ApiError::new(Code::Timeout, message))
-        })
-    }
+/// Stops a statement once `cancel` is set, or `check` gives a reason.
+fn interrupt(
+    cancel: Option<Arc<AtomicBool>>,
+    mut check: impl FnMut() -> Option<ApiError> + Send + 'static,
+) -> Interrupt {
+    Box::new(move || match &cancel {
+        Some(cancel) if cancel.load(Ordering::Relaxed) => {
+            Some(ApiError::new(Code::Timeout, "the query was cancelled"))
+        }
+        _ => check(),
+    })
 }
 
 /// The database as it was at one moment.
@@ -212,6 +240,7 @@ pub struct Moment {
     /// Present until the drop.
     reader: Option<Reader>,
     readers: Readers,
+    lease: Arc<Lease>,
 }
 
 impl Moment {
@@ -224,8 +253,11 @@ impl Moment {
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Seen, ApiError> {
         let Reader { sandbox, conn } = self.reader.as_mut().expect("a moment has its reader");
+        let lease = self.lease.clone();
+        let overdue = "could not serialize access: the transaction's snapshot held back too many newer writes";
+        let check = move || lease.is_overdue().then(|| ApiError::new(Code::Conflict, overdue));
         let mut visit =
-            sandbox.enter(conn, deadline, Some(self.readers.interrupt(Some(cancel.clone()))))?;
+            sandbox.enter(conn, deadline, Some(interrupt(Some(cancel.clone()), check)))?;
         let mut witness = Witness::new(sink);
         self.readers.vouch(line.pin.during(|| visit.run(&line.statement, |_| {}, &mut witness)))?;
         Ok(witness.finish(0))

@@ -34,13 +34,13 @@ const HANDOVER: u64 = 64 << 10;
 const MAX_ROUNDS: usize = 8;
 
 /// A file on its way to becoming the live one.
-struct Staged {
-    db: Database,
+pub(super) struct Staged {
+    pub db: Database,
     /// A fork of the live file has none.
-    _file: Option<ScratchFile>,
-    donor: Ledger,
+    pub _file: Option<ScratchFile>,
+    pub donor: Ledger,
     /// It holds the donor's transactions and this node's log up to here.
-    position: Position,
+    pub position: Position,
 }
 
 /// An image of pages that is still on its way.
@@ -163,11 +163,7 @@ impl Staged {
     /// Draws level with the live file, and takes its place.
     fn finish(mut self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
         let (Context { run, log, .. }, began) = (context, Instant::now());
-        for _ in 0..MAX_ROUNDS {
-            if log.end() - self.position > HANDOVER {
-                self.follow(log)?;
-            }
-        }
+        self.draw_level(log)?;
         let followed = began.elapsed();
         run.on_writer(move |writer| go_live(writer, self, &image, &recent))??;
         let waited = began.elapsed() - followed;
@@ -177,8 +173,18 @@ impl Staged {
         Ok(())
     }
 
+    /// Follows the log until little is left for the writer.
+    pub fn draw_level(&mut self, log: &Reader) -> Result<(), Error> {
+        for _ in 0..MAX_ROUNDS {
+            if log.end() - self.position > HANDOVER {
+                self.follow(log)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Applies what the node has logged since.
-    fn follow(&mut self, log: &Reader) -> Result<(), Error> {
+    pub fn follow(&mut self, log: &Reader) -> Result<(), Error> {
         self.db.begin()?;
         for (count, record) in log.replay(self.position)?.enumerate() {
             let (end, record) = record?;

@@ -12,7 +12,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
-use meshrow_store::Still;
+use meshrow_store::{Blanked, Still};
 
 use super::moment::Moment;
 use super::shelf::{self, Packer};
@@ -34,6 +34,7 @@ pub type Order = (SocketAddr, u64);
 struct Plain {
     id: ImageId,
     pages: Arc<Still>,
+    blanked: Blanked,
     tail: Vec<u8>,
 }
 
@@ -41,7 +42,7 @@ impl Plain {
     fn pack(&self, packer: &mut Packer, buffer: &mut Vec<u8>, index: u64) -> io::Result<Bytes> {
         let (start, db_bytes) = (index * CHUNK_BYTES as u64, self.pages.bytes());
         buffer.resize(db_bytes.saturating_sub(start).min(CHUNK_BYTES as u64) as usize, 0);
-        self.pages.read(start, buffer)?;
+        self.blanked.read(start, buffer)?;
         let tail = self.tail.get(start.saturating_sub(db_bytes) as usize..).unwrap_or_default();
         buffer.extend_from_slice(&tail[..tail.len().min(CHUNK_BYTES - buffer.len())]);
         packer.pack(self.id, index, buffer)
@@ -100,7 +101,8 @@ fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
     let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let tail = recent_log(context.log, &ledger);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
-    Ok((Plain { id, pages, tail }, Manifest::of_pages(id, ledger, db_bytes, total_bytes)))
+    let blanked = Blanked::new(pages.clone())?;
+    Ok((Plain { id, pages, blanked, tail }, Manifest::of_pages(id, ledger, db_bytes, total_bytes)))
 }
 
 /// The newest encoded transactions that `ledger` holds, in log order, each after its length.

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod changes;
+mod compact;
 mod difference;
 mod inbound;
 mod install;
@@ -87,7 +88,11 @@ struct ScratchFile(PathBuf);
 
 impl ScratchFile {
     fn new(dir: &Directory) -> io::Result<Self> {
-        Ok(Self(dir.scratch().join(format!("{:016x}.db", random_id()?))))
+        Self::within(&dir.scratch())
+    }
+
+    fn within(scratch: &Path) -> io::Result<Self> {
+        Ok(Self(scratch.join(format!("{:016x}.db", random_id()?))))
     }
 
     fn path(&self) -> &Path {

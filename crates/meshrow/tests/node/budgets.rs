@@ -267,7 +267,7 @@ fn saved_replies_are_limited_by_size_and_their_keys_still_stop_a_second_run() {
 #[test]
 #[ignore = "mounts a small disk"]
 fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
-    let node = Confined::on_disk_of(200, &[]);
+    let node = Confined::on_disk_of(200);
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let padded = format!("{endless} SELECT x, hex(zeroblob(500)) || x AS pad FROM n");
     let sorted = format!("{padded} ORDER BY pad LIMIT -1");

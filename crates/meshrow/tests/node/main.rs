@@ -25,6 +25,7 @@ mod proxy;
 mod restarts;
 mod schema_files;
 mod shapes;
+mod space;
 mod stranded;
 mod strict;
 mod unit;

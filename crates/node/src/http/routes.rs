@@ -7,6 +7,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
+use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, WriteReply};
 use tokio_util::io::ReaderStream;
 
@@ -37,6 +38,7 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/health", get(health))
         .route("/v1/status", get(status))
         .route("/v1/backup", get(backup))
+        .route("/v1/compact", post(compact))
         .route("/v1/digest", get(digest))
         .route("/v1/verify", get(verify))
         .route("/v1/members", get(members))
@@ -129,11 +131,19 @@ async fn metrics(State(app): State<App>) -> Reply {
 }
 
 async fn backup(State(app): State<App>) -> Reply {
-    let file = tokio::fs::File::from_std(app.node.backup().await?);
+    let (file, turn) = app.node.backup().await?;
+    let file = tokio::fs::File::from_std(file);
     let bytes = file.metadata().await.map_err(|error| ApiError::new(Code::Internal, error))?.len();
-    let body = Body::from_stream(ReaderStream::with_capacity(file, 1 << 20));
+    let chunks = ReaderStream::with_capacity(file, 1 << 20);
+    let body = Body::from_stream(chunks.inspect(move |_| {
+        let _kept = &turn;
+    }));
     Ok(([(CONTENT_LENGTH, bytes)], reply::with_type("application/vnd.sqlite3", body))
         .into_response())
+}
+
+async fn compact(State(app): State<App>) -> Reply {
+    Ok(json(&app.node.compact().await?))
 }
 
 async fn digest(State(app): State<App>) -> Reply {

@@ -53,12 +53,12 @@ impl Default for Reads {
 }
 
 impl Reads {
-    fn runs_inline(&self, shape: Shape) -> bool {
+    fn runs_inline(&self, shape: Shape, readers: &Readers) -> bool {
         match self.pace.known(shape) {
             Known::Quick => true,
             Known::Slow => false,
-            // Slow queries that fill every thread must not shut out a new quick one.
-            Known::Unseen => self.threads.available_permits() == 0,
+            // A new quick query must not wait with the slow ones, for a thread or a checkpoint.
+            Known::Unseen => self.threads.available_permits() == 0 || readers.is_draining(),
         }
     }
 
@@ -86,7 +86,7 @@ impl Drop for CancelOnDrop {
 impl Node {
     /// Runs a read-only statement and returns the sink that took all of its rows.
     ///
-    /// The query may be started twice, each time with a sink made from a new spool. Dropping the future stops it.
+    /// The query may be started several times, each time with a sink made from a new spool. Dropping the future stops it.
     pub async fn query<S: RowSink + Send + 'static>(
         &self,
         statement: Statement,
@@ -96,7 +96,7 @@ impl Node {
         self.wait_for(&options.after, options.timeout).await?;
         let (reads, readers) = (&self.0.reads, self.readers()?);
         let shape = Shape::of(&statement.sql);
-        if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape) {
+        if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape, &readers) {
             let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
             let outcome = readers.query_briefly(&statement, deadline, &mut sink);
             reads.pace.record(shape, Instant::now() < deadline);
@@ -105,14 +105,25 @@ impl Node {
             }
         }
 
-        let (node, mut sink) = (self.clone(), new_sink(readers.spool()));
-        self.read_aside(options.timeout, move |readers, deadline, cancel| {
-            let started = Instant::now();
-            let outcome = readers.query(&statement, deadline, Some(cancel), &mut sink);
-            node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
-            outcome.map(|()| sink)
-        })
-        .await
+        let (statement, mut time) = (Arc::new(statement), allowed(options.timeout, RUN_TIME));
+        let mut stops = 0;
+        loop {
+            let (node, statement, began) = (self.clone(), statement.clone(), Instant::now());
+            let mut sink = new_sink(readers.spool());
+            let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
+                let started = Instant::now();
+                let outcome =
+                    readers.query_again(stops, &statement, deadline, Some(cancel), &mut sink);
+                node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
+                outcome.map(|()| sink)
+            });
+            match read.await {
+                Err(error) if error.code == Code::StartOver => {
+                    (time, stops) = (time.saturating_sub(began.elapsed()), stops + 1);
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Runs `read` on a thread of its own, with its deadline and a flag that dropping the future sets.

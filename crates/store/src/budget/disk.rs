@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_api::{ApiError, Code};
@@ -33,8 +34,7 @@ impl Claim {
             return Ok(());
         }
         let more = len.next_multiple_of(STEP_BYTES) - self.0;
-        // If the disk cannot be asked, the write will say why.
-        let free = look().map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let free = free_bytes(look());
         let add = |all: u64| {
             Some(all + more).filter(|&all| all <= MAX_BYTES.min(free.saturating_sub(more)))
         };
@@ -48,6 +48,53 @@ impl Drop for Claim {
     fn drop(&mut self) {
         CLAIMED.fetch_sub(self.0, Relaxed);
     }
+}
+
+/// Watches what one transaction takes of the disk.
+pub(crate) struct Appetite {
+    dir: Arc<Path>,
+    /// What was free at the first look.
+    first: Option<u64>,
+    /// The rows and the bytes of effects at which to look again.
+    next: (u64, usize),
+}
+
+impl Appetite {
+    /// Most transactions end before the first look.
+    const STEP: (u64, usize) = (64, 256 << 10);
+
+    pub fn new(dir: Arc<Path>) -> Self {
+        Self { dir, first: None, next: Self::STEP }
+    }
+
+    /// Fails if the transaction could not be committed and checkpointed in three fifths of the
+    /// disk that was free. The log and the file have yet to take a copy of its effects.
+    pub fn check(&mut self, rows: u64, bytes: usize) -> Result<(), ApiError> {
+        if rows < self.next.0 && bytes < self.next.1 {
+            return Ok(());
+        }
+        self.next = (rows + Self::STEP.0, bytes + Self::STEP.1);
+        let free = free_disk(&self.dir);
+        let first = *self.first.get_or_insert(free.saturating_add(bytes as u64));
+        if first.saturating_sub(free) + 2 * bytes as u64 <= first / 5 * 3 {
+            return Ok(());
+        }
+        let message = format!(
+            "the transaction would fill this node's disk, which has {} MiB free: split it up",
+            first >> 20
+        );
+        Err(ApiError::new(Code::TooLarge, message))
+    }
+}
+
+/// The bytes that may still be written to the disk that holds `path`.
+pub fn free_disk(path: &Path) -> u64 {
+    free_bytes(rustix::fs::statvfs(path))
+}
+
+/// If the disk cannot be asked, a write will say why.
+fn free_bytes(disk: rustix::io::Result<StatVfs>) -> u64 {
+    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// The error for a file that may not grow to `len`. Another try helps only if others hold the room.

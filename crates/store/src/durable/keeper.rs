@@ -14,6 +14,7 @@ use super::journal::{Folder, Journal, Mark};
 use super::repair::{settle, write_again};
 use super::still::Stills;
 use super::wal::{Wal, beside};
+use crate::drain::Drain;
 use crate::mapped::{Mapped, prefetch};
 use crate::{Error, Result, file};
 
@@ -22,6 +23,8 @@ use crate::{Error, Result, file};
 const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
 
 const PAUSE: Duration = Duration::from_micros(50);
+/// How long the writer waits for other programs' reads, when they leave no gap by themselves.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Keeper {
     /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
@@ -46,6 +49,8 @@ pub(super) struct Keeper {
     flush: Option<JoinHandle<io::Result<()>>>,
     hurry: Arc<AtomicBool>,
     stills: Stills,
+    /// The journals keep to its limit too.
+    drain: Arc<Drain>,
     /// After a failure the journal may end in a torn record, so nothing more is tried.
     failure: Option<Error>,
 }
@@ -85,6 +90,7 @@ impl Keeper {
             flush: None,
             hurry: Arc::default(),
             stills,
+            drain: Drain::of(path),
             failure: None,
         };
         keeper.write_record(true)?;
@@ -102,18 +108,21 @@ impl Keeper {
         })
     }
 
-    /// Copies the rest while the writer waits. Says whether the log will now start over, which a
-    /// reader can prevent.
-    pub fn finish(&mut self) -> Result<bool> {
+    /// Copies the rest while the writer waits. The log will now start over, unless a reader was in
+    /// the way.
+    pub fn finish(&mut self, is_patient: bool) -> Result<Outcome> {
         self.guarded(|keeper| {
             keeper.write_record(false)?;
             keeper.pins[0].execute_batch("COMMIT")?;
-            keeper.conn.busy_handler(Some(wait_for_readers))?;
+            match is_patient {
+                true => keeper.conn.busy_timeout(PATIENCE)?,
+                false => keeper.conn.busy_handler(Some(wait_for_readers))?,
+            }
             let outcome = checkpoint(&keeper.conn, "RESTART");
             keeper.conn.busy_timeout(file::BUSY_WAIT)?;
             // With all of the log copied, this read does not use it, so it can start over.
             pin(&keeper.pins[0])?;
-            Ok(!outcome?.held)
+            outcome
         })
     }
 
@@ -196,7 +205,7 @@ impl Keeper {
     fn is_full(&self) -> bool {
         let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
         self.inherited_bytes + self.journal.bytes
-            >= half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end())
+            >= half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end()).min(self.drain.limit())
     }
 
     /// Syncs the file on a thread of its own, and then removes the journals before the current one.
@@ -272,12 +281,12 @@ fn wait_for_readers(tries: i32) -> bool {
     tries < 20
 }
 
-struct Outcome {
+pub(super) struct Outcome {
     /// A reader was in the way.
-    held: bool,
+    pub held: bool,
     /// Unknown if the log's index was busy.
     frames: Option<u32>,
-    copied: u32,
+    pub copied: u32,
 }
 
 fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {

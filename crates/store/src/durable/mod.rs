@@ -13,12 +13,14 @@
 
 mod commit;
 mod fence;
+mod gaps;
 mod graft;
 mod hold;
 mod index;
 mod journal;
 mod keeper;
 mod patch;
+mod remnants;
 mod repair;
 mod state;
 mod still;
@@ -37,14 +39,17 @@ use rusqlite::Connection;
 pub(crate) use self::commit::{Pages, replace};
 pub(crate) use self::fence::Fence;
 pub use self::fence::disconnect_readers;
+use self::gaps::Gaps;
 pub use self::graft::Graft;
 pub(crate) use self::hold::commit_nothing;
-use self::keeper::Keeper;
+use self::keeper::{Keeper, Outcome};
+pub use self::remnants::Blanked;
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
-pub use self::repair::{repair, unseal};
+pub use self::repair::{consolidate, repair, unseal};
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, Still};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
+use crate::drain::Drain;
 use crate::mapped::Mapped;
 use crate::{Error, Result};
 
@@ -61,6 +66,17 @@ const SLACK_FRAMES: u32 = 50_000;
 const PASSES_AFTER_SNAPSHOT: u32 = 6;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
+/// What the file takes of the disk besides its own length, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The length of the write-ahead log's file.
+    pub wal_file: u64,
+    /// The part of that which is in use.
+    pub wal: u64,
+    /// What checkpoints have yet to add to the file.
+    pub growth: u64,
+}
+
 pub(crate) struct Checkpointer {
     pub stills: Stills,
     pub fence: Fence,
@@ -69,6 +85,8 @@ pub(crate) struct Checkpointer {
     wal: Mapped,
     /// Frames in the log after the last commit.
     frames: Arc<AtomicU32>,
+    frame_bytes: u64,
+    gaps: Gaps,
     start_at: u32,
     passes: u32,
     least_passes: u32,
@@ -95,6 +113,7 @@ impl Checkpointer {
             shared.store(count.cast_unsigned(), Ordering::Relaxed);
             Ok(())
         }))?;
+        let page_size: u32 = writer.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let stills = Stills::default();
         let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone(), unsynced)?));
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
@@ -109,6 +128,8 @@ impl Checkpointer {
             keeper,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,
+            frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
+            gaps: Gaps::new(Drain::of(path)),
             start_at: START_FRAMES,
             passes: 0,
             least_passes: 0,
@@ -144,6 +165,10 @@ impl Checkpointer {
             return Err(keeper::damaged());
         }
         let frames = self.frames.load(Ordering::Relaxed);
+        if self.gaps.is_waiting(self.wal_bytes()) {
+            self.start_at = self.start_at.max(frames);
+            return Ok(());
+        }
         if self.running {
             let copied = match self.copied.try_recv() {
                 Err(TryRecvError::Empty) => return Ok(()),
@@ -159,9 +184,9 @@ impl Checkpointer {
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
-                return self.finish(frames);
+                return self.finish(frames).map(drop);
             }
-        } else if frames < self.start_at {
+        } else if frames < self.start_at && !self.gaps.is_open() {
             if frames < self.start_at - START_FRAMES {
                 // The reader let go, and the log started over unaided.
                 self.started_over();
@@ -173,23 +198,65 @@ impl Checkpointer {
         Ok(())
     }
 
-    fn finish(&mut self, frames: u32) -> Result<()> {
+    /// Says whether the log will start over.
+    fn finish(&mut self, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
-        if self.keeper.lock().finish()? {
+        let Outcome { held, copied, .. } =
+            self.keeper.lock().finish(self.gaps.is_worth_a_wait())?;
+        if !held {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
-            return Ok(());
+            return Ok(true);
         }
-        self.start_at = frames + START_FRAMES;
+        let again_at = if self.gaps.on_held(copied) { frames } else { frames + START_FRAMES };
+        self.start_at = again_at.max(START_FRAMES);
         let held_for = self.held_since.get_or_insert_with(Instant::now).elapsed();
         if held_for > REPORT_AFTER && !std::mem::replace(&mut self.reported, true) {
             tracing::warn!(?held_for, "a read is held open on the file, so its WAL is growing");
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Whether reads are waiting for [`tend`](Self::tend), which must then be called often.
+    pub fn is_awaited(&self) -> bool {
+        self.gaps.is_open()
+    }
+
+    pub fn wal_bytes(&self) -> u64 {
+        u64::from(self.frames.load(Ordering::Relaxed)) * self.frame_bytes
+    }
+
+    pub fn usage(&self, writer: &Connection) -> Result<Usage> {
+        let pages: u32 =
+            writer.prepare_cached("PRAGMA page_count")?.query_row([], |row| row.get(0))?;
+        let bytes = u64::from(pages) * (self.frame_bytes - FRAME_HEADER as u64);
+        let growth = bytes.saturating_sub(self.main.file().metadata()?.len());
+        Ok(Usage { wal_file: self.wal.file().metadata()?.len(), wal: self.wal_bytes(), growth })
+    }
+
+    /// Keeps the log and the journals to about this many bytes each, as far as reads allow.
+    pub fn limit_files(&self, bytes: u64) {
+        self.gaps.drain.set_limit(bytes);
+    }
+
+    /// Empties the log's file now, and says whether reads let it.
+    pub fn cut_wal(&mut self, writer: &Connection) -> Result<bool> {
+        let frames = self.frames.load(Ordering::Relaxed);
+        if self.gaps.is_waiting(self.wal_bytes()) || !self.finish(frames)? {
+            return Ok(false);
+        }
+        // SQLite cuts the file to this length at the commit that starts the log over.
+        let usual: i64 = writer.pragma_query_value(None, "journal_size_limit", |row| row.get(0))?;
+        writer.pragma_update(None, "journal_size_limit", 0)?;
+        hold::commit_nothing(writer)?;
+        writer.pragma_update(None, "journal_size_limit", usual)?;
+        // Journals that are over their limit go after the first pass through a new log.
+        self.keeper.lock().pass().map(|_| true)
     }
 
     fn started_over(&mut self) {
         (self.start_at, self.held_since, self.reported) = (START_FRAMES, None, false);
+        self.gaps.on_started_over();
     }
 
     /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.

@@ -60,6 +60,20 @@ pub fn repair(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Syncs a closed file and removes its journals. Then it empties the write-ahead log, and says
+/// whether reads and the disk allowed that. Opening the file would first need as much room again as
+/// that log takes.
+pub fn consolidate(path: &Path) -> Result<bool> {
+    let Some(Repaired { fence: _locked, unsynced }) = lock_and_repair(path, Purpose::Write)? else {
+        return Ok(true);
+    };
+    let (main, wal) = (Mapped::open(path)?, if_there(Mapped::open(&beside(path, "-wal")))?);
+    write_again(&main, unsynced.into_iter())?;
+    settle(&Folder::of(path), &main, wal.as_ref())?;
+    let emptied = file::connect_unsynced(path).and_then(|conn| file::empty_wal(&conn));
+    Ok(emptied.is_ok() && wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() == 0)))
+}
+
 /// Makes a closed file an ordinary one, which any SQLite may write to and which the node next takes
 /// as it is. It is repaired first if it can be.
 pub fn unseal(path: &Path) -> Result<()> {

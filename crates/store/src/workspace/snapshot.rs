@@ -8,12 +8,14 @@ use std::ffi::{c_int, c_void};
 use std::io;
 use std::path::Path;
 use std::ptr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicU16, AtomicU32};
 
 use rusqlite::ffi::{self, sqlite3_file};
 use rusqlite::{Connection, OpenFlags};
 
+use crate::drain::{Drain, Lease, ReadKind};
 use crate::{Result, vfs};
 
 const LOG_HEADER: u64 = 32;
@@ -37,6 +39,8 @@ struct Block {
 
 pub(super) struct Snapshot {
     conn: Connection,
+    drain: Arc<Drain>,
+    lease: Option<Lease>,
     pub page_bytes: u64,
     pub pages: u32,
     /// The frames that this read sees, and that are not in the database file yet, counted from 1.
@@ -49,7 +53,15 @@ impl Snapshot {
     pub fn open(path: &Path) -> Result<Self> {
         let conn = vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         let page_bytes = number(&conn, "PRAGMA page_size")?.into();
-        Ok(Self { conn, page_bytes, pages: 0, first_frame: 1, last_frame: 0 })
+        Ok(Self {
+            conn,
+            drain: Drain::of(path),
+            lease: None,
+            page_bytes,
+            pages: 0,
+            first_frame: 1,
+            last_frame: 0,
+        })
     }
 
     /// Moves to the latest commit, and gives SQLite's number for its schema.
@@ -58,6 +70,7 @@ impl Snapshot {
         number(&self.conn, "PRAGMA schema_version")?;
         loop {
             self.end()?;
+            self.lease = Some(self.drain.lease(ReadKind::Firm));
             let before = self.commit_words()?;
             self.conn.prepare_cached("BEGIN")?.execute([])?;
             let schema = number(&self.conn, "PRAGMA schema_version")?;
@@ -78,6 +91,7 @@ impl Snapshot {
         if !self.conn.is_autocommit() {
             self.conn.prepare_cached("ROLLBACK")?.execute([])?;
         }
+        self.lease = None;
         Ok(())
     }
 

@@ -1,0 +1,19 @@
+//! `meshrow compact`
+
+use meshrow_client::api::words::size;
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.target.run(async |client| {
+        let sizes = client.compact().await?;
+        println!("data.db went from {} to {}", size(sizes.before_bytes), size(sizes.after_bytes));
+        Ok(())
+    })
+}

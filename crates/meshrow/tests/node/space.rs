@@ -1,0 +1,316 @@
+//! What a node's own files take of its disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use rusqlite::{Connection, OpenFlags};
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use crate::confined::SmallDisk;
+use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
+use crate::process::{Process, meshrow};
+
+const MIB: u64 = 1 << 20;
+
+fn file_of(node: &Http) -> PathBuf {
+    node.status()["db_path"].as_str().unwrap().into()
+}
+
+fn size(path: impl AsRef<Path>) -> u64 {
+    fs::metadata(path).map_or(0, |file| file.len())
+}
+
+fn wal_size(file: &Path) -> u64 {
+    size(file.with_extension("db-wal"))
+}
+
+/// Adds about 1 MiB to the WAL, and next to nothing to the log.
+const CHURN: &str = "UPDATE items SET value = value + 1 WHERE id % 100 = 0";
+
+fn start(dir: &Path, args: &[&str]) -> Process {
+    let node = Process::start(dir, args);
+    node.http.await_health();
+    node
+}
+
+fn fill(node: &Http) {
+    node.migrate(&ITEMS.replace("value", "value, pad")).ok();
+    node.write(&format!(
+        "{} INSERT INTO items SELECT i, 1000, zeroblob(20) FROM n",
+        numbers(50_000)
+    ))
+    .ok();
+}
+
+/// Writes about `mebibytes` to the WAL while each of `readers` repeats `read`, and gives the WAL's
+/// greatest size. No write may be refused.
+fn churn_beside(
+    node: &Http,
+    file: &Path,
+    mebibytes: u64,
+    readers: usize,
+    read: impl Fn() + Sync,
+) -> u64 {
+    let stop = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stopper = StopOnDrop(stop);
+        for _ in 0..readers {
+            scope.spawn(|| {
+                while !stop.load(Relaxed) {
+                    read();
+                }
+            });
+        }
+        let sizes = (0..mebibytes).map(|_| {
+            node.write(CHURN).ok();
+            thread::sleep(Duration::from_millis(10));
+            wal_size(file)
+        });
+        sizes.max().unwrap()
+    })
+}
+
+/// Every state of the table has the same value in all the rows that change.
+fn slow_check(steps: u64) -> String {
+    format!(
+        "{} SELECT count(DISTINCT value) FROM n CROSS JOIN items WHERE id = i % 500 * 100 + 100",
+        numbers(steps)
+    )
+}
+
+#[test]
+fn queries_that_always_overlap_do_not_grow_the_wal() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = start(dir.path(), &[]);
+    fill(&node.http);
+    let check = || assert_eq!(node.http.rows(&slow_check(100_000)), json!([[1]]));
+    let most = churn_beside(&node.http, &file_of(&node.http), 400, 3, check);
+    assert!(most < 150 * MIB, "the WAL grew to {} MiB", most / MIB);
+}
+
+#[test]
+fn live_totals_do_not_grow_the_wal() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = start(dir.path(), &[]);
+    let http = &node.http;
+    fill(http);
+    let url = format!("{}/v1/subscriptions", http.url);
+    let total = |at| {
+        json!(format!(
+            "{} SELECT max(value), {at} FROM n CROSS JOIN items WHERE id = i % 50000",
+            numbers(100_000)
+        ))
+    };
+    let streams: Vec<_> =
+        (0..16).map(|at| http.agent.post(&url).send(total(at).to_string()).unwrap()).collect();
+    let most = churn_beside(http, &file_of(http), 400, 0, || {});
+    assert!(most < 150 * MIB, "the WAL grew to {} MiB", most / MIB);
+    for (at, stream) in streams.into_iter().enumerate() {
+        let mut lines =
+            std::io::BufRead::lines(std::io::BufReader::new(stream.into_body().into_reader()));
+        assert!(lines.any(|line| line.unwrap().contains(&format!("[1400,{at}]"))));
+    }
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn on_a_small_disk_long_reads_give_way_and_no_write_is_refused() {
+    let disk = SmallDisk::of(200);
+    let node = disk.start(&[]);
+    let http = &node.http;
+    fill(http);
+    let (turn, stopped) = (AtomicU64::new(0), AtomicU64::new(0));
+    let most = churn_beside(http, &disk.file(), 600, 4, || {
+        let steps = if turn.fetch_add(1, Relaxed) == 0 { u64::MAX >> 1 } else { 1_000_000 };
+        match http.query("", &slow_check(steps)) {
+            reply if reply.status == 200 => assert_eq!(reply.rows(), json!([[1]])),
+            reply => {
+                reply.refused(408, "timeout", "");
+                stopped.fetch_add(u64::from(reply.body.contains("held back")), Relaxed);
+            }
+        }
+    });
+    assert!(most < 80 * MIB, "the WAL grew to {} MiB", most / MIB);
+    assert!(stopped.load(Relaxed) >= 1);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_read_that_is_held_open_stops_the_node_before_the_disk_is_full_and_it_resumes() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(200));
+    let origin = start(dir.path(), &[]);
+    fill(&origin.http);
+    let secret = format!("--secret-file={}", dir.path().join("secret").display());
+    let mut node = disk.start(&["--name=small", "--seed", &origin.peer, &secret]);
+    let (http, read) = (node.http.clone(), disk.hold_read());
+    let mut writes = 0;
+    eventually("health fails", || {
+        (0..10).for_each(|_| drop(origin.http.write(CHURN).ok()));
+        writes += 10;
+        http.get("/v1/health").body.contains("held open")
+    });
+    http.write(CHURN).refused(503, "not_ready", "nothing was written");
+    assert_eq!(http.rows(&slow_check(500)), json!([[1]]));
+    assert!(disk.free() > 20 * MIB);
+
+    drop(read);
+    http.await_health();
+    let token = origin.http.write(CHURN).token();
+    assert_eq!(http.rows_after(&token, "SELECT max(value) FROM items"), json!([[1001 + writes]]));
+    http.write(CHURN).ok();
+    assert!(node.terminate().success());
+    assert!(!node.log.take().unwrap().join().unwrap().contains("storage error"));
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_disk_that_is_full_of_the_nodes_wal_and_log_recovers_by_itself() {
+    for kill in [false, true] {
+        let disk = SmallDisk::of(400);
+        let mut node = disk.start(&[]);
+        fill(&node.http);
+        let read = disk.hold_read();
+        for _ in 0..30 {
+            node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(1000000))").ok();
+        }
+        node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(30000000))").ok();
+        node.http.write(CHURN).ok();
+        if kill {
+            kill_process(node.pid(), Signal::KILL).unwrap();
+            node.child.wait().unwrap();
+        }
+        // Another program takes the rest, for good.
+        disk.leave(0);
+        if kill {
+            node = disk.spawn(&[]);
+        } else {
+            let write = || node.http.write("UPDATE items SET value = 1 WHERE id = 1").status;
+            eventually("a write is refused", || {
+                disk.leave(0);
+                write() != 200
+            });
+        }
+        drop(read);
+        eventually("it takes writes", || node.http.write(CHURN).status == 200);
+        assert_eq!(
+            node.http.rows("SELECT count(*), max(length(pad)) FROM items"),
+            json!([[50_001, 30_000_000]])
+        );
+    }
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_transaction_that_would_fill_the_disk_is_refused_or_waits_without_being_fetched_again() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(400));
+    let origin = start(dir.path(), &[]);
+    fill(&origin.http);
+    let secret = format!("--secret-file={}", dir.path().join("secret").display());
+    let mut node = disk.start(&["--name=small", "--seed", &origin.peer, &secret]);
+    let http = node.http.clone();
+    disk.leave(60);
+    let large = "UPDATE items SET pad = randomblob(800)";
+    http.write(large).refused(413, "too_large", "disk");
+    http.write(CHURN).ok();
+
+    let token = origin.http.write(large).token();
+    eventually("health fails", || http.get("/v1/health").body.contains("waits until the disk has"));
+    let received = || http.status()["counters"]["peer_bytes_in"].as_u64().unwrap();
+    let before = received();
+    thread::sleep(Duration::from_secs(5));
+    // The audit sends about 1 MB every 2 s while rows differ. The transaction has 40 MB.
+    assert!(received() - before < 20 * MIB);
+
+    disk.clear();
+    assert_eq!(http.rows_after(&token, "SELECT min(length(pad)) FROM items"), json!([[800]]));
+    http.await_health();
+    assert!(node.terminate().success());
+    assert!(!node.log.take().unwrap().join().unwrap().contains("storage error"));
+}
+
+#[test]
+fn compacting_gives_the_space_of_deleted_rows_back_while_writes_go_on() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    node.migrate("CREATE INDEX by_value ON items (length(value))").ok();
+    node.write(&format!("{} INSERT INTO items SELECT i, randomblob(400) FROM n", numbers(100_000)))
+        .ok();
+    let kept = node.write_keyed("k", "", "DELETE FROM items WHERE id % 50 > 0").token();
+    peer.rows_after(&kept, "SELECT 1");
+    let (file, stop) = (file_of(&node), &AtomicBool::new(false));
+    let outside = Connection::open_with_flags(&file, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    let count = || outside.query_row("SELECT count(*) FROM items", [], |row| row.get::<_, u32>(0));
+    assert_eq!(count(), Ok(2000));
+
+    let written: u64 = thread::scope(|scope| {
+        let stopper = StopOnDrop(stop);
+        let writers = [(&node, 1), (&peer, 2)].map(|(node, million)| {
+            scope.spawn(move || {
+                let ids = (million * 1_000_000..).take_while(|_| !stop.load(Relaxed));
+                ids.map(|id| node.write(&format!("INSERT INTO items VALUES ({id}, 0)")).ok())
+                    .count()
+            })
+        });
+        let output = Command::new(BINARY).args(["compact", "--url", &node.url]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        drop(stopper);
+        writers.into_iter().map(|writer| writer.join().unwrap() as u64).sum()
+    });
+    assert!(size(&file) < 8 * MIB && size(file_of(&peer)) > 32 * MIB, "{}", size(&file));
+    assert_eq!(node.write_keyed("k", "", "DELETE FROM items WHERE id % 50 > 0").token(), kept);
+    fleet.converge();
+    assert_eq!(count().map(u64::from), Ok(2000 + written));
+
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    node.await_health();
+    assert_eq!(node.count(), 2000 + written);
+}
+
+#[test]
+fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    let http = &donor.http;
+    http.migrate(ITEMS).ok();
+    http.migrate("CREATE INDEX by_value ON items (value)").ok();
+    // Of all lengths, so that some are in a tree's pages and some run over.
+    let text =
+        |word| format!("replace(hex(zeroblob(1 + id * 7919 % 97 * (id % 11))), '00', '{word}')");
+    let all = format!(
+        "{} INSERT INTO items SELECT id, {} FROM (SELECT i AS id FROM n)",
+        numbers(20_000),
+        text("secret")
+    );
+    http.write(&all).ok();
+    let overwrite =
+        format!("UPDATE items SET value = substr({}, 9) WHERE id % 3 = 0", text("public"));
+    http.post("/v1/transactions", json!(["DELETE FROM items WHERE id % 3 > 0", overwrite])).ok();
+    let remnants =
+        |path: &Path| fs::read(path).unwrap().windows(6).filter(|it| it == b"secret").count();
+
+    let backup = dir.path().join("backup.db");
+    let mut command = Command::new(BINARY);
+    assert!(
+        command.arg("backup").arg(&backup).args(["--url", &http.url]).status().unwrap().success()
+    );
+    assert_eq!(remnants(&backup), 0);
+    let restored = dir.path().join("c");
+    assert!(
+        meshrow("restore", &restored, &["--new-fleet"]).arg(&backup).status().unwrap().success()
+    );
+
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let mut joiner = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
+    assert_eq!(joiner.http.status()["counters"]["snapshots_installed"], 1);
+    let digest = |node: &Http| node.get("/v1/digest").ok()["tables"].clone();
+    assert_eq!(digest(&joiner.http), digest(http));
+    assert_eq!(digest(&start(&restored, &[]).http), digest(http));
+    assert!(joiner.terminate().success());
+    assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
+    assert!(remnants(&file_of(http)) > 0);
+}

@@ -8,10 +8,13 @@ use crate::process::Process;
 
 const DELETE: &str = "DELETE FROM items WHERE id = 1";
 
-/// Silences the links between two groups, each a list with commas.
-fn cut(fleet: &TestFleet, from: &str, to: &str) {
-    let names = meshrow_fleet::split_names;
-    fleet.cut(Cut { from: names(from), to: names(to), one_way: false }).unwrap();
+/// Writes on n0, with so much beside it that nobody pushes it. n2 has to fetch it from n1, and
+/// meanwhile gets n1's own small writes at once.
+fn write_slowly_to_n2(fleet: &TestFleet, sql: &str) -> String {
+    fleet.cut(Cut { from: vec!["n0".into()], to: vec!["n2".into()], one_way: false }).unwrap();
+    let ballast =
+        format!("{} REPLACE INTO items SELECT 100 + i, randomblob(1000000) FROM n", numbers(20));
+    fleet.n(0).post("/v1/transactions", json!([sql, ballast])).token()
 }
 
 /// Five nodes that all had rows 1 and 2. Only n1 holds the delete of row 1, which the lost n0 made.
@@ -50,22 +53,16 @@ fn a_strict_write_that_changes_nothing_waits_for_copies_of_what_it_found() {
 
 #[test]
 fn a_write_that_changes_some_rows_also_covers_those_that_it_found_gone() {
-    let fleet = TestFleet::up(4, 1);
-    cut(&fleet, "n0", "n2,n3");
-    for id in 1..=20 {
-        let own = fleet.n(1).write(&format!("INSERT INTO items VALUES ({id}, 0), (-{id}, 0)"));
-        let first = format!("DELETE FROM items WHERE id = {id}");
-        let first = fleet.n(0).write_with(&format!("after={}&timeout=90", own.token()), &first);
-        // This is the form of version 0.1.0's tokens.
-        fleet.n(1).rows_after(first.token().split('.').next().unwrap(), "SELECT 1");
-        // n2 gets this write by a push, and the first delete only later.
-        let rest = fleet.n(1).write("DELETE FROM items");
-        assert_eq!(rest.ok()["results"][0]["rows_affected"], 1);
-        assert_eq!(
-            fleet.n(2).rows_after(&rest.token(), "SELECT count(*) FROM items"),
-            json!([[0]])
-        );
-    }
+    let fleet = TestFleet::up(3, 1);
+    let rows = fleet.n(0).write("INSERT INTO items VALUES (1, 0), (2, 0)").token();
+    fleet.n(2).rows_after(&rows, "SELECT 1");
+    let first = write_slowly_to_n2(&fleet, DELETE);
+    // This is the form of version 0.1.0's tokens.
+    fleet.n(1).rows_after(first.split('.').next().unwrap(), "SELECT 1");
+    let rest = fleet.n(1).write("DELETE FROM items WHERE id IN (1, 2)");
+    assert_eq!(rest.ok()["results"][0]["rows_affected"], 1);
+    let left = fleet.n(2).rows_after(&rest.token(), "SELECT id FROM items WHERE id IN (1, 2)");
+    assert_eq!(left, json!([]));
 }
 
 #[test]
@@ -94,17 +91,16 @@ fn a_token_outlives_a_node_that_was_cut_off_when_it_gave_it() {
 
 #[test]
 fn a_write_made_after_a_token_is_never_seen_before_that_tokens_write() {
-    let fleet = TestFleet::up(4, 1);
-    cut(&fleet, "n0", "n2,n3");
-    let orphans = "SELECT count(*) FROM items WHERE id < 0 AND -id NOT IN (SELECT id FROM items)";
-    for id in 1..=20 {
-        let mut token = fleet.n(0).write(&format!("INSERT INTO items VALUES ({id}, 0)")).token();
-        if id % 2 == 0 {
+    let fleet = TestFleet::up(3, 1);
+    let orphans = "SELECT id FROM items WHERE id IN (-1, -2) AND -id NOT IN (SELECT id FROM items)";
+    for (id, names_a_write) in [(1, true), (2, false)] {
+        let mut token = write_slowly_to_n2(&fleet, &format!("INSERT INTO items VALUES ({id}, 0)"));
+        if !names_a_write {
             token = fleet.n(0).write("DELETE FROM items WHERE id = 0").token();
         }
         let insert = format!("INSERT INTO items VALUES (-{id}, 0)");
         let child = fleet.n(1).write_with(&format!("after={token}&timeout=90"), &insert).token();
-        assert_eq!(fleet.n(2).rows_after(&child, orphans), json!([[0]]));
+        assert_eq!(fleet.n(2).rows_after(&child, orphans), json!([]));
     }
 }
 

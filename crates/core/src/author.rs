@@ -55,6 +55,11 @@ impl Author {
         (std::mem::replace(&mut self.pruned, pruned) < pruned).then(|| ledger.decree_stamp())
     }
 
+    /// Whether an earlier transaction of this origin depends on this much, so that the next does too.
+    pub fn follows(&self, dep: Stamp) -> bool {
+        self.declared.get(&dep.origin).is_some_and(|time| *time >= dep.time)
+    }
+
     /// Wraps row effects that were made under `stamp`, the latest from [`Author::next_stamp`].
     /// `causes` are the writes that every node must apply first: the inserts of the rows that they
     /// update, and those that their client named.

@@ -181,7 +181,11 @@ impl<'a> Batch<'a> {
         if let Some(earlier) = key.map(|key| key.earlier_reply(db, ledger)).transpose()?.flatten() {
             return Ok(Done::Replied(earlier));
         }
-        let causes: Option<Vec<_>> = terms.after.iter().map(|token| ledger.causes(token)).collect();
+        let causes: Option<Vec<_>> = terms
+            .after
+            .iter()
+            .map(|token| ledger.causes(token, |dep| self.author.follows(dep)))
+            .collect();
         let Some(causes) = causes else {
             let error =
                 "this node started again, and lacks what `after` names; nothing was written";

@@ -124,15 +124,17 @@ impl Ledger {
     }
 
     /// What a write must depend on so that no node shows it before the token's write, or before
-    /// what the token found if it names no write. `None` if this node lacks some of that.
-    pub fn causes(&self, token: &Token) -> Option<Vec<Stamp>> {
+    /// what the token found if it names no write. `None` if this node lacks some of that. It leaves
+    /// out what is sealed, and what the write `follows` anyway.
+    pub fn causes(&self, token: &Token, follows: impl Fn(Stamp) -> bool) -> Option<Vec<Stamp>> {
         match (token.write, &token.found) {
             (Some(write), _) => self.holds(write).then(|| vec![write]),
             (None, Some(found)) => {
                 // A position's times are rounded, and a dependency must be a transaction's own.
                 let exact =
                     |Stamp { origin, .. }| Some(Stamp { time: self.end_of(origin)?.time, origin });
-                self.resolve(found)?.into_iter().map(exact).collect()
+                let is_needed = |it: &Stamp| it.time > self.prune_point() && !follows(*it);
+                self.resolve(found)?.into_iter().filter(is_needed).map(exact).collect()
             }
             (None, None) => Some(Vec::new()),
         }
@@ -238,7 +240,8 @@ mod tests {
         let token = token(&ledger);
         assert!(token.to_string().len() < 4096, "{}", token.to_string().len());
         assert!(ledger.covers(&token));
-        assert_eq!(ledger.causes(&token), Some(ledger.frontier()));
+        assert_eq!(ledger.causes(&token, |_| false), Some(ledger.frontier()));
+        assert_eq!(ledger.causes(&token, |_| true), Some(Vec::new()));
         for (id, earlier) in before {
             let mut behind = ledger.clone();
             behind.origins.insert(OriginId(id), earlier);
@@ -256,7 +259,7 @@ mod tests {
         write(&mut reader, similar, 200);
         assert!(!reader.covers(&token(&issuer)));
         reader.apply(&txn);
-        assert_eq!(reader.causes(&token(&issuer)), Some(vec![txn.stamp()]));
+        assert_eq!(reader.causes(&token(&issuer), |_| false), Some(vec![txn.stamp()]));
         reader.fleet = FleetId(10);
         assert!(!reader.covers(&token(&issuer)));
     }

@@ -86,8 +86,11 @@ impl World {
     /// Makes the write with this stamp follow the latest token that its host holds, if any.
     pub(super) fn follow_token(&mut self, host: Host, stamp: Stamp) -> Vec<Stamp> {
         let ledger = &self.disk(host).ledger;
+        let follows =
+            |dep| self.machines[host].run.as_ref().is_some_and(|run| run.author.follows(dep));
         let mut issued = self.history.tokens.issued.iter();
-        let held = issued.find_map(|it| Some((ledger.causes(&it.token)?, it.held.clone())));
+        let held =
+            issued.find_map(|it| Some((ledger.causes(&it.token, follows)?, it.held.clone())));
         let Some((causes, held)) = held else { return Vec::new() };
         self.count("write: made after a token");
         remember(&mut self.history.tokens.following, (stamp, held));

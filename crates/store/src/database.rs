@@ -245,7 +245,8 @@ impl Database {
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone());
         let cancel = request.and_then(Request::cancel);
-        let runner = Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, cancel);
+        let runner =
+            Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, cancel, None);
         let results = runner.and_then(|mut runner| run(&mut runner));
         let captured = self.capture.finish();
         let results = results.and_then(|results| match &captured {

@@ -1,7 +1,7 @@
 //! Runs a client's transaction in the sandbox, on the writer's connection or in a workspace.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::{ApiError, Code, Params, Statement, StatementResult};
@@ -60,10 +60,14 @@ impl<'a> Runner<'a> {
         capture: &'a Capture,
         limits: &Limits,
         cancel: Option<&Arc<AtomicBool>>,
+        progress: Option<Arc<AtomicU64>>,
     ) -> Result<Self> {
         let interrupt = cancel.cloned().map(|cancel| {
             let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
-            Box::new(move || cancel.load(Relaxed).then(cancelled)) as Interrupt
+            Box::new(move || {
+                progress.iter().for_each(|polls| _ = polls.fetch_add(1, Relaxed));
+                cancel.load(Relaxed).then(cancelled)
+            }) as Interrupt
         });
         let mut visit = sandbox.enter(conn, Instant::now() + limits.run_time, interrupt)?;
         if let Some(length) = limits.turn {

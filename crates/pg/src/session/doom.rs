@@ -4,6 +4,7 @@
 //! of it again on each retry. The slower the statement or the machine, the surer such a conflict is.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code};
@@ -11,8 +12,10 @@ use meshrow_node::Node;
 use meshrow_store::{Rehearsals, Step};
 use tokio::time::{Instant, sleep};
 
-/// A statement is watched once it has run this long, and this much longer for each earlier step.
-const FIRST_LOOK: (Duration, Duration) = (Duration::from_millis(10), Duration::from_micros(200));
+const POLL: Duration = Duration::from_millis(10);
+/// The work that a statement must do before each look, in the units of its progress: some
+/// milliseconds' worth. A quick statement on a busy machine never gets that far.
+const WORK: u64 = 1000;
 /// The wait after a look is this many times what the look took.
 const REST: u32 = 3;
 
@@ -21,10 +24,15 @@ pub(super) async fn conflict(
     node: &Node,
     rehearsals: Rehearsals,
     steps: Arc<Vec<Step>>,
+    progress: Arc<AtomicU64>,
 ) -> ApiError {
-    let mut wait = FIRST_LOOK.0 + FIRST_LOOK.1 * steps.len() as u32;
+    let mut wait = POLL;
     loop {
         sleep(wait).await;
+        if progress.load(Relaxed) < WORK + steps.len() as u64 {
+            continue;
+        }
+        progress.store(0, Relaxed);
         let (rehearsals, steps, began) = (rehearsals.clone(), steps.clone(), Instant::now());
         let look = node.read_aside(None, move |_, deadline, cancel| {
             Ok(rehearsals.begin(None, &steps, deadline, &cancel).map(drop)?)

@@ -1,6 +1,7 @@
 //! Reads, writes and DDL on the node, alone or as part of a [`Transaction`].
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value, WriteReply};
@@ -169,7 +170,9 @@ impl Session {
         let follows = transaction.isolation != Isolation::Serializable;
         let kept = transaction.rehearsal.take().and_then(Lease::take);
         let watched = transaction.has_writes() && change.is_none();
-        let doomed = doom::conflict(&self.server.node, rehearsals.clone(), steps.clone());
+        let progress = Arc::<AtomicU64>::default();
+        let doomed =
+            doom::conflict(&self.server.node, rehearsals.clone(), steps.clone(), progress.clone());
         let run = self.server.node.read_aside(self.settings.timeout, move |_, deadline, cancel| {
             let kept = match kept {
                 Some((rehearsal, ends)) if follows => rehearsal.follow()?.map(|it| (it, ends)),
@@ -185,6 +188,7 @@ impl Session {
                     (rehearsal, ends)
                 }
             };
+            rehearsal.report_to(progress);
             let result = line.map(|line| rehearsal.run(&line, deadline, &cancel));
             let result = result.transpose().map(Option::unwrap_or_default).map_err(ApiError::from);
             let is_sound = result.as_ref().err().is_none_or(|it| it.code == Code::Constraint);

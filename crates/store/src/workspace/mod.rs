@@ -11,7 +11,7 @@ mod snapshot;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_api::StatementResult;
 use meshrow_schema::{Catalog, Change};
@@ -37,6 +37,8 @@ pub struct Workspace {
     layouts: Vec<Arc<Layout>>,
     /// SQLite's number for the file's schema, unless this has changed its own.
     schema: Option<u32>,
+    /// Counts the work of the next attempt.
+    progress: Option<Arc<AtomicU64>>,
 }
 
 impl Workspace {
@@ -51,7 +53,8 @@ impl Workspace {
         let (sandbox, capture) = (Sandbox::install(&mut conn, true)?, Capture::install(&mut conn)?);
         let catalog = Catalog::load(&conn)?;
         let layouts = Vec::new();
-        let mut workspace = Self { sandbox, conn, capture, overlay, dir, layouts, schema };
+        let mut workspace =
+            Self { sandbox, conn, capture, overlay, dir, layouts, schema, progress: None };
         workspace.adopt(&catalog).map(|()| workspace)
     }
 
@@ -86,8 +89,14 @@ impl Workspace {
     ) -> Result<Local> {
         self.own("BEGIN")?;
         self.capture.start(*limits, self.dir.clone());
-        let runner =
-            Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, Some(cancel));
+        let runner = Runner::new(
+            &mut self.sandbox,
+            &self.conn,
+            &self.capture,
+            limits,
+            Some(cancel),
+            self.progress.take(),
+        );
         let results = runner.and_then(|mut runner| run(&mut runner));
         let captured = self.capture.finish();
         if !self.conn.is_autocommit() {

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -126,6 +126,12 @@ impl Rehearsal {
         let mut outcome = None;
         self.attempt(deadline, cancel, |runner| runner.line(line).map(|it| outcome = Some(it)))?;
         Ok(outcome.expect("an attempt that succeeds has run the line"))
+    }
+
+    /// Has the next statement count up `progress` as it works. Unlike time, that does not pass while
+    /// it waits for a processor.
+    pub fn report_to(&mut self, progress: Arc<AtomicU64>) {
+        self.workspace.as_mut().expect("a rehearsal has its workspace").progress = Some(progress);
     }
 
     /// How long its statements have run, and so about what it would cost to begin again.

@@ -6,9 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use meshrow_client::Client;
 use meshrow_client::api::Code;
+use meshrow_client::api::Statement;
 use meshrow_client::api::words::count;
+use meshrow_schema::quote;
 use meshrow_schema::{Catalog, diff, is_blank};
 
+use crate::output::{Format, Printer};
 use crate::target::{Target, read_text};
 
 const MAX_TRIES: u32 = 10;
@@ -27,6 +30,12 @@ enum Verb {
     Apply(Apply),
     /// Print the live schema as a file
     Show,
+    /// List the stored values that are not in the form of their column's type
+    Irregular {
+        /// How to print them
+        #[arg(long, short, value_enum, default_value_t)]
+        format: Format,
+    },
 }
 
 #[derive(clap::Args)]
@@ -44,6 +53,7 @@ struct Apply {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| match args.verb {
         Verb::Apply(flags) => apply(&client, flags).await,
+        Verb::Irregular { format } => irregular(&client, format).await,
         Verb::Show => Ok(write!(std::io::stdout(), "{}", live_schema(&client).await?)?),
     })
 }
@@ -54,6 +64,26 @@ pub async fn live_schema(client: &Client) -> anyhow::Result<Catalog> {
 
 fn read_schema(statements: &[String]) -> anyhow::Result<Catalog> {
     Catalog::from_stored(statements).context("cannot read the live schema")
+}
+
+async fn irregular(client: &Client, format: Format) -> anyhow::Result<()> {
+    let schema = live_schema(client).await?;
+    let mut printer =
+        Printer::stdout(format, &["table", "column", "key", "value"].map(String::from))?;
+    for table in &schema.tables {
+        let key = table.key_columns().map(|column| format!("quote({})", quote(&column.name)));
+        let key = key.collect::<Vec<_>>().join(" || ', ' || ");
+        for (column, condition) in table.irregular_conditions() {
+            let (value, source) = (quote(&column.name), quote(&table.name));
+            let sql = format!("SELECT ?, ?, {key}, {value} FROM {source} WHERE {condition}");
+            let names = [table.name.as_str().into(), column.name.as_str().into()];
+            let mut rows = client.query(Statement::new(sql, names)).await?;
+            while let Some(row) = rows.next().await? {
+                printer.row(row)?;
+            }
+        }
+    }
+    Ok(printer.finish([])?)
 }
 
 async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {

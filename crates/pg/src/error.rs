@@ -54,6 +54,9 @@ const BY_WORDS: &[(&str, &str)] = &[
     ("duplicate column name", "42701"),
     ("already exists", "42P07"),
     ("misuse of aggregate", "42803"),
+    ("Recursion limit", "54001"),
+    ("Expression tree is too large", "54001"),
+    ("too many terms in compound", "54001"),
     ("integer overflow", "22003"),
     ("malformed JSON", state::BAD_TEXT),
     ("syntax error", state::SYNTAX),
@@ -78,6 +81,15 @@ impl Error {
 
     pub fn fatal(state: &'static str, message: impl ToString) -> Self {
         Self { fatal: true, ..Self::new(state, message) }
+    }
+
+    pub fn unsupported(what: impl std::fmt::Display) -> Self {
+        Self::new(state::NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// Whether it blames the words of a statement.
+    pub fn is_mistake(&self) -> bool {
+        self.state.starts_with("42") && self.state != state::NOT_ALLOWED
     }
 
     pub fn cancelled() -> Self {
@@ -126,6 +138,11 @@ fn by_words(message: &str, otherwise: &'static str) -> &'static str {
 
 impl From<ApiError> for Error {
     fn from(error: ApiError) -> Self {
+        if let Some(own) =
+            meshrow_values::Error::from_text(&error.error).filter(|_| error.code == Code::BadSql)
+        {
+            return own.into();
+        }
         let state = match error.code {
             Code::BadRequest => "42P02",
             Code::BadSql => by_words(&error.error, "42000"),
@@ -158,6 +175,12 @@ impl From<meshrow_schema::Error> for Error {
             _ => "XX000",
         };
         Self::new(state, message)
+    }
+}
+
+impl From<meshrow_values::Error> for Error {
+    fn from(error: meshrow_values::Error) -> Self {
+        Self::new(error.state, error.message)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The PostgreSQL wire protocol, over a node's SQLite dialect.
+//! The PostgreSQL wire protocol, and its dialect of SQL.
 //!
 //! `pgwire` does TLS, SCRAM and the messages' encoding. The session loop is ours, so that it can
 //! look one message ahead and answer a whole exchange with one write. No client ever holds the
@@ -15,6 +15,7 @@ mod session;
 mod settings;
 mod sql;
 mod startup;
+mod translate;
 mod types;
 mod wire;
 

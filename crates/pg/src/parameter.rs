@@ -1,43 +1,59 @@
 //! Reads the values of a `Bind` message.
 
-use jiff::civil::{DateTime, date};
-use jiff::{SignedDuration, Timestamp};
 use meshrow_api::Value;
+use meshrow_values::{Interval, Zone, numeric_from_binary, parse, time_from_binary};
 
 use crate::error::{Error, Result, fail, state};
-use crate::types::{Type, oid, parse_bool};
+use crate::types::{Type, UNKNOWN_OID};
 
-/// PostgreSQL counts dates and times from here.
-const EPOCH: DateTime = date(2000, 1, 1).at(0, 0, 0, 0);
+const TIME_OID: u32 = 1083;
 
 /// What is known of one parameter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Parameter {
-    /// The client gave its type.
+    /// It has this type of PostgreSQL's, under this OID.
+    Exact(Type, u32),
+    /// An array of this type, which SQLite gets as JSON.
+    List(Type, u32),
+    /// The client gave its type, and it becomes the nearest of SQLite's values.
     Declared(u32),
-    /// Its place in the statement gives its type.
+    /// Its place in a statement of SQLite's dialect gives its type.
     Inferred(Type),
     Unknown,
 }
 
 impl Parameter {
+    /// For the OID that a client gives, in a statement of PostgreSQL's dialect.
+    pub fn in_postgres(oid: u32) -> Self {
+        match (Type::of_oid(oid), Type::of_array_oid(oid)) {
+            (Some(kind), _) => Self::Exact(kind, oid),
+            (_, Some(kind)) => Self::List(kind, oid),
+            _ if oid == 0 || oid == UNKNOWN_OID => Self::Unknown,
+            _ => Self::Declared(oid),
+        }
+    }
+
     pub fn oid(self) -> u32 {
         match self {
-            Self::Declared(oid) => oid,
+            Self::Exact(_, oid) | Self::List(_, oid) | Self::Declared(oid) => oid,
             Self::Inferred(kind) => kind.oid(),
-            Self::Unknown => oid::TEXT,
+            Self::Unknown => Type::Text.oid(),
         }
     }
 
     /// `announced` says that the client has been told [`oid`](Self::oid).
-    pub fn decode(self, bytes: &[u8], binary: bool, announced: bool) -> Result<Value> {
+    pub fn decode(self, bytes: &[u8], binary: bool, announced: bool, zone: &Zone) -> Result<Value> {
         match (self, binary) {
+            (Self::Exact(kind, _), true) => from_binary(kind, bytes),
+            (Self::Exact(kind, _), false) => Ok(parse(utf8(bytes)?, kind, zone)?),
+            (Self::List(kind, _), true) => Ok(as_json(binary_list(bytes, kind)?)),
+            (Self::List(kind, _), false) => Ok(as_json(text_list(utf8(bytes)?, kind, zone)?)),
             // Nothing but raw bytes is sent in binary without a type.
             (Self::Unknown, true) if !announced => Ok(bytes.into()),
-            (_, true) => from_binary(self.oid(), bytes),
+            (_, true) => sqlite_from_binary(self.oid(), bytes),
             // SQLite compares and stores integers and reals alike, and so no digits are lost.
-            (Self::Inferred(Type::Int | Type::Float), false) => number(utf8(bytes)?),
-            (_, false) => from_text(self.oid(), utf8(bytes)?),
+            (Self::Inferred(Type::Int8 | Type::Float8), false) => number(utf8(bytes)?),
+            (_, false) => sqlite_from_text(self.oid(), utf8(bytes)?, zone),
         }
     }
 }
@@ -47,13 +63,9 @@ fn utf8(bytes: &[u8]) -> Result<&str> {
         .map_err(|_| Error::new(state::BAD_ENCODING, "invalid byte sequence for encoding \"UTF8\""))
 }
 
-fn invalid(kind: &str, text: &str) -> Error {
-    Error::new(state::BAD_TEXT, format!("invalid input syntax for type {kind}: \"{text}\""))
-}
-
 fn real(number: f64) -> Result<Value> {
     if number.is_nan() {
-        fail!(BAD_TEXT, "SQLite has no NaN, and would store NULL");
+        fail!(NOT_SUPPORTED, "SQLite has no NaN, and would store NULL");
     }
     Ok(number.into())
 }
@@ -63,7 +75,9 @@ fn number(text: &str) -> Result<Value> {
     if let Ok(integer) = digits.parse::<i64>() {
         return Ok(integer.into());
     }
-    let parsed: f64 = digits.parse().map_err(|_| invalid("number", text))?;
+    let Ok(parsed) = digits.parse::<f64>() else {
+        fail!(BAD_TEXT, "invalid input syntax for type number: \"{text}\"");
+    };
     // JavaScript prints large reals as bare digits. Other long integers would lose digits.
     if digits.bytes().skip(1).all(|it| it.is_ascii_digit()) && parsed.to_string() != digits {
         return Err(Error::new("22003", format!("{digits} does not fit a 64-bit integer")));
@@ -71,103 +85,122 @@ fn number(text: &str) -> Result<Value> {
     real(parsed)
 }
 
-fn from_text(oid: u32, text: &str) -> Result<Value> {
-    match oid {
-        oid::BOOL => parse_bool(text).map(Value::from).ok_or_else(|| invalid("boolean", text)),
-        oid::INT2 | oid::INT4 | oid::INT8 | oid::OID => {
-            text.trim().parse::<i64>().map(Value::from).map_err(|_| invalid("bigint", text))
+fn sqlite_from_text(oid: u32, text: &str, zone: &Zone) -> Result<Value> {
+    Ok(match Type::of_oid(oid) {
+        Some(Type::Numeric) => number(text)?,
+        Some(kind) if kind.is_integer() => parse(text, Type::Int8, zone)?,
+        Some(kind) if kind.is_float() => parse(text, Type::Float8, zone)?,
+        Some(kind @ (Type::Bool | Type::Bytes)) => parse(text, kind, zone)?,
+        Some(kind @ Type::Timestamptz) => parse(text, kind, zone).unwrap_or_else(|_| text.into()),
+        _ => text.into(),
+    })
+}
+
+fn sqlite_from_binary(oid: u32, bytes: &[u8]) -> Result<Value> {
+    match Type::of_oid(oid) {
+        Some(Type::Numeric) => number(&from_binary(Type::Numeric, bytes)?.to_string()),
+        Some(Type::Json | Type::Jsonb) => Ok(utf8(without_version(bytes))?.into()),
+        Some(kind) => from_binary(kind, bytes),
+        None if oid == TIME_OID => {
+            let time = from_binary(Type::Timestamp, bytes)?.to_string();
+            Ok(time.split_once(' ').unwrap_or_default().1.into())
         }
-        oid::FLOAT4 | oid::FLOAT8 => real(text.trim().parse().map_err(|_| invalid("real", text))?),
-        oid::NUMERIC => number(text),
-        oid::BYTEA => bytea(text).map(Value::Blob).ok_or_else(|| invalid("bytea", text)),
-        oid::TIMESTAMPTZ => Ok(match text.parse::<Timestamp>() {
-            Ok(time) => timestamp(jiff::tz::Offset::UTC.to_datetime(time)),
-            Err(_) => text.into(),
-        }),
-        _ => Ok(text.into()),
+        None => fail!(NOT_SUPPORTED, "SQLite has nothing like the type with OID {oid}: send text"),
     }
 }
 
-/// Reads `\x00ff`, or the older form with `\\` and octal escapes.
-fn bytea(text: &str) -> Option<Vec<u8>> {
-    let digits = |digits: &[u8], radix| {
-        let value = |sum: u32, &digit: &u8| Some(sum * radix + char::from(digit).to_digit(radix)?);
-        u8::try_from(digits.iter().try_fold(0, value)?).ok()
-    };
-    if let Some(hex) = text.strip_prefix("\\x") {
-        let pairs = hex.as_bytes().chunks(2);
-        return pairs.map(|pair| digits(pair, 16).filter(|_| pair.len() == 2)).collect();
-    }
-    let (mut rest, mut bytes) = (text.as_bytes(), Vec::new());
+/// Binary `jsonb` starts with its version.
+fn without_version(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix(&[1]).unwrap_or(bytes)
+}
+
+fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
+    let wrong = |_| format!("a binary value has {} bytes, where its type has {N}", bytes.len());
+    bytes.try_into().map_err(|error| Error::new(state::BAD_BINARY, wrong(error)))
+}
+
+fn from_binary(kind: Type, bytes: &[u8]) -> Result<Value> {
+    let zone = Zone::default();
+    Ok(match kind {
+        Type::Bool => (exactly(bytes)? != [0]).into(),
+        Type::Int2 => i64::from(i16::from_be_bytes(exactly(bytes)?)).into(),
+        Type::Int4 => i32::from_be_bytes(exactly(bytes)?).into(),
+        // An OID is read as this type, and has four bytes.
+        Type::Int8 if bytes.len() == 4 => u32::from_be_bytes(exactly(bytes)?).into(),
+        Type::WideInt4 | Type::Int8 => i64::from_be_bytes(exactly(bytes)?).into(),
+        Type::Float4 => real(f32::from_be_bytes(exactly(bytes)?).into())?,
+        Type::Float8 => real(f64::from_be_bytes(exactly(bytes)?))?,
+        Type::Numeric => numeric_from_binary(bytes)?,
+        Type::Bytes => bytes.into(),
+        Type::Text | Type::Json => parse(utf8(bytes)?, kind, &zone)?,
+        Type::Jsonb => parse(utf8(without_version(bytes))?, kind, &zone)?,
+        Type::Uuid => meshrow_values::normalise(&exactly::<16>(bytes)?[..].into(), kind)?,
+        Type::Date => time_from_binary(i32::from_be_bytes(exactly(bytes)?).into(), kind)?,
+        Type::Timestamp | Type::Timestamptz => {
+            time_from_binary(i64::from_be_bytes(exactly(bytes)?), kind)?
+        }
+        Type::Interval => Interval::from_bytes(exactly(bytes)?).to_string().into(),
+    })
+}
+
+/// Each element as text, so that no number is changed on the way.
+fn as_json(elements: Vec<Value>) -> Value {
+    let text = |element: Value| (element != Value::Null).then(|| element.to_string());
+    serde_json::Value::from_iter(elements.into_iter().map(text)).to_string().into()
+}
+
+/// Reads an array such as `{1,"a b",NULL}`.
+pub(crate) fn text_list(text: &str, kind: Type, zone: &Zone) -> Result<Vec<Value>> {
+    let malformed = || Error::unsupported(format_args!("the array {text:.80}, unlike {{a,b}},"));
+    let inside = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+    let (mut rest, mut elements) = (inside.ok_or_else(malformed)?.trim_ascii(), Vec::new());
+    meshrow_store::budget::check(rest.len() * size_of::<Value>())?;
     while !rest.is_empty() {
-        let (byte, length) = match rest {
-            [b'\\', b'\\', ..] => (b'\\', 2),
-            [b'\\', ..] => (digits(rest.get(1..4)?, 8)?, 4),
-            _ => (rest[0], 1),
+        let (element, after) = match rest.strip_prefix('"') {
+            Some(quoted) => {
+                let (mut element, mut chars) = (String::new(), quoted.chars());
+                loop {
+                    match chars.next().ok_or_else(malformed)? {
+                        '"' => break (Some(element), chars.as_str().trim_ascii_start()),
+                        '\\' => element.push(chars.next().ok_or_else(malformed)?),
+                        other => element.push(other),
+                    }
+                }
+            }
+            None => {
+                let (word, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+                if word.is_empty() || word.contains(['{', '}', '"', '\\']) {
+                    return Err(malformed());
+                }
+                let word = Some(word.trim_ascii()).filter(|it| !it.eq_ignore_ascii_case("NULL"));
+                (word.map(str::to_owned), after)
+            }
         };
-        bytes.push(byte);
-        rest = &rest[length..];
+        elements.push(element.map_or(Ok(Value::Null), |text| parse(&text, kind, zone))?);
+        rest = match after.strip_prefix(',').map(str::trim_ascii_start) {
+            Some(more) if !more.is_empty() => more,
+            None if after.is_empty() => after,
+            _ => return Err(malformed()),
+        };
     }
-    Some(bytes)
+    Ok(elements)
 }
 
-fn from_binary(oid: u32, bytes: &[u8]) -> Result<Value> {
-    fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
-        let wrong = |_| format!("a binary value has {} bytes, where its type has {N}", bytes.len());
-        bytes.try_into().map_err(|error| Error::new(state::BAD_BINARY, wrong(error)))
+/// After a header, each element follows its length.
+fn binary_list(bytes: &[u8], kind: Type) -> Result<Vec<Value>> {
+    let malformed = || Error::new(state::BAD_BINARY, "a binary array is malformed");
+    let (dimensions, _) = bytes.split_first_chunk().ok_or_else(malformed)?;
+    let header = 12 + 8 * u32::from_be_bytes(*dimensions) as usize;
+    let (mut rest, mut elements) = (bytes.get(header..).ok_or_else(malformed)?, Vec::new());
+    meshrow_store::budget::check(rest.len() / 2 * size_of::<Value>())?;
+    while !rest.is_empty() {
+        let (length, after) = rest.split_first_chunk().ok_or_else(malformed)?;
+        let length = usize::try_from(i32::from_be_bytes(*length)).ok();
+        let (element, after) = after.split_at_checked(length.unwrap_or(0)).ok_or_else(malformed)?;
+        elements.push(length.map_or(Ok(Value::Null), |_| from_binary(kind, element))?);
+        rest = after;
     }
-    let after_epoch = |span: SignedDuration| {
-        EPOCH.checked_add(span).map_err(|_| Error::new("22008", "the date is out of range"))
-    };
-    let micros = || after_epoch(SignedDuration::from_micros(i64::from_be_bytes(exactly(bytes)?)));
-    Ok(match oid {
-        oid::BOOL => (exactly(bytes)? != [0]).into(),
-        oid::INT2 => i64::from(i16::from_be_bytes(exactly(bytes)?)).into(),
-        oid::INT4 => i32::from_be_bytes(exactly(bytes)?).into(),
-        oid::INT8 => i64::from_be_bytes(exactly(bytes)?).into(),
-        oid::OID => u32::from_be_bytes(exactly(bytes)?).into(),
-        oid::FLOAT4 => real(f32::from_be_bytes(exactly(bytes)?).into())?,
-        oid::FLOAT8 => real(f64::from_be_bytes(exactly(bytes)?))?,
-        oid::NUMERIC => number(&numeric(bytes)?)?,
-        oid::BYTEA => bytes.into(),
-        oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::CHAR | oid::JSON => {
-            utf8(bytes)?.into()
-        }
-        oid::JSONB => utf8(bytes.strip_prefix(&[1]).unwrap_or(bytes))?.into(),
-        oid::UUID => {
-            let hex = format!("{:032x}", u128::from_be_bytes(exactly(bytes)?));
-            [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-").into()
-        }
-        oid::DATE => {
-            let days = i64::from(i32::from_be_bytes(exactly(bytes)?));
-            after_epoch(SignedDuration::from_hours(days * 24))?.date().to_string().into()
-        }
-        oid::TIME => format!("{}", micros()?.time()).into(),
-        oid::TIMESTAMP | oid::TIMESTAMPTZ => timestamp(micros()?),
-        _ => fail!(NOT_SUPPORTED, "SQLite has nothing like the type with OID {oid}: send text"),
-    })
-}
-
-/// In the form of SQLite's `CURRENT_TIMESTAMP`, so that the two compare.
-fn timestamp(time: DateTime) -> Value {
-    format!("{} {}", time.date(), time.time()).into()
-}
-
-/// A `numeric` in decimal. Its digits come in groups of four, after a header of four words.
-fn numeric(bytes: &[u8]) -> Result<String> {
-    let words: Vec<_> =
-        bytes.chunks_exact(2).map(|it| i16::from_be_bytes([it[0], it[1]])).collect();
-    let [_, weight, sign @ (0 | 0x4000), _, groups @ ..] = &words[..] else {
-        fail!(BAD_BINARY, "a numeric value is malformed, infinite or NaN");
-    };
-    let digits: String = groups.iter().map(|group| format!("{group:04}")).collect();
-    let digits = digits.trim_start_matches('0');
-    let sign = if *sign == 0 { "" } else { "-" };
-    Ok(match usize::try_from(4 * (i32::from(*weight) + 1 - groups.len() as i32)) {
-        _ if digits.is_empty() => "0".to_owned(),
-        Ok(zeros) => format!("{sign}{digits}{}", "0".repeat(zeros)),
-        Err(_) => format!("{sign}{digits}e{}", 4 * (i32::from(*weight) + 1 - groups.len() as i32)),
-    })
+    Ok(elements)
 }
 
 #[cfg(test)]
@@ -176,16 +209,17 @@ mod tests {
 
     #[test]
     fn text_that_is_not_of_its_type_is_refused() {
-        let decode =
-            |kind, text: &str| Parameter::Inferred(kind).decode(text.as_bytes(), false, false);
-        assert_eq!(decode(Type::Float, "9007199254740993"), Ok(9007199254740993i64.into()));
-        assert_eq!(decode(Type::Int, " 1.5"), Ok(1.5.into()));
+        let decode = |kind, text: &str| {
+            Parameter::Inferred(kind).decode(text.as_bytes(), false, false, &Zone::default())
+        };
+        assert_eq!(decode(Type::Float8, "9007199254740993"), Ok(9007199254740993i64.into()));
+        assert_eq!(decode(Type::Int8, " 1.5"), Ok(1.5.into()));
         assert_eq!(decode(Type::Bytes, r"a\\\001"), Ok(vec![b'a', b'\\', 1].into()));
         for (kind, text) in [
-            (Type::Int, "true"),
-            (Type::Int, ""),
-            (Type::Int, "18446744073709551615"),
-            (Type::Float, "NaN"),
+            (Type::Int8, "true"),
+            (Type::Int8, ""),
+            (Type::Int8, "18446744073709551615"),
+            (Type::Float8, "NaN"),
             (Type::Bool, "2"),
             (Type::Bytes, r"\x0"),
             (Type::Bytes, r"\xé"),
@@ -197,14 +231,20 @@ mod tests {
 
     #[test]
     fn binary_values_of_any_length_give_a_value_or_an_error() {
-        let refused = (0..4000).flat_map(|oid| {
+        let decode = |parameter: Parameter, bytes: &[u8]| {
+            parameter.decode(bytes, true, true, &Zone::default())
+        };
+        let parameters =
+            (0..4000).flat_map(|it| [Parameter::Declared(it), Parameter::in_postgres(it)]);
+        let refused = parameters.flat_map(|parameter| {
             [0, 0x7f, 0xff].into_iter().flat_map(move |byte| {
-                (0..18).filter(move |&length| from_binary(oid, &vec![byte; length]).is_err())
+                (0..18).filter(move |&length| decode(parameter, &vec![byte; length]).is_err())
             })
         });
         assert!(refused.count() > 0);
+        let numeric = Parameter::Declared(Type::Numeric.oid());
         let minus_12_5 = [0, 2, 0, 0, 0x40, 0, 0, 1, 0, 12, 0x13, 0x88];
-        assert_eq!(from_binary(oid::NUMERIC, &minus_12_5), Ok((-12.5).into()));
-        assert_eq!(from_binary(oid::NUMERIC, &[0, 1, 0, 1, 0, 0, 0, 0, 0, 7]), Ok(70000.into()));
+        assert_eq!(decode(numeric, &minus_12_5), Ok((-12.5).into()));
+        assert_eq!(decode(numeric, &[0, 1, 0, 1, 0, 0, 0, 0, 0, 7]), Ok(70000.into()));
     }
 }

@@ -1,93 +1,183 @@
-//! A statement that is parsed, translated and perhaps described, ready to run many times.
+//! A statement that is parsed, translated and described, ready to run many times.
 
 use std::sync::Arc;
 
-use meshrow_schema::lexer::Token;
+use meshrow_api::Statement;
+use meshrow_schema::lexer::{Token, starts_with};
+use meshrow_store::Description;
 
 use crate::catalog;
-use crate::error::{Result, fail};
+use crate::error::{Error, Result, fail};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
-use crate::sql::{self, Command, Typer};
-use crate::types::{Field, Type};
+use crate::settings::{Dialect, Reading};
+use crate::sql::{self, Command, Route, Typer};
+use crate::translate::{Stop, column_type, translate};
+use crate::types::{Field, Type, in_sqlite};
+
+const EXPLAIN: [&str; 3] = ["EXPLAIN", "QUERY", "PLAN"];
 
 pub(crate) struct Prepared {
     pub command: Command,
     /// In SQLite's words.
     pub sql: String,
+    /// It was read as PostgreSQL's dialect.
+    pub is_translated: bool,
     pub parameters: Vec<Parameter>,
     /// How many of them the statement uses. A client may declare more.
     pub bound: usize,
-    /// Absent unless the statement has been described.
-    pub fields: Option<Arc<[Field]>>,
+    /// It takes the transaction's time after those.
+    pub takes_time: bool,
+    pub fields: Arc<[Field]>,
     /// The tables that it may read.
     pub reads: Vec<String>,
     /// The table that it writes.
     pub writes: Option<String>,
     /// It may store values that depend on stored rows.
     pub computes: bool,
+    /// It says `FOR UPDATE` or the like, perhaps in a subquery.
+    pub locking: bool,
     /// It says `OR ROLLBACK`, so its failure takes earlier statements with it.
     pub rolls_back: bool,
-    /// The [`Schema::id`] that all this holds for.
+    /// The [`Schema::id`] and the settings that all this holds for.
     pub schema: u64,
+    pub reading: Arc<Reading>,
+}
+
+/// One statement, and what its meaning depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub source: &'a str,
+    /// One statement of `source`.
+    pub tokens: &'a [Token<'a>],
+    /// The parameters' types as the client gave them.
+    pub declared: &'a [u32],
+    pub schema: &'a Schema,
+    pub reading: &'a Arc<Reading>,
 }
 
 impl Prepared {
-    /// `tokens` are one statement of `source`.
-    pub fn parse(source: &str, tokens: &[Token], schema: &Schema) -> Result<Self> {
-        let command = Command::parse(tokens, &schema.catalog)?;
-        let sql = match &command {
-            Command::Read { .. } | Command::Write(_) | Command::Ddl(_) => {
-                sql::translate(source, sql::without_locking(tokens))
-            }
-            Command::Catalog => catalog::translate(source, tokens),
-            _ => String::new(),
-        };
-        Ok(Self {
+    pub fn new(command: Command, request: Request) -> Result<Self> {
+        let Request { source, tokens, declared, schema, reading } = request;
+        let mut prepared = Self {
             command,
-            sql,
+            sql: String::new(),
+            is_translated: false,
             parameters: Vec::new(),
             bound: 0,
-            fields: None,
+            takes_time: false,
+            fields: Arc::default(),
             reads: Vec::new(),
             writes: None,
             computes: false,
+            locking: false,
             rolls_back: false,
             schema: schema.id,
-        })
-    }
-
-    /// Finds the types of its parameters and columns. `declared` are the types that the client gave.
-    pub fn describe(mut self, tokens: &[Token], declared: &[u32], schema: &Schema) -> Result<Self> {
-        let description = match &self.command {
-            Command::Read { .. } | Command::Write(_) => schema.describe(&self.sql)?,
-            Command::Catalog => catalog::describe(&self.sql)?,
+            reading: reading.clone(),
+        };
+        match &prepared.command {
+            Command::Read { .. } | Command::Write(_) => {
+                prepared.read_or_write(request)?;
+                let has = |words: &[&str]| tokens.iter().any(|token| token.is_any(words));
+                let tables = schema.catalog.named_in(tokens).0;
+                prepared.reads = tables.iter().map(|table| table.name.clone()).collect();
+                prepared.computes = prepared.command != Command::Write("DELETE")
+                    && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
+                prepared.locking = sql::locking_clauses(tokens).next().is_some();
+                prepared.rolls_back = has(&["ROLLBACK"]);
+            }
+            Command::Catalog => {
+                prepared.sql = catalog::translate(source, tokens);
+                prepared.infer_types(&catalog::describe(&prepared.sql)?, request);
+            }
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
+            Command::Ddl(_) => prepared.sql = sql::plain(source, tokens),
             other => {
                 let field = |name: &str| Field { name: name.to_owned(), kind: Some(Type::Text) };
-                self.fields = Some(other.column().map(field).into_iter().collect());
-                self.set_parameters(declared, &vec![Some(Type::Text); other.parameter_count()]);
-                return Ok(self);
+                prepared.fields = other.column().map(field).into_iter().collect();
+                prepared.set_parameters(declared, &vec![Some(Type::Text); other.parameter_count()]);
             }
+        }
+        Ok(prepared)
+    }
+
+    pub fn holds_for(&self, schema: u64, reading: &Reading) -> bool {
+        self.schema == schema && *self.reading == *reading
+    }
+
+    /// A statement is PostgreSQL's unless PostgreSQL would reject it.
+    fn read_or_write(&mut self, request: Request) -> Result<()> {
+        let Request { source, tokens, declared, schema, reading } = request;
+        if reading.dialect == Dialect::Sqlite {
+            return self.in_sqlite(sql::plain(source, tokens), request);
+        }
+        let explains = starts_with(tokens, &EXPLAIN) && tokens.len() > EXPLAIN.len();
+        let statement = if explains { &tokens[EXPLAIN.len()..] } else { tokens };
+        let rejection = match sql::route(statement)? {
+            Route::Sqlite => None,
+            Route::Postgres => match translate(source, statement, declared, schema, reading) {
+                Ok(translation) => {
+                    (self.is_translated, self.takes_time) = (true, translation.takes_time);
+                    self.bound = translation.parameters.len();
+                    self.parameters = translation.parameters;
+                    let unused = declared.iter().skip(self.bound);
+                    self.parameters.extend(unused.map(|&oid| Parameter::in_postgres(oid)));
+                    if explains {
+                        self.sql = format!("{} {}", EXPLAIN.join(" "), translation.sql);
+                        let field = |(name, _)| Field { name, kind: None };
+                        self.fields =
+                            schema.describe(&self.sql)?.columns.into_iter().map(field).collect();
+                    } else {
+                        (self.sql, self.writes) = (translation.sql, translation.writes);
+                        self.fields = translation.fields.into();
+                    }
+                    return Ok(());
+                }
+                Err(Stop::Refused(error)) => return Err(error),
+                Err(Stop::NotPostgres(error)) => Some(error),
+            },
         };
-        let tokens = sql::without_locking(tokens);
-        let mut typer = Typer::new(tokens, &description, &schema.catalog, declared);
-        self.set_parameters(declared, typer.parameters());
-        self.fields = Some(typer.fields().into());
-        self.reads = schema.catalog.named_in(tokens).0.iter().map(|it| it.name.clone()).collect();
-        let has = |words: &[&str]| tokens.iter().any(|token| token.is_any(words));
-        self.computes = self.command != Command::Write("DELETE")
-            && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
-        self.rolls_back = has(&["ROLLBACK"]);
+        let outcome = sql::mixed(source, tokens, reading, rejection.is_some())
+            .and_then(|sql| self.in_sqlite(sql, request));
+        // If neither dialect takes it, PostgreSQL's complaint is the one that its client expects.
+        outcome.map_err(|error: Error| match rejection {
+            Some(rejection) if error.is_mistake() => rejection,
+            _ => error,
+        })
+    }
+
+    fn in_sqlite(&mut self, sql: String, request: Request) -> Result<()> {
+        let mut statement = Statement::new(sql, []);
+        let normaliser = request.schema.normaliser();
+        if normaliser.concerns(&statement) {
+            normaliser.apply(&mut statement);
+        }
+        self.sql = statement.sql;
+        let description = request.schema.describe(&self.sql)?;
+        self.infer_types(&description, request);
         self.writes = description.written;
-        Ok(self)
+        Ok(())
+    }
+
+    fn infer_types(&mut self, description: &Description, request: Request) {
+        let Request { tokens, declared, schema, reading, .. } = request;
+        let mut typer = Typer::new(tokens, description, &schema.catalog, declared);
+        self.set_parameters(declared, typer.parameters());
+        let mut fields = typer.fields();
+        // A column of times or UUIDs has its type whichever dialect the statement turns out to be.
+        for (field, (_, declared)) in fields.iter_mut().zip(&description.columns) {
+            if field.kind.is_none() && reading.dialect == Dialect::Postgres {
+                field.kind = declared.as_deref().and_then(column_type);
+            }
+        }
+        self.fields = fields.into();
     }
 
     fn set_parameters(&mut self, declared: &[u32], inferred: &[Option<Type>]) {
         let parameter = |at: usize| match (declared.get(at), inferred.get(at)) {
-            (Some(&oid), _) if Type::of_oid(oid).is_some() => Parameter::Declared(oid),
+            (Some(&oid), _) if in_sqlite(oid).is_some() => Parameter::Declared(oid),
             (_, Some(Some(kind))) => Parameter::Inferred(*kind),
             _ => Parameter::Unknown,
         };

@@ -4,15 +4,17 @@
 //! so in text format a column's type widens to fit what it holds. Once a type is promised, by a
 //! description or by binary format, a value that does not fit is an error.
 
+use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_store::{Column, RowSink, Spool};
+use meshrow_values::{Interval, Zone, is_regular, numeric_to_binary, print_float, time_to_binary};
 
 use crate::error::{Error, Result, state};
-use crate::types::{Field, Type};
+use crate::types::{Field, Type, by_affinity};
 
 /// The largest integer up to which a real holds every one.
 const EXACT_IN_REAL: u64 = 1 << 53;
@@ -26,6 +28,9 @@ pub(crate) struct Layout {
     pub announced: bool,
     /// Format codes: none for all text, one for all columns, or one for each.
     pub formats: Vec<i16>,
+    /// The expected types are PostgreSQL's own, and not guesses.
+    pub is_exact: bool,
+    pub zone: Zone,
 }
 
 /// Whether format codes say that the value at `index` is binary.
@@ -115,7 +120,7 @@ pub(crate) fn spool_failed(error: std::io::Error) -> ApiError {
 
 impl RowSink for RowWriter {
     fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
-        let Layout { expected, announced, formats } = &self.layout;
+        let Layout { expected, announced, formats, is_exact, .. } = &self.layout;
         let expected = expected.as_deref().filter(|fields| {
             fields.iter().map(|it| it.name.as_str()).eq(columns.iter().map(|it| it.name))
         });
@@ -125,13 +130,13 @@ impl RowSink for RowWriter {
         let slot = |(at, column): (usize, &Column)| {
             let known = match expected {
                 Some(fields) => fields[at].kind,
-                None => column.declared_type.and_then(Type::named),
+                None => column.declared_type.and_then(by_affinity),
             };
             let binary = is_binary(formats, at);
             let kind = match known {
                 _ if *announced => known.or(Some(Type::Text)),
-                Some(Type::Bool | Type::Bytes | Type::Json) => known,
-                _ if binary => known,
+                _ if binary || *is_exact => known,
+                Some(kind) if !kind.is_number() && kind != Type::Text => known,
                 // The values know best: a NUMERIC column may hold only integers.
                 _ => None,
             };
@@ -152,7 +157,7 @@ impl RowSink for RowWriter {
             sized(out, 4, |out| {
                 out.extend((cells.len() as u16).to_be_bytes());
                 for (slot, &cell) in self.slots.iter_mut().zip(cells) {
-                    if let Err(failure) = slot.write(cell, out) {
+                    if let Err(failure) = slot.write(cell, &self.layout, out) {
                         self.failure = Some(failure);
                     }
                 }
@@ -172,7 +177,7 @@ fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
 }
 
 impl Slot {
-    fn write(&mut self, value: ValueRef, out: &mut Vec<u8>) -> Result<()> {
+    fn write(&mut self, value: ValueRef, layout: &Layout, out: &mut Vec<u8>) -> Result<()> {
         let Some(own) = Type::of_value(value) else {
             out.extend((-1i32).to_be_bytes());
             return Ok(());
@@ -182,14 +187,23 @@ impl Slot {
         let value = match fit(value, kind) {
             Some(value) => value,
             None if self.open => {
-                let reals = (kind, own, self.large) == (Type::Int, Type::Float, false);
-                kind = if reals { Type::Float } else { Type::Text };
+                let reals = kind.is_integer() && own == Type::Float8 && !self.large;
+                kind = if reals { Type::Float8 } else { Type::Text };
                 self.field.kind = Some(kind);
                 value
             }
             None => return Err(self.mismatch(kind, own)),
         };
-        sized(out, 0, |out| encode(value, kind, self.binary, out));
+        sized(out, 0, |out| match (value, self.binary) {
+            (ValueRef::Text(text), true) => out.extend(binary_text(text, kind).as_ref()),
+            (ValueRef::Text(text), false) if kind == Type::Timestamptz => {
+                out.extend(layout.zone.print(text).as_deref().unwrap_or(text).as_bytes());
+            }
+            (ValueRef::Real(it), false) if layout.is_exact && kind.is_float() => {
+                out.extend(print_float(it, kind).as_bytes());
+            }
+            _ => encode(value, kind, self.binary, out),
+        });
         Ok(())
     }
 
@@ -207,17 +221,36 @@ impl Slot {
 fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
     match (kind, value) {
         (Type::Bool, ValueRef::Integer(0 | 1))
-        | (Type::Int, ValueRef::Integer(_))
-        | (Type::Float, ValueRef::Real(_))
+        | (Type::Int2 | Type::Int4 | Type::WideInt4 | Type::Int8, ValueRef::Integer(_))
+        | (Type::Float4 | Type::Float8, ValueRef::Real(_))
+        | (Type::Numeric | Type::Interval | Type::Jsonb, ValueRef::Text(_))
         | (Type::Bytes, ValueRef::Blob(_))
         | (Type::Json, ValueRef::Text(_) | ValueRef::Integer(_) | ValueRef::Real(_))
         | (Type::Text, _) => Some(value),
-        (Type::Float, ValueRef::Integer(it)) if it.unsigned_abs() <= EXACT_IN_REAL => {
+        (Type::Float8, ValueRef::Integer(it)) if it.unsigned_abs() <= EXACT_IN_REAL => {
             Some(ValueRef::Real(it as f64))
+        }
+        (_, ValueRef::Text(text)) if kind != Type::Bool && kind.has_one_form() => {
+            is_regular(text, kind).then_some(value)
         }
         (Type::Bytes, ValueRef::Text(text)) => Some(ValueRef::Blob(text.as_bytes())),
         _ => None,
     }
+}
+
+/// The binary format of a value that SQLite holds as text.
+fn binary_text(text: &str, kind: Type) -> Cow<'_, [u8]> {
+    let encoded = match kind {
+        Type::Numeric => numeric_to_binary(text),
+        Type::Jsonb => Some([&[1], text.as_bytes()].concat()),
+        Type::Uuid => {
+            u128::from_str_radix(&text.replace('-', ""), 16).ok().map(|it| it.to_be_bytes().into())
+        }
+        Type::Interval => text.parse().ok().map(Interval::to_bytes),
+        _ if kind.is_time() => time_to_binary(text, kind),
+        _ => None,
+    };
+    encoded.map_or(text.as_bytes().into(), Cow::Owned)
 }
 
 fn encode(value: ValueRef, kind: Type, binary: bool, out: &mut Vec<u8>) {
@@ -227,9 +260,12 @@ fn encode(value: ValueRef, kind: Type, binary: bool, out: &mut Vec<u8>) {
         (ValueRef::Text(text), ..) => out.extend(text.as_bytes()),
         (ValueRef::Integer(it), Type::Bool, true) => out.push(it as u8),
         (ValueRef::Integer(it), Type::Bool, false) => out.push(if it == 0 { b'f' } else { b't' }),
-        (ValueRef::Integer(it), Type::Int, true) => out.extend(it.to_be_bytes()),
+        (ValueRef::Integer(it), _, true) if kind.is_integer() => {
+            out.extend(&it.to_be_bytes()[8 - kind.size() as usize..]);
+        }
+        (ValueRef::Real(it), Type::Float4, true) => out.extend((it as f32).to_be_bytes()),
         (ValueRef::Integer(it), ..) => drop(write!(out, "{it}")),
-        (ValueRef::Real(it), Type::Float, true) => out.extend(it.to_be_bytes()),
+        (ValueRef::Real(it), Type::Float8, true) => out.extend(it.to_be_bytes()),
         (ValueRef::Real(f64::INFINITY), ..) => out.extend(b"Infinity"),
         (ValueRef::Real(f64::NEG_INFINITY), ..) => out.extend(b"-Infinity"),
         (ValueRef::Real(it), ..) => drop(write!(out, "{it:?}")),

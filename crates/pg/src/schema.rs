@@ -1,15 +1,18 @@
 //! One version of the schema, and the means to compile statements against it without running them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use meshrow_node::Node;
-use meshrow_schema::Catalog;
+use meshrow_schema::lexer::{outermost, tokenize};
+use meshrow_schema::{Catalog, Normaliser, quote};
 use meshrow_store::{Describer, Description};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use crate::error::Result;
+use crate::sql::Typer;
+use crate::types::{Field, Type};
 
 /// A longer statement takes too long to compile on a thread that other clients need.
 pub(crate) const QUICK_SQL_BYTES: usize = 8 << 10;
@@ -20,12 +23,56 @@ pub(crate) struct Schema {
     pub id: u64,
     pub catalog: Catalog,
     idle: Mutex<Vec<Describer>>,
+    normaliser: OnceLock<Normaliser>,
+}
+
+/// A column of a view.
+pub(crate) struct ViewColumn {
+    pub name: String,
+    /// For a computed column, the type that its expression gives in SQLite, if that can be told.
+    pub declared_type: String,
+    /// The stored columns that it may show are held to their type's one form.
+    pub is_regular: bool,
 }
 
 impl Schema {
     pub fn new(catalog: Catalog) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Arc::new(Self { id: NEXT_ID.fetch_add(1, Relaxed), catalog, idle: Mutex::default() })
+        let (id, (idle, normaliser)) = (NEXT_ID.fetch_add(1, Relaxed), Default::default());
+        Arc::new(Self { id, catalog, idle, normaliser })
+    }
+
+    pub fn normaliser(&self) -> &Normaliser {
+        self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
+    }
+
+    /// Nothing, if no view has this name.
+    pub fn view_columns(&self, name: &str) -> Result<Option<Vec<ViewColumn>>> {
+        let Some(view) = self.catalog.views.iter().find(|it| it.name.eq_ignore_ascii_case(name))
+        else {
+            return Ok(None);
+        };
+        let tokens = tokenize(&view.sql);
+        let body = outermost(&tokens).find(|(_, token)| token.is("AS")).map_or(0, |(at, _)| at + 1);
+        let description = self.describe(&format!("SELECT * FROM {}", quote(name)))?;
+        let is_regular = |declared: &str| {
+            self.catalog.named_in(&tokens).0.iter().all(|table| {
+                let alike = table.columns.iter().filter(|it| it.declared_type == declared).count();
+                let regular = table.regular_columns();
+                regular.iter().filter(|(it, _)| it.declared_type == declared).count() == alike
+            })
+        };
+        let fields = Typer::new(&tokens[body..], &description, &self.catalog, &[]).fields();
+        let column = |(Field { name, kind }, (_, declared)): (Field, &(String, Option<String>))| {
+            // A sum or a count of integers stays an integer when it is summed again.
+            let computed =
+                kind.map(|kind| if kind == Type::Int8 { "integer" } else { kind.name() });
+            let declared_type = declared.as_deref().or(computed).unwrap_or_default().to_owned();
+            let has_form =
+                crate::translate::column_type(&declared_type).is_some_and(Type::has_one_form);
+            ViewColumn { name, is_regular: has_form && is_regular(&declared_type), declared_type }
+        };
+        Ok(Some(fields.into_iter().zip(&description.columns).map(column).collect()))
     }
 
     pub fn describe(&self, sql: &str) -> Result<Description> {

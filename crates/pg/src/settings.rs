@@ -1,10 +1,12 @@
 //! What `SET` and `SHOW` reach.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_core::token::Token;
 use meshrow_node::Config;
+use meshrow_values::{Interval, Zone};
 
 use crate::error::{Error, Result, fail, state};
 use crate::types::parse_bool;
@@ -27,7 +29,7 @@ const FIXED: &[(&str, &str)] = &[
     ("max_identifier_length", "63"),
 ];
 
-/// Drivers set these unasked. They are kept and shown, and nothing here depends on them.
+/// Drivers set these unasked. They are kept and shown, and only [`Reading`] depends on any.
 const INERT: &[(&str, &str)] = &[
     ("application_name", ""),
     ("client_min_messages", "notice"),
@@ -39,7 +41,6 @@ const INERT: &[(&str, &str)] = &[
     ("lock_timeout", "0"),
     ("search_path", "public"),
     ("synchronous_commit", "on"),
-    ("TimeZone", "UTC"),
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,8 +68,47 @@ impl Isolation {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dialect {
+    Postgres,
+    Sqlite,
+}
+
+/// The settings on which a statement's meaning depends.
+#[derive(Clone, Debug)]
+pub(crate) struct Reading {
+    pub dialect: Dialect,
+    pub zone: Zone,
+    /// It holds no quote.
+    pub zone_name: String,
+    /// The client expects dates and intervals in the one style in which each is printed.
+    pub prints_times: bool,
+    pub prints_intervals: bool,
+}
+
+impl Default for Reading {
+    fn default() -> Self {
+        let (zone, zone_name) = (Zone::default(), "UTC".to_owned());
+        Self {
+            dialect: Dialect::Postgres,
+            zone,
+            zone_name,
+            prints_times: true,
+            prints_intervals: true,
+        }
+    }
+}
+
+impl PartialEq for Reading {
+    fn eq(&self, other: &Self) -> bool {
+        let parts = |it: &Self| (it.dialect, it.prints_times, it.prints_intervals);
+        parts(self) == parts(other) && self.zone_name == other.zone_name
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Settings {
+    pub reading: Arc<Reading>,
     pub strict: bool,
     pub other_region: bool,
     /// Writes that the session has waited for.
@@ -122,6 +162,8 @@ impl Settings {
         let on = |flag: bool| if flag { "on" } else { "off" }.to_owned();
         Ok(match name.to_ascii_lowercase().as_str() {
             "meshrow.strict" => on(self.strict),
+            "meshrow.dialect" => format!("{:?}", self.reading.dialect).to_ascii_lowercase(),
+            "timezone" => self.reading.zone_name.clone(),
             "meshrow.other_region" => on(self.other_region),
             "meshrow.after" => {
                 self.after.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
@@ -143,7 +185,20 @@ impl Settings {
         let invalid =
             || Error::new(state::BAD_SETTING, format!("invalid value for \"{name}\": \"{value}\""));
         let flag = || parse_bool(value).ok_or_else(invalid);
+        let lower = value.to_ascii_lowercase();
         match name.to_ascii_lowercase().as_str() {
+            "meshrow.dialect" => {
+                Arc::make_mut(&mut self.reading).dialect = match lower.as_str() {
+                    "postgres" | "postgresql" => Dialect::Postgres,
+                    "sqlite" => Dialect::Sqlite,
+                    _ => return Err(invalid()),
+                };
+            }
+            "timezone" => {
+                let zone_name = zone_name(value).ok_or_else(invalid)?;
+                let reading = Arc::make_mut(&mut self.reading);
+                (reading.zone, reading.zone_name) = (Zone::named(&zone_name)?, zone_name);
+            }
             "meshrow.strict" => self.strict = flag()?,
             "meshrow.other_region" => self.other_region = flag()?,
             "meshrow.after" => {
@@ -164,7 +219,18 @@ impl Settings {
             _ => match (find(FIXED, name), find(INERT, name)) {
                 (Some((_, fixed)), _) if fixed.eq_ignore_ascii_case(value) => {}
                 (Some((name, fixed)), _) => fail!(BAD_SETTING, "{name} can only be {fixed}"),
-                (_, Some((name, _))) => drop(self.inert.insert(name, value.to_owned())),
+                (_, Some((name, _))) => {
+                    let reading = Arc::make_mut(&mut self.reading);
+                    match name {
+                        "IntervalStyle" => reading.prints_intervals = lower == "postgres",
+                        "DateStyle" => {
+                            let others = ["sql", "postgres", "german"];
+                            reading.prints_times = !others.iter().any(|it| lower.contains(it));
+                        }
+                        _ => {}
+                    }
+                    self.inert.insert(name, value.to_owned());
+                }
                 (None, None) => return Err(unknown(name)),
             },
         }
@@ -180,6 +246,22 @@ fn find(table: &[Entry], name: &str) -> Option<Entry> {
 
 fn unknown(name: &str) -> Error {
     Error::new(state::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+/// A number of hours or an interval counts east of Greenwich, and PostgreSQL names it as POSIX does.
+fn zone_name(value: &str) -> Option<String> {
+    let seconds = match value.strip_prefix("INTERVAL ") {
+        Some(text) => text.trim_matches('\'').parse::<Interval>().ok()?.micros / 1_000_000,
+        None => match value.parse::<f64>() {
+            Ok(hours) => (hours * 3600.0) as i64,
+            Err(_) if ["utc", "etc/utc", "z"].contains(&&*value.to_ascii_lowercase()) => 0,
+            Err(_) => return (!value.contains('\'')).then(|| value.to_owned()),
+        },
+    };
+    let (east, west) = if seconds < 0 { ('-', '+') } else { ('+', '-') };
+    let offset =
+        format!("{:02}:{:02}", seconds.unsigned_abs() / 3600, seconds.unsigned_abs() / 60 % 60);
+    Some(if seconds == 0 { "UTC".to_owned() } else { format!("<{east}{offset}>{west}{offset}") })
 }
 
 /// `SQL_ASCII` asks for no conversion.

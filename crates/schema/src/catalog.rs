@@ -253,12 +253,13 @@ impl Table {
         self.key.iter().filter_map(|part| self.column_by_id(part.column))
     }
 
-    /// The expressions of its `CHECK` constraints.
+    /// The expressions of the `CHECK` constraints that its author wrote.
     pub fn checks(&self) -> Vec<String> {
         let tokens = tokenize(&self.sql);
         let definitions =
             TableSyntax::parse(&tokens).map(|it| it.definitions().collect::<Vec<_>>());
-        definitions.into_iter().flatten().flat_map(|it| clauses(it, "CHECK")).map(render).collect()
+        let written = definitions.into_iter().flatten().map(crate::forms::as_written);
+        written.flat_map(|it| clauses(it, "CHECK")).map(render).collect()
     }
 
     /// The expression of the column called `name`, if it is generated.

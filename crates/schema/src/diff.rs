@@ -8,7 +8,7 @@ use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
 use crate::plan::rehearse;
 use crate::rules::split_validity_tests;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses};
-use crate::{Catalog, Column, Error, Index, Table, View, plan, quote};
+use crate::{Catalog, Column, Error, Index, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -189,13 +189,17 @@ fn column_traits(column: &Column, definition: Tokens) -> impl PartialEq + use<> 
         .filter_map(|(at, _)| definition.get(at + 1))
         .last()
         .map_or("binary".to_owned(), |name| name.unquoted().to_ascii_lowercase());
+    let regular = |default: &str| match tokenize(default)[..] {
+        [literal] => forms::regular_literal(&literal, forms::form_of(&column.declared_type)?),
+        _ => None,
+    };
     let default = column.default.as_deref().filter(|it| !it.eq_ignore_ascii_case("NULL"));
     (
         canonical(&tokenize(&column.declared_type)),
         (column.not_null, column.generated, collation),
-        default.map(|default| canonical(&tokenize(default))),
+        default.map(|default| canonical(&tokenize(regular(default).as_deref().unwrap_or(default)))),
         clauses(definition, "AS").pop().map(canonical),
-        checks(&[definition]),
+        checks(&[forms::as_written(definition)]),
     )
 }
 

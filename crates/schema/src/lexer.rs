@@ -80,6 +80,11 @@ pub fn tokenize(sql: &str) -> Vec<Token<'_>> {
     tokens(sql).collect()
 }
 
+/// The kind and length of the token that starts `rest`. White space and comments have no kind.
+pub fn first_token(rest: &str) -> (Option<Kind>, usize) {
+    scan(rest.as_bytes())
+}
+
 /// The tokens of `sql`, for a caller that need not hold them all.
 pub fn tokens(sql: &str) -> impl Iterator<Item = Token<'_>> {
     let mut end = 0;

@@ -10,8 +10,10 @@ pub mod computed;
 mod diff;
 mod error;
 mod expression;
+mod forms;
 mod inspect;
 pub mod lexer;
+mod normalise;
 mod oldest;
 mod plan;
 mod rules;
@@ -23,7 +25,9 @@ pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, V
 pub use change::{Change, apply};
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
+pub use forms::TypeName;
 pub use lexer::{all_of, quote};
+pub use normalise::Normaliser;
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};
 

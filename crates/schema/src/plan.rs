@@ -12,7 +12,7 @@ use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, inspect, is_reserved, oldest, quote};
+use crate::{Catalog, Change, Error, Table, forms, inspect, is_reserved, oldest, quote};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -164,7 +164,10 @@ impl Draft {
         match kind {
             "TABLE" if exempt(&name) => self.create_exempt_table(tokens, name),
             _ if exempt(&name) => self.run(render(tokens), None, None),
-            "TABLE" => self.create_table(tokens, name),
+            "TABLE" => {
+                let columns = TableSyntax::parse(tokens).map(|it| it.columns).unwrap_or_default();
+                self.create_table(&tokenize(&forms::constrain(tokens, &columns)?), name)
+            }
             "INDEX" => self.create_index(tokens, &name),
             _ => {
                 self.new_views.push(name);
@@ -260,7 +263,9 @@ impl Draft {
             );
         } else if !exempt(&name) && cursor.eat(&["ADD"]) {
             cursor.eat(&["COLUMN"]);
-            return self.add_column(tokens, name, cursor.rest);
+            let constrained = forms::constrain(tokens, &[cursor.rest])?;
+            let (start, tokens) = (tokens.len() - cursor.rest.len(), tokenize(&constrained));
+            return self.add_column(&tokens, name, &tokens[start..]);
         } else if cursor.eat(&["RENAME", "TO"]) {
             after = cursor.name()?;
             rules::check_name(&after)?;

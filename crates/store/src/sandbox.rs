@@ -106,6 +106,7 @@ impl Sandbox {
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::pin::install_random(conn)?;
         policy::require_known_names(conn)?;
+        meshrow_values::install(conn)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)

@@ -25,6 +25,7 @@ const QUADRATIC: &[&str] = &[
     "jsonb_patch",
     "like",
     "ltrim",
+    "pg_json_contains",
     "replace",
     "rtrim",
     "trim",

@@ -74,7 +74,7 @@ async fn a_file_as_people_save_it_gives_what_a_clean_one_gives() {
 async fn bad_data_is_refused_with_its_line_and_nothing_is_written() {
     let (_cluster, client) = Cluster::start(1).await;
     for (options, data, code, words) in [
-        ("CSV", &b"3,1\n4,x\n"[..], "22P02", "\"balance\": invalid input syntax for type number"),
+        ("CSV", &b"3,1\n4,x\n"[..], "22P02", "\"balance\": invalid input syntax for type bigint"),
         ("CSV", b"3,1\n\n1,1\n", "23505", "in line 3"),
         ("CSV", b"3,1\n4,-1\n", "23514", "in line 2"),
         ("CSV", b"3,1\n4,1,1\n", "22P04", "extra data after last expected column, in line 2"),

@@ -4,6 +4,8 @@
 
 mod commits;
 mod copy;
+mod dialect;
+mod differential;
 mod migrations;
 mod programs;
 mod protocol;
@@ -79,7 +81,7 @@ async fn text(client: &Client, sql: &str) -> String {
         _ => None,
     };
     let messages =
-        client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+        client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql:.300}: {error:?}"));
     messages.iter().filter_map(line).collect::<Vec<_>>().join(",")
 }
 

@@ -30,24 +30,28 @@ async fn values_keep_their_types_in_binary_and_in_text() {
         (row.get(0), row.get(1), row.get(2), row.get(3), row.get(4));
     assert_eq!(values, (id.into(), i64::MAX, 0.1, blob, true));
     assert_eq!(row.columns()[5].type_(), &Type::JSON);
-    let shown = text(&client, "SELECT n, r, b, ok, doc, 9e999 FROM things").await;
+    let shown = text(&client, "SELECT n, r, b, ok, doc, 'inf'::float8 FROM things").await;
     assert_eq!(shown, r"9223372036854775807|0.1|\x00ff|t|NULL|Infinity");
 
     let row = client
-        .query_one("SELECT count(*), $1::int4 + 1, total FROM total", &[&1i64])
+        .query_one("SELECT count(*), $1::int8 + 1, total FROM total", &[&1i64])
         .await
         .unwrap();
     assert_eq!((row.get(0), row.get(1), row.get(2)), (1i64, 2i64, 200i64));
     let typed = client.prepare_typed("SELECT $1 * 2", &[Type::INT2]).await.unwrap();
-    assert_eq!(client.query_one(&typed, &[&4i16]).await.unwrap().get::<_, i64>(0), 8);
+    assert_eq!(client.query_one(&typed, &[&4i16]).await.unwrap().get::<_, i32>(0), 8);
 }
 
 #[tokio::test]
 async fn a_value_that_does_not_fit_its_promised_type_is_an_error_and_writes_nothing() {
     let (_cluster, client) = Cluster::start(1).await;
     let insert = "INSERT INTO things (id, n) VALUES ('a', 'many') RETURNING n";
+    assert_eq!(state(client.query(insert, &[]).await), "22P02");
+    client.batch_execute("SET meshrow.dialect = sqlite").await.unwrap();
     assert_eq!(state(client.query(insert, &[]).await), "42804");
     assert_eq!(text(&client, insert).await, "many");
+    assert_eq!(state(client.query("SELECT n FROM things", &[]).await), "42804");
+    client.batch_execute("RESET meshrow.dialect").await.unwrap();
     assert_eq!(state(client.query("SELECT n FROM things", &[]).await), "42804");
 }
 
@@ -58,7 +62,8 @@ async fn mistakes_have_their_sqlstate_and_leave_the_session_usable() {
         ("SELEC 1", "42601"),
         ("SELECT * FROM nope", "42P01"),
         ("SELECT nope FROM things", "42703"),
-        ("SELECT nope()", "42883"),
+        ("SELECT nope()", "0A000"),
+        ("SELECT hex(nope())", "42883"),
         ("INSERT INTO accounts VALUES (1, 1)", "23505"),
         ("INSERT INTO accounts VALUES (3, NULL)", "23502"),
         ("UPDATE accounts SET balance = -1", "23514"),
@@ -96,7 +101,7 @@ async fn a_prepared_statement_follows_the_schema_unless_its_result_changes() {
 async fn a_portal_gives_its_rows_in_parts() {
     let (_cluster, mut client) = Cluster::start(1).await;
     let transaction = client.transaction().await.unwrap();
-    let sql = format!("{} SELECT i + 0, CAST(i AS INT) FROM n", series(100_001));
+    let sql = format!("{} SELECT i + 0, CAST(i AS BIGINT) FROM n", series(100_001));
     let portal = transaction.bind(&sql, &[]).await.unwrap();
     let mut next = 1i64;
     for expected in [50_000, 50_000, 1, 0] {

@@ -17,9 +17,10 @@ use crate::ReadOptions;
 
 pub(super) async fn subscribe(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let statement = body::statement(body).await?;
+    let mut statement = body::statement(body).await?;
     let params = Params::of(&head.uri, &["from", "skip_rows", "boundaries", "after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
+    app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
     Ok(stream(app.node.subscribe(statement, start(&params)?, &options).await?))
 }
 

@@ -53,7 +53,7 @@ pub(super) fn router(node: Node) -> Router {
 
 async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
-    let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
+    let (mut statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
     let options = WriteOptions {
         strict: params.flag("strict")?,
@@ -62,6 +62,8 @@ async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
         timeout: params.timeout()?,
         idempotency_key: idempotency_key(&head.headers)?,
     };
+    let wait = ReadOptions { after: options.after.clone(), timeout: options.timeout };
+    app.node.normalise(&mut statements, &wait).await?;
     app.node.write(statements, options).await
 }
 
@@ -90,9 +92,10 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
 
 async fn query(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let statement = body::statement(body).await?;
+    let mut statement = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
+    app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
     let lines = app.node.query(statement, &options, Lines::new).await?;
     Ok(reply::with_type(reply::NDJSON, lines.finish()?))
 }

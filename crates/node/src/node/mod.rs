@@ -5,6 +5,7 @@ mod decree;
 mod handover;
 mod live;
 mod migrate;
+mod normalise;
 mod pace;
 mod read;
 mod status;
@@ -61,6 +62,7 @@ struct Shared {
     transport: Transport,
     threads: Arc<ClientThreads>,
     lobby: Lobby,
+    normaliser: normalise::Latest,
     reads: read::Reads,
     writes: write::Writes,
     /// This node proposes one decree at a time, so that its own do not race each other.
@@ -93,6 +95,7 @@ impl Node {
             transport,
             threads,
             lobby: Lobby::default(),
+            normaliser: normalise::Latest::default(),
             reads: read::Reads::default(),
             writes: write::Writes::default(),
             proposing: tokio::sync::Mutex::default(),

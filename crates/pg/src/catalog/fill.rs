@@ -6,6 +6,7 @@ use meshrow_store::Describer;
 use rusqlite::{Connection, Result, params};
 
 use crate::sql::Typer;
+use crate::translate::column_type;
 use crate::types::Type;
 
 /// PostgreSQL gives users' objects numbers from here.
@@ -107,7 +108,7 @@ fn table((at, table): (usize, &Table)) -> Object {
             Some(Generated::Stored) => "s",
             Some(Generated::Virtual) => "v",
         },
-        ..Attribute::plain(column.name.clone(), Type::named(&column.declared_type))
+        ..Attribute::plain(column.name.clone(), column_type(&column.declared_type))
     };
     let columns = table.columns.iter().map(attribute).collect();
     Object { columns, ..Object::new('r', table.name.clone(), at) }
@@ -139,7 +140,7 @@ fn index(at: usize, table: &Table, index: &Index) -> Object {
 fn btree(at: usize, table: &Table, name: String, terms: &[String], list: &str) -> Object {
     let position =
         |term: &String| table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(term));
-    let kind = |term| Type::named(&table.columns[position(term)?].declared_type);
+    let kind = |term| column_type(&table.columns[position(term)?].declared_type);
     let [index_name, table_name] =
         [&name, &table.name].map(|it| super::functions::quote_if_needed(it));
     Object {

@@ -113,6 +113,7 @@ fn run(
 
 fn open(schema: &Catalog, context: Context) -> rusqlite::Result<Connection> {
     let mut conn = Connection::open_in_memory()?;
+    conn.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     let objects = Arc::new(fill::objects(schema));
     functions::install(&mut conn, context, &objects)?;
     conn.execute_batch(include_str!("tables.sql"))?;

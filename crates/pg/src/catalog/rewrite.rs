@@ -3,7 +3,7 @@
 use meshrow_schema::lexer::{Token, closing, outermost, starts_with};
 
 use crate::sql::{Rewrite, result_list};
-use crate::types::Type;
+use crate::types::{Type, by_affinity};
 
 /// Functions that PostgreSQL calls without parentheses.
 pub(super) const NILADIC: &[&str] =
@@ -33,7 +33,7 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
         );
     }
     let mut rewrite = Rewrite::new(source, tokens);
-    rewrite.common(cast);
+    rewrite.common(&mut cast);
     let mut at = 0;
     while at < tokens.len() {
         at += edit(&mut rewrite, at).unwrap_or(1);
@@ -55,9 +55,9 @@ fn finds_nothing(tokens: &[Token]) -> bool {
 }
 
 fn cast(name: &str) -> (String, String) {
-    let (before, after) = match (name, Type::named(name)) {
+    let (before, after) = match (name, by_affinity(name)) {
         ("regclass", _) => ("pg_regclass(", ")"),
-        ("oid", _) | (_, Some(Type::Int)) => ("CAST(", " AS INTEGER)"),
+        ("oid", _) | (_, Some(Type::Int8)) => ("CAST(", " AS INTEGER)"),
         (_, Some(Type::Text)) => ("CAST(", " AS TEXT)"),
         _ => ("(", ")"),
     };

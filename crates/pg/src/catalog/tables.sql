@@ -16,7 +16,9 @@ CREATE TABLE pg_type (
 INSERT INTO pg_type (oid, typname, typlen, typcategory) VALUES
     (16, 'bool', 1, 'B'), (17, 'bytea', -1, 'U'), (20, 'int8', 8, 'N'), (21, 'int2', 2, 'N'),
     (23, 'int4', 4, 'N'), (25, 'text', -1, 'S'), (114, 'json', -1, 'U'), (700, 'float4', 4, 'N'),
-    (701, 'float8', 8, 'N'), (1043, 'varchar', -1, 'S'), (1700, 'numeric', -1, 'N');
+    (701, 'float8', 8, 'N'), (1043, 'varchar', -1, 'S'), (1700, 'numeric', -1, 'N'),
+    (1082, 'date', 4, 'D'), (1114, 'timestamp', 8, 'D'), (1184, 'timestamptz', 8, 'D'),
+    (1186, 'interval', 16, 'T'), (2950, 'uuid', 16, 'U'), (3802, 'jsonb', -1, 'U');
 
 CREATE TABLE pg_class (
     oid INTEGER PRIMARY KEY, relname TEXT, relkind TEXT, relnatts INT, relchecks INT,

@@ -12,7 +12,6 @@ use super::{Format, Header, Options};
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::rows::spool_failed;
-use crate::types::Type;
 
 /// More than the text of the largest transaction that a node takes, unless most of it is quotes.
 const MAX_BYTES: usize = 1 << 30;
@@ -23,6 +22,7 @@ pub(crate) struct Target {
     pub name: String,
     pub parameter: Parameter,
     pub not_null: bool,
+    pub zone: meshrow_values::Zone,
 }
 
 /// Collects the data as it comes, in UTF-8 unless it is binary.
@@ -165,14 +165,17 @@ impl Data {
             // Some programs put every value in quotes, and a missing number too.
             let is_number = matches!(
                 target.parameter,
-                Parameter::Inferred(Type::Int | Type::Float | Type::Bool)
+                Parameter::Inferred(kind) | Parameter::Exact(kind, _) if kind.is_number() || kind.has_one_form()
             );
             if is_null || is_number && is_blank(field) {
                 return Ok(Value::Null);
             }
-            target.parameter.decode(&field.bytes, options.is_binary(), true).map_err(|error| {
-                Error { message: format!("column \"{}\": {}", target.name, error.message), ..error }
-            })
+            target.parameter.decode(&field.bytes, options.is_binary(), true, &target.zone).map_err(
+                |error| Error {
+                    message: format!("column \"{}\": {}", target.name, error.message),
+                    ..error
+                },
+            )
         };
         row.iter().zip(&self.targets).map(value).collect()
     }

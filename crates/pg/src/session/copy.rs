@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use meshrow_node::Role;
-use meshrow_schema::lexer::{quote, tokenize};
+use meshrow_schema::lexer::quote;
 use meshrow_store::Line;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 use tokio::task::block_in_place;
 
+use super::prepare::Source;
 use super::{Outcome, Session};
 use crate::copy::{Encoder, Options, Receiver, Target};
 use crate::error::{Error, Result, fail, state};
@@ -42,9 +43,9 @@ impl Session {
         Ok(stored.map(|column| column.name.clone()).collect())
     }
 
-    async fn prepare_own(&mut self, sql: &str) -> Result<Prepared> {
-        let (schema, tokens) = (self.schema().await?, tokenize(sql));
-        Prepared::parse(sql, &tokens, &schema)?.describe(&tokens, &[], &schema)
+    async fn prepare_own(&mut self, sql: &str) -> Result<Arc<Prepared>> {
+        let schema = self.schema().await?;
+        self.prepare(&Arc::new(Source { text: sql.to_owned(), types: Vec::new() }), &schema)
     }
 
     async fn copy_from(
@@ -76,7 +77,8 @@ impl Session {
         let schema = self.schema().await?;
         let target = |(name, &parameter): (String, _)| {
             let column = schema.catalog.table(table).and_then(|table| table.column(&name));
-            Target { not_null: column.is_some_and(|column| column.not_null), name, parameter }
+            let not_null = column.is_some_and(|column| column.not_null);
+            Target { not_null, name, parameter, zone: insert.reading.zone.clone() }
         };
         let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
         let data = block_in_place(|| receiver.finish(targets))?;
@@ -111,8 +113,7 @@ impl Session {
             fail!(NOT_SUPPORTED, "COPY takes only a SELECT that has no parameters");
         }
         let (announced, format) = (options.is_binary(), i8::from(options.is_binary()));
-        let layout =
-            Layout { expected: read.fields.clone(), announced, formats: vec![format.into()] };
+        let layout = Layout { announced, formats: vec![format.into()], ..Layout::of(&read) };
         let mut rows = self.execute(&read, Vec::new(), layout, false).await?.rows;
         let (fields, count, wire) = (rows.fields.clone(), rows.count, &mut self.link.wire);
         let formats = vec![format.into(); fields.len()];

@@ -4,38 +4,28 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshrow_api::Value;
-use meshrow_schema::lexer;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, PortalSuspended,
 };
 
-use super::{Outcome, Session, tokens_of, unhurried};
+use super::prepare::Source;
+use super::{Outcome, Session};
 use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, is_binary, result_changed};
-use crate::schema::QUICK_SQL_BYTES;
 use crate::sql::Command;
 use crate::types::Field;
 
 const MAX_STATEMENTS: usize = 10_000;
 const MAX_PORTALS: usize = 100;
-/// Drivers that use no named statements parse the same texts again and again.
-const RECENT_TEXTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Extended {
     /// The unnamed statement and portal are called "".
     statements: HashMap<String, Statement>,
     portals: HashMap<String, Portal>,
-    recent: HashMap<Arc<Source>, Arc<Prepared>>,
-}
-
-#[derive(PartialEq, Eq, Hash)]
-struct Source {
-    text: String,
-    types: Vec<u32>,
 }
 
 struct Statement {
@@ -129,37 +119,12 @@ impl Session {
             meshrow_store::budget::check_to_keep()?;
         }
         let source = Arc::new(Source { text: parse.query, types: parse.type_oids });
-        let prepared = self.prepare(&source).await?;
+        let schema = self.schema().await?;
+        let prepared = self.prepare(&source, &schema)?;
         self.extended
             .statements
             .insert(name, Statement { source, prepared, announced: false, told: None });
         self.link.wire.send(ParseComplete::new())
-    }
-
-    async fn prepare(&mut self, source: &Arc<Source>) -> Result<Arc<Prepared>> {
-        let id = self.schema_id().await?;
-        if let Some(known) = self.extended.recent.get(source).filter(|it| it.schema == id) {
-            return Ok(known.clone());
-        }
-        let (schema, Source { text, types }) = (self.schema().await?, &**source);
-        let prepared = Arc::new(unhurried(text, || {
-            let tokens = tokens_of(text)?;
-            let mut statements = lexer::statements(&tokens);
-            let statement = statements.next().unwrap_or_default();
-            if statements.next().is_some() {
-                fail!(SYNTAX, "cannot insert multiple commands into a prepared statement");
-            }
-            let prepared = Prepared::parse(text, statement, &schema)?;
-            self.check_not_failed(&prepared.command)?;
-            prepared.describe(statement, types, &schema)
-        })?);
-        if self.extended.recent.len() >= RECENT_TEXTS {
-            self.extended.recent.clear();
-        }
-        if text.len() <= QUICK_SQL_BYTES {
-            self.extended.recent.insert(source.clone(), prepared.clone());
-        }
-        Ok(prepared)
     }
 
     async fn schema_id(&mut self) -> Result<u64> {
@@ -169,13 +134,13 @@ impl Session {
         }
     }
 
-    /// A named statement, prepared again if the schema has changed under it.
+    /// A named statement, prepared again if the schema or the settings have changed under it.
     async fn current_statement(&mut self, name: &str) -> Result<&mut Statement> {
         let id = self.schema_id().await?;
         let statement = self.extended.statement(name)?;
-        if statement.prepared.schema != id {
-            let source = statement.source.clone();
-            let new = self.prepare(&source).await?;
+        if !statement.prepared.holds_for(id, &self.settings.reading) {
+            let (source, schema) = (statement.source.clone(), self.schema().await?);
+            let new = self.prepare(&source, &schema)?;
             let statement = self.extended.statement(name)?;
             let old = &statement.prepared;
             if statement.announced && (old.fields != new.fields || old.parameters != new.parameters)
@@ -197,11 +162,11 @@ impl Session {
         }
         let (formats, results) = (bind.parameter_format_codes, bind.result_column_format_codes);
         check_formats(&formats, given, "parameters")?;
-        check_formats(&results, prepared.fields.as_deref().map_or(0, <[_]>::len), "columns")?;
+        check_formats(&results, prepared.fields.len(), "columns")?;
         let decode = |at: usize| match &bind.parameters[at] {
             None => Ok(Value::Null),
             Some(bytes) => prepared.parameters[at]
-                .decode(bytes, is_binary(&formats, at), announced)
+                .decode(bytes, is_binary(&formats, at), announced, &prepared.reading.zone)
                 .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
         };
         let values = (0..prepared.bound).map(decode).collect::<Result<_>>()?;
@@ -212,7 +177,7 @@ impl Session {
         if !name.is_empty() {
             meshrow_store::budget::check_to_keep()?;
         }
-        let layout = Layout { expected: prepared.fields.clone(), announced, formats: results };
+        let layout = Layout { announced, formats: results, ..Layout::of(&prepared) };
         let portal =
             Portal { statement, prepared, values, layout, owes_description: false, outcome: None };
         self.extended.portals.insert(name, portal);
@@ -225,7 +190,7 @@ impl Session {
         let prepared = statement.prepared.clone();
         let types = prepared.parameters.iter().map(|parameter| parameter.oid()).collect();
         self.link.wire.send(ParameterDescription::new(types))?;
-        self.send_description(prepared.fields.as_deref().unwrap_or_default(), &[])
+        self.send_description(&prepared.fields, &[])
     }
 
     /// If the portal runs next, its values can decide its types.

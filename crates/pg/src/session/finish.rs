@@ -11,8 +11,7 @@ use meshrow_schema::lexer::Token;
 
 use super::transaction::Transaction;
 use super::{Outcome, Session, unhurried};
-use crate::error::{Result, state};
-use crate::prepared::Prepared;
+use crate::error::{Error, Result, state};
 use crate::rows::Layout;
 use crate::schema::Schema;
 use crate::settings::Isolation;
@@ -69,16 +68,16 @@ impl Session {
         schema: &Schema,
         explicit: bool,
     ) -> Result<()> {
-        let prepare = |&tokens: &&[Token]| {
-            let prepared = Prepared::parse(text, tokens, schema)?;
-            let reads = matches!(prepared.command, Command::Read { .. });
-            match reads || tokens.iter().any(|token| token.is("RETURNING")) {
-                true => prepared.describe(tokens, &[], schema),
-                false => Ok(prepared),
-            }
-        };
-        let last = unhurried(text, || last.iter().map(prepare).collect::<Result<Vec<_>>>())?;
-        let lines = last.iter().map(|it| Arc::new(self.line(it, Vec::new()))).collect();
+        let (mut prepared, mut lines) = (Vec::new(), Vec::new());
+        unhurried(text, || {
+            last.iter().try_for_each(|&tokens| {
+                let command = Command::parse(tokens, &schema.catalog)?;
+                let (statement, values) = self.prepare_simple(command, (text, tokens), schema)?;
+                lines.push(Arc::new(self.line(&statement, values)));
+                prepared.push(statement);
+                Ok::<_, Error>(())
+            })
+        })?;
         self.check_may(Role::Write)?;
         let results = self.commit(lines).await.inspect_err(|error| {
             // As if a statement had failed, and so the COMMIT had been skipped.
@@ -86,8 +85,8 @@ impl Session {
                 self.begin().explicit = true;
             }
         })?;
-        for (prepared, result) in last.iter().zip(&results) {
-            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
+        for (prepared, result) in prepared.iter().zip(&results) {
+            let layout = Layout::of(prepared);
             let outcome = self.outcome(prepared, result, layout)?;
             self.link.answer(outcome).await?;
         }

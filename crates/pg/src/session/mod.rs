@@ -8,6 +8,7 @@ mod extended;
 mod finish;
 mod lease;
 mod locks;
+mod prepare;
 mod statements;
 mod transaction;
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use meshrow_node::Role;
-use meshrow_schema::lexer::{self, Token, tokenize};
+use meshrow_schema::lexer::{self, Token};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
@@ -26,11 +27,10 @@ use self::extended::Extended;
 use self::transaction::Transaction;
 use crate::Server;
 use crate::error::{Error, Result, fail, state};
-use crate::prepared::Prepared;
 use crate::rows::{Layout, Rows};
 use crate::schema::{QUICK_SQL_BYTES, Schema};
-use crate::settings::Settings;
-use crate::sql::{Command, lift_constants};
+use crate::settings::{Dialect, Settings};
+use crate::sql::{Command, tokenize};
 use crate::startup::{Admitted, Seat};
 use crate::wire::Wire;
 
@@ -51,6 +51,7 @@ pub(crate) struct Session {
     /// The live schema when last looked at, with its decree's number.
     live: Option<(u64, Arc<Schema>)>,
     extended: Extended,
+    recent: prepare::Recent,
 }
 
 /// What the session has committed since it last told the client that it was ready.
@@ -157,6 +158,7 @@ impl Session {
             transaction: None,
             live: None,
             extended: Extended::default(),
+            recent: Default::default(),
         }
     }
 
@@ -260,7 +262,7 @@ impl Session {
 
     /// Runs the statements of one `Query` message. Outside `BEGIN`, they are one transaction.
     async fn query(&mut self, text: &str) -> Result<()> {
-        let tokens = unhurried(text, || tokens_of(text))?;
+        let tokens = unhurried(text, || tokens_of(text, self.settings.reading.dialect))?;
         let statements: Vec<_> = lexer::statements(&tokens).collect();
         if statements.is_empty() {
             return self.link.answer(Outcome::default()).await;
@@ -269,8 +271,8 @@ impl Session {
         while let Some(&statement) = statements.get(at) {
             self.begin_statement();
             let schema = self.schema().await?;
-            let mut prepared = Prepared::parse(text, statement, &schema)?;
-            if matches!(prepared.command, Command::Write(_) | Command::Read { locking: true })
+            let command = Command::parse(statement, &schema.catalog)?;
+            if matches!(command, Command::Write(_) | Command::Read { locking: true })
                 && at >= searched
             {
                 let (run, writes) = self.for_the_writer(&statements[at..], &schema);
@@ -283,17 +285,10 @@ impl Session {
                     continue;
                 }
             }
-            self.check_not_failed(&prepared.command)?;
-            let mut values = Vec::new();
-            if self.needs_description(&prepared.command) {
-                prepared = unhurried(text, || prepared.describe(statement, &[], &schema))?;
-            } else if prepared.command == (Command::Read { locking: false })
-                && let Some(lifted) = lift_constants(text, statement)
-            {
-                (prepared.sql, values) = lifted;
-            }
+            self.check_not_failed(&command)?;
+            let (prepared, values) = self.prepare_simple(command, (text, statement), &schema)?;
             at += 1;
-            let layout = Layout { expected: prepared.fields.clone(), ..Layout::default() };
+            let layout = Layout::of(&prepared);
             let last = at == statements.len();
             let outcome = self.execute(&prepared, values, layout, last).await?;
             if last {
@@ -304,20 +299,9 @@ impl Session {
         }
         Ok(())
     }
-
-    /// A plain read can run as it is, unless the transaction has changes that it might see.
-    fn needs_description(&self, command: &Command) -> bool {
-        match command {
-            Command::Write(_) => true,
-            Command::Read { .. } => {
-                self.transaction.as_deref().is_some_and(Transaction::has_changes)
-            }
-            _ => false,
-        }
-    }
 }
 
-fn tokens_of(text: &str) -> Result<Vec<Token<'_>>> {
+fn tokens_of(text: &str, dialect: Dialect) -> Result<Vec<Token<'_>>> {
     if text.len() > MAX_TEXT_BYTES {
         fail!(
             TOO_LARGE,
@@ -325,7 +309,7 @@ fn tokens_of(text: &str) -> Result<Vec<Token<'_>>> {
             MAX_TEXT_BYTES >> 20
         );
     }
-    Ok(tokenize(text))
+    Ok(tokenize(text, dialect))
 }
 
 /// Runs `work` on `text`. If that is long, other sessions first move to another thread.

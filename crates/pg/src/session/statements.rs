@@ -23,11 +23,17 @@ use crate::sql::Command;
 /// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
 const SNAPSHOT_LIFE: Duration = Duration::from_secs(5);
 
-fn statement(prepared: &Prepared, values: Vec<Value>) -> Statement {
-    Statement { sql: prepared.sql.clone(), params: Params::Positional(values) }
-}
-
 impl Session {
+    /// The time that this session's statements take it to be.
+    fn time(&self) -> SystemTime {
+        self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time)
+    }
+
+    fn statement(&self, prepared: &Prepared, mut values: Vec<Value>) -> Statement {
+        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
+        Statement { sql: prepared.sql.clone(), params: Params::Positional(values) }
+    }
+
     pub(super) async fn read(
         &mut self,
         prepared: &Prepared,
@@ -46,7 +52,7 @@ impl Session {
         }
         let options = ReadOptions { after: Vec::new(), timeout: self.settings.timeout };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
-        let query = self.server.node.query(statement(prepared, values), &options, writer);
+        let query = self.server.node.query(self.statement(prepared, values), &options, writer);
         Ok(Outcome { rows: self.link.attend(query).await?.finish()?, tag: Tag::Select })
     }
 
@@ -106,8 +112,8 @@ impl Session {
         self.check_may(Role::Write)?;
         let line = Arc::new(self.line(prepared, values));
         // Rows in a promised type may turn out not to fit it, and that must come before the commit.
-        let may_not_fit = (layout.announced || layout.formats.contains(&1))
-            && prepared.fields.as_ref().is_some_and(|fields| !fields.is_empty());
+        let may_not_fit =
+            (layout.announced || layout.formats.contains(&1)) && !prepared.fields.is_empty();
         if may_not_fit && self.commits(last) {
             return self.commit_if_it_fits(prepared, line, layout).await;
         }
@@ -296,8 +302,7 @@ impl Session {
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
-        let time = self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time);
-        Line { statement: statement(prepared, values), pin: Pin::at(time), input: None }
+        Line { statement: self.statement(prepared, values), pin: Pin::at(self.time()), input: None }
     }
 
     pub(super) fn outcome(

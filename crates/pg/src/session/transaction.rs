@@ -118,10 +118,6 @@ impl Transaction {
         self.writes > 0
     }
 
-    pub fn has_changes(&self) -> bool {
-        self.has_writes() || self.has_undone || !self.ddl.is_empty()
-    }
-
     /// It has neither failed, nor anything but rows to commit, nor a savepoint to return to.
     pub fn is_plain(&self) -> bool {
         !self.failed && self.ddl.is_empty() && self.savepoints.is_empty()

@@ -4,7 +4,7 @@ use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 
 use super::Copy;
-use super::dialect::{parameter_number, without_locking};
+use super::dialect::{locking_clauses, parameter_number};
 use crate::catalog;
 use crate::error::{Error, Result, fail, state};
 use crate::settings::Isolation;
@@ -108,7 +108,7 @@ impl Command {
                 NOT_SUPPORTED,
                 "{verb} is not supported: use the driver's own prepared statements and portals"
             ),
-            _ => Self::Read { locking: false },
+            _ => Self::Read { locking: locking_clauses(tokens).next().is_some() },
         })
     }
 
@@ -154,7 +154,7 @@ fn select(tokens: &[Token], schema: &Catalog) -> Command {
     }
     match catalog::is_used_by(tokens, schema) {
         true => Command::Catalog,
-        false => Command::Read { locking: without_locking(tokens).len() < tokens.len() },
+        false => Command::Read { locking: locking_clauses(tokens).next().is_some() },
     }
 }
 
@@ -198,15 +198,26 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
         return modes(tokens).map(Command::SetTransaction);
     }
     let (name, value) = match tokens.iter().position(|token| token.is_any(&["=", "TO"])) {
+        _ if starts_with(tokens, &["TIME", "ZONE"]) => (setting(&tokens[..2]), &tokens[2..]),
         Some(at) => (setting(&tokens[..at]), &tokens[at + 1..]),
-        None if starts_with(tokens, &["TIME", "ZONE"]) => (setting(&tokens[..2]), &tokens[2..]),
         None if starts_with(tokens, &["NAMES"]) => ("client_encoding".to_owned(), &tokens[1..]),
+        None if tokens
+            .first()
+            .is_some_and(|it| it.is_any(&["CONSTRAINTS", "ROLE", "SCHEMA", "AUTHORIZATION"])) =>
+        {
+            fail!(NOT_SUPPORTED, "SET {} is not supported", tokens[0].text)
+        }
         None => fail!(SYNTAX, "syntax error: write SET name = value"),
     };
+    if let [interval, offset, ..] = value
+        && interval.is("INTERVAL")
+    {
+        return Ok(Command::Set { name, value: Some(format!("INTERVAL {}", offset.text)), local });
+    }
     let word = |tokens: &&[Token]| tokens.iter().map(Token::unquoted).collect::<String>();
     let value = match value {
         [] => fail!(SYNTAX, "syntax error: SET needs a value"),
-        [default] if default.is("DEFAULT") => None,
+        [default] if default.is("DEFAULT") || default.is("LOCAL") && name == "timezone" => None,
         _ => Some(items(value).iter().map(word).collect::<Vec<_>>().join(", ")),
     };
     Ok(Command::Set { name, value, local })

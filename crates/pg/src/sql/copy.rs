@@ -1,10 +1,10 @@
 //! The syntax of `COPY`, with its options in parentheses or in the older form without them.
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with, tokenize};
+use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with};
 
-use super::dialect::unescape;
 use crate::copy::{Columns, Format, Header, Options};
 use crate::error::{Result, fail};
+use crate::translate::string_value;
 use crate::types::parse_bool;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -184,7 +184,10 @@ fn text(value: &[Token]) -> Result<String> {
     match value {
         [only] => Ok(only.unquoted()),
         [mark, string] if mark.is("E") && string.kind == Kind::String => {
-            Ok(tokenize(&unescape(string.text)).iter().map(Token::unquoted).collect())
+            match string_value(&format!("E{}", string.text)) {
+                Some(text) => Ok(text),
+                None => fail!(SYNTAX, "syntax error in the string E{}", string.text),
+            }
         }
         _ => fail!(SYNTAX, "syntax error: each of these options of COPY takes one value"),
     }

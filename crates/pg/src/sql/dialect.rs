@@ -1,84 +1,96 @@
-//! The little PostgreSQL syntax that drivers add by themselves, put in SQLite's words.
+//! The little PostgreSQL syntax that drivers add by themselves to statements in SQLite's dialect, to
+//! DDL and to catalog queries.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
-use meshrow_api::Value;
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
-use crate::types::{Type, parse_bool};
-
-/// Words after which a parenthesis opens a group, and not a function's arguments.
-const OPERATORS: &[&str] = &[
-    "ALL",
-    "AND",
-    "BETWEEN",
-    "BY",
-    "CASE",
-    "DEFAULT",
-    "DISTINCT",
-    "ELSE",
-    "ESCAPE",
-    "FROM",
-    "GLOB",
-    "HAVING",
-    "IN",
-    "IS",
-    "LIKE",
-    "LIMIT",
-    "NOT",
-    "OFFSET",
-    "ON",
-    "OR",
-    "RETURNING",
-    "SELECT",
-    "THEN",
-    "WHEN",
-    "WHERE",
-];
+use super::lexer::BEFORE_OPERAND;
+use crate::error::{Error, Result, fail};
+use crate::settings::Reading;
+use crate::translate::string_value;
+use crate::types::{Type, by_affinity, parse_bool};
 
 /// `$1` becomes `?1`, `x::type` a `CAST`, `E'…'` a plain string, and the schema `public` goes.
-pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
+pub(crate) fn plain(source: &str, tokens: &[Token]) -> String {
     let mut rewrite = Rewrite::new(source, tokens);
-    rewrite.common(sqlite_cast);
+    rewrite.common(&mut sqlite_cast);
     rewrite.render()
 }
 
-/// A `SELECT` with parameters for the constants in `WHERE a = 1 AND b = 'x'`, and their values.
-/// Point reads then share one compiled statement. Nothing, if there are no such constants.
-pub(crate) fn lift_constants(source: &str, tokens: &[Token]) -> Option<(String, Vec<Value>)> {
-    let is_special = |token: &Token| token.kind == Kind::Parameter || token.is("::");
-    if !tokens[0].is("SELECT") || tokens.iter().any(is_special) {
-        return None;
+/// The same, for a session in PostgreSQL's dialect. What is plainly meant in that dialect keeps its
+/// meaning or is refused. `looks_shared` says that nothing in the text is SQLite's alone.
+pub(crate) fn mixed(
+    source: &str,
+    tokens: &[Token],
+    reading: &Reading,
+    looks_shared: bool,
+) -> Result<String> {
+    const WHY: &str = "in a statement that PostgreSQL would reject, and so is read as SQLite's,";
+    let (mut rewrite, mut refused) = (Rewrite::new(source, tokens), None);
+    rewrite.common(&mut |name| match Type::called(name) {
+        Some(Type::Numeric) => sqlite_cast("real"),
+        Some(Type::Text | Type::Bytes) => sqlite_cast(name),
+        Some(kind) if kind != Type::Interval => {
+            let kind = if kind.is_float() { Type::Float8 } else { kind };
+            ("pg_cast_any(".to_owned(), format!(", {}, '{}')", kind.oid(), reading.zone_name))
+        }
+        _ if by_affinity(name).is_some_and(|kind| kind != Type::Text) => sqlite_cast(name),
+        _ => sqlite_cast(refused.insert(name.to_owned())),
+    });
+    if let Some(name) = refused {
+        return Err(Error::unsupported(format_args!("a cast to {name} {WHY}")));
     }
-    let enders = ["GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT"];
-    let condition = clause(tokens, "WHERE", &enders)?;
-    let first =
-        tokens.partition_point(|token| Some(token.offset) < condition.first().map(|it| it.offset));
-    let (mut rewrite, mut values) = (Rewrite::new(source, tokens), Vec::new());
-    for (at, token) in outermost(condition).skip(2) {
-        let ends_term = condition.get(at + 1).is_none_or(|next| next.is("AND"));
-        let value = match token.kind {
-            _ if !ends_term || !condition[at - 1].is("=") => continue,
-            Kind::String if token.text.matches('\'').count() == 2 => Some(token.unquoted().into()),
-            Kind::Number => token.text.parse::<i64>().ok().map(Value::from),
-            _ => None,
-        };
-        if let Some(value) = value {
-            rewrite.replace(first + at..first + at + 1, " ? ");
-            values.push(value);
+    for (at, words) in tokens.windows(3).enumerate() {
+        let is_now = |it: &Token| it.is_any(&["CURRENT_TIMESTAMP", "CURRENT_DATE"]);
+        if words[1].is_any(&["+", "-"]) && (is_now(&words[0]) || is_now(&words[2])) {
+            fail!(NOT_SUPPORTED, "arithmetic on a time {WHY} is not supported: use datetime()");
+        }
+        let is_lost = words[1].is_any(&["date", "timestamp", "timestamptz", "uuid", "interval"]);
+        if words[0].is("AS") && is_lost && is_in_cast(&tokens[..at]) {
+            return Err(Error::unsupported(format_args!("CAST to {} {WHY}", words[1].text)));
+        }
+        // On an object, PostgreSQL's json_each works, and gives other values.
+        if let Some(close) =
+            (looks_shared && words[0].is("json_each")).then(|| closing(tokens, at + 1)).flatten()
+        {
+            rewrite.replace(at + 1..at + 2, "(pg_json_list(");
+            rewrite.replace(close..close + 1, "))");
         }
     }
-    rewrite.common(sqlite_cast);
-    (!values.is_empty()).then(|| (rewrite.render(), values))
+    Ok(rewrite.render())
 }
 
-/// A `SELECT` without its `FOR UPDATE` or `FOR SHARE` clause.
-pub(crate) fn without_locking<'t, 'a>(tokens: &'t [Token<'a>]) -> &'t [Token<'a>] {
-    let locks =
-        |pair: &[Token]| pair[0].is("FOR") && pair[1].is_any(&["UPDATE", "SHARE", "NO", "KEY"]);
-    let clause = tokens.windows(2).rposition(locks);
-    let at_end = clause.filter(|&at| !tokens[at..].iter().any(|token| token.is(")")));
-    &tokens[..at_end.unwrap_or(tokens.len())]
+/// Whether the innermost open parenthesis is that of a `CAST`.
+fn is_in_cast(before: &[Token]) -> bool {
+    let mut depth = 0;
+    let open = before.iter().rposition(|token| {
+        depth += i32::from(token.is(")")) - i32::from(token.is("("));
+        depth < 0
+    });
+    open.and_then(|open| before[..open].last()).is_some_and(|word| word.is("CAST"))
+}
+
+/// Each `FOR UPDATE` or `FOR SHARE` clause, with the tables that it names and what it does at a lock.
+pub(crate) fn locking_clauses<'t>(tokens: &'t [Token]) -> impl Iterator<Item = Range<usize>> + 't {
+    const STRENGTHS: [&[&str]; 4] =
+        [&["UPDATE"], &["SHARE"], &["KEY", "SHARE"], &["NO", "KEY", "UPDATE"]];
+    let starts = tokens.iter().enumerate().filter(|(_, token)| token.is("FOR"));
+    starts.filter_map(|(start, _)| {
+        let follows =
+            |at: usize, words: &[&str]| starts_with(&tokens[at.min(tokens.len())..], words);
+        let mut end = start + 1 + STRENGTHS.iter().find(|words| follows(start + 1, words))?.len();
+        if follows(end, &["OF"]) {
+            end += 2;
+            while follows(end, &[","]) {
+                end += 2;
+            }
+        }
+        end += usize::from(follows(end, &["NOWAIT"]))
+            + 2 * usize::from(follows(end, &["SKIP", "LOCKED"]));
+        Some(start..end.min(tokens.len()))
+    })
 }
 
 /// What follows `keyword`, up to the first of `enders`, all outside parentheses.
@@ -94,7 +106,7 @@ pub(super) fn clause<'t, 'a>(
 }
 
 /// The number of `$1` or `?1`, from 1.
-pub(super) fn parameter_number(token: &Token) -> Option<usize> {
+pub(crate) fn parameter_number(token: &Token) -> Option<usize> {
     let digits = token.text.strip_prefix(['$', '?']).filter(|_| token.kind == Kind::Parameter)?;
     digits.parse::<u16>().ok().filter(|&number| number > 0).map(usize::from)
 }
@@ -127,7 +139,9 @@ pub(super) fn operand_start(tokens: &[Token], end: usize) -> usize {
         };
         start = (0..=end).rev().find(opens).unwrap_or(end);
         match tokens[..start].last() {
-            Some(name) if open == "(" && name.is_name() && !name.is_any(OPERATORS) => start -= 1,
+            Some(name) if open == "(" && name.is_name() && !name.is_any(BEFORE_OPERAND) => {
+                start -= 1
+            }
             _ => return start,
         }
     }
@@ -139,17 +153,17 @@ pub(super) fn operand_start(tokens: &[Token], end: usize) -> usize {
 
 /// What goes before and after an operand to cast it.
 fn sqlite_cast(name: &str) -> (String, String) {
-    let target = match Type::named(name) {
+    let target = match by_affinity(name) {
         _ if ["numeric", "decimal"].contains(&name) => "NUMERIC",
-        Some(Type::Int | Type::Bool) => "INTEGER",
-        Some(Type::Float) => "REAL",
+        Some(Type::Int8 | Type::Bool) => "INTEGER",
+        Some(Type::Float8) => "REAL",
         Some(Type::Bytes) => "BLOB",
-        Some(Type::Text | Type::Json) | None => "TEXT",
+        _ => "TEXT",
     };
     ("CAST(".to_owned(), format!(" AS {target})"))
 }
 
-/// Edits to a statement, token by token. White space and comments stay as they were.
+/// Edits to a statement, token by token. White space stays as it was, and comments go.
 pub(crate) struct Rewrite<'t> {
     source: &'t str,
     pub tokens: &'t [Token<'t>],
@@ -164,7 +178,7 @@ impl<'t> Rewrite<'t> {
     }
 
     /// Puts `text` in place of the tokens in `range`.
-    pub fn replace(&mut self, range: std::ops::Range<usize>, text: impl Into<String>) {
+    pub fn replace(&mut self, range: Range<usize>, text: impl Into<String>) {
         for at in range.clone().skip(1) {
             self.openers.remove(&at);
             self.replaced.insert(at, String::new());
@@ -172,9 +186,15 @@ impl<'t> Rewrite<'t> {
         self.replaced.insert(range.start, text.into());
     }
 
+    /// Locks are left out: the commit checks what a locking read saw.
+    pub fn remove_locks(&mut self) {
+        locking_clauses(self.tokens).for_each(|clause| self.replace(clause, " "));
+    }
+
     /// The edits that every statement gets. `cast` gives what surrounds an operand for a type.
-    pub fn common(&mut self, cast: fn(&str) -> (String, String)) {
+    pub fn common(&mut self, cast: &mut dyn FnMut(&str) -> (String, String)) {
         let tokens = self.tokens;
+        self.remove_locks();
         // For `x::a::b`: where the last cast ended, and where its operand started.
         let mut last_cast = None;
         for (at, token) in tokens.iter().enumerate() {
@@ -194,14 +214,22 @@ impl<'t> Rewrite<'t> {
                 self.openers.entry(start).or_default().push(format!(" {before}"));
                 self.replace(at..at + 1 + length, after);
                 last_cast = Some((at + 1 + length, start));
-            } else if let Some(text) = next.filter(|it| token.is("E") && it.offset == token.end()) {
-                if text.kind == Kind::String {
-                    self.replace(at..at + 2, unescape(text.text));
-                }
+            } else if let Some(text) = next
+                .filter(|it| token.is("E") && it.offset == token.end() && it.kind == Kind::String)
+            {
+                self.replace_string(at..at + 2, &self.source[token.offset..text.end()]);
+            } else if token.kind == Kind::Symbol && token.text.starts_with('$') {
+                self.replace_string(at..at + 1, token.text);
             } else if next.is_some_and(|it| it.is(".")) && self.is_public(at) {
                 self.replace(at..at + 2, " ");
             }
         }
+    }
+
+    /// One that cannot be read becomes something that SQLite refuses.
+    fn replace_string(&mut self, range: Range<usize>, literal: &str) {
+        let plain = string_value(literal).map(|text| format!(" '{}'", text.replace('\'', "''")));
+        self.replace(range, plain.unwrap_or_else(|| " \\ ".to_owned()));
     }
 
     /// Whether this names the schema, and not a table or an alias called `public`.
@@ -216,12 +244,15 @@ impl<'t> Rewrite<'t> {
         let (Some(first), Some(last)) = (self.tokens.first(), self.tokens.last()) else {
             return String::new();
         };
-        if self.replaced.is_empty() {
-            return self.source[first.offset..last.end()].to_owned();
+        let whole = &self.source[first.offset..last.end()];
+        if self.replaced.is_empty() && !whole.contains("/*") && !whole.contains("--") {
+            return whole.to_owned();
         }
         let (mut sql, mut copied) = (String::new(), first.offset);
         for (at, token) in self.tokens.iter().enumerate() {
-            sql += &self.source[copied..token.offset];
+            // The dialects do not agree on where a comment ends.
+            let gap = &self.source[copied..token.offset];
+            sql += if gap.trim_ascii().is_empty() { gap } else { " " };
             sql.extend(self.openers.get(&at).into_iter().flatten().rev().map(String::as_str));
             sql += self.replaced.get(&at).map_or(token.text, String::as_str);
             copied = token.end();
@@ -233,7 +264,7 @@ impl<'t> Rewrite<'t> {
 /// SQLite would cast `'true'` to 0, and `'\x00'` to four bytes.
 fn typed_literal(literal: &Token, name: &str) -> Option<String> {
     let text = (literal.kind == Kind::String).then(|| literal.unquoted())?;
-    match Type::named(name)? {
+    match by_affinity(name)? {
         Type::Bool => parse_bool(&text).map(|truth| u8::from(truth).to_string()),
         Type::Bytes => {
             let hex = text.strip_prefix("\\x").or_else(|| text.strip_prefix("\\\\x"))?;
@@ -243,22 +274,6 @@ fn typed_literal(literal: &Token, name: &str) -> Option<String> {
     }
 }
 
-/// Resolves the escapes that drivers write. Any other leaves the `E`, which SQLite refuses.
-pub(super) fn unescape(literal: &str) -> String {
-    let (mut plain, mut chars) = (String::new(), literal.chars());
-    while let Some(next) = chars.next() {
-        plain.push(match (next, if next == '\\' { chars.next() } else { None }) {
-            ('\\', Some('\\')) => '\\',
-            ('\\', Some('n')) => '\n',
-            ('\\', Some('r')) => '\r',
-            ('\\', Some('t')) => '\t',
-            ('\\', _) => return format!("E E{literal}"),
-            (other, _) => other,
-        });
-    }
-    plain
-}
-
 #[cfg(test)]
 mod tests {
     use meshrow_schema::lexer::tokenize;
@@ -266,27 +281,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_constants_that_end_a_term_of_the_condition_are_lifted() {
-        let lift = |sql| lift_constants(sql, &tokenize(sql));
-        let sql = "SELECT a = 1 FROM t WHERE a = 2 AND b = 3 + 4 AND c ='x'ORDER BY a = 5";
-        let lifted = "SELECT a = 1 FROM t WHERE a =  ?  AND b = 3 + 4 AND c = ? ORDER BY a = 5";
-        assert_eq!(lift(sql), Some((lifted.into(), vec![2.into(), "x".into()])));
-        for sql in ["SELECT 1 WHERE a = 'open", "SELECT 1 WHERE a = 1.0", "SELECT 1 WHERE"] {
-            assert_eq!(lift(sql), None);
-        }
-    }
-
-    #[test]
     fn what_drivers_add_is_translated_and_the_rest_is_left_alone() {
         for (given, expected) in [
-            ("SELECT '$1::x', /* $2 */ $2, $1", "SELECT '$1::x', /* $2 */ ?2, ?1"),
+            ("SELECT '$1::x', /* $2 */ $2, $1", "SELECT '$1::x', ?2, ?1"),
             ("a+t.b::int::text", "a+ CAST( CAST(t.b AS INTEGER) AS TEXT)"),
             ("NOT(1)::float8, f(x)::varchar(9)", "NOT CAST((1) AS REAL),  CAST(f(x) AS TEXT)"),
             (r"'\x00'::bytea, 't'::bool", " CAST(x'00' AS BLOB),  CAST(1 AS INTEGER)"),
-            (r"E'a\\b\n'", "'a\\b\n'"),
+            (r"E'a\\b\n'", " 'a\\b\n'"),
             ("public.id FROM public.t public", "public.id FROM  t public"),
         ] {
-            assert_eq!(translate(given, &tokenize(given)), expected);
+            assert_eq!(plain(given, &tokenize(given)), expected);
         }
     }
 }

@@ -1,11 +1,17 @@
-//! What can be told from a statement's tokens. SQLite alone decides whether it is valid.
+//! What can be told from a statement's tokens.
 
 mod command;
+mod constants;
 mod copy;
 mod dialect;
 mod infer;
+mod lexer;
+mod route;
 
 pub(crate) use command::{Argument, Command, Modes};
+pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
-pub(crate) use dialect::{Rewrite, lift_constants, translate, without_locking};
+pub(crate) use dialect::{Rewrite, locking_clauses, mixed, parameter_number, plain};
 pub(crate) use infer::{Typer, result_list};
+pub(crate) use lexer::tokenize;
+pub(crate) use route::{Route, route};

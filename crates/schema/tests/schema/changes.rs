@@ -17,7 +17,7 @@ fn ordinary_tables_are_accepted_and_lose_their_rowid() {
         "CREATE TABLE t (id TEXT PRIMARY KEY) WITHOUT ROWID, STRICT",
         "CREATE TABLE t (id PRIMARY KEY ON CONFLICT ABORT, at DEFAULT CURRENT_TIMESTAMP)",
         "CREATE TABLE t (a TEXT, b INT, CONSTRAINT k PRIMARY KEY (b, a), CHECK (a <> b))",
-        "CREATE TABLE t (id TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16)))), n DECIMAL(9,2))",
+        "CREATE TABLE t (id TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16)))), n VARCHAR(9,2))",
         "CREATE TABLE t (id PRIMARY KEY, a CHECK (abs(a) < 9 AND date(a) IS NULL AND a LIKE a))",
         "CREATE TABLE t (id PRIMARY KEY, m, v NOT NULL AS (abs(json_extract(m, '$.v'))) STORED)",
         "CREATE TABLE t (id PRIMARY KEY, a, b, c GENERATED ALWAYS AS (a * b || lower(a)))",
@@ -106,7 +106,7 @@ fn newer_formats_are_refused() {
 #[test]
 fn a_late_insert_gets_the_default_that_old_rows_show() {
     let mut accepted = 0;
-    for kind in ["", "TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB"] {
+    for kind in ["", "TEXT", "INTEGER", "REAL", "NUMBER", "BLOB"] {
         for default in [
             "1",
             "1.50",

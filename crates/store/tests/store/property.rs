@@ -20,7 +20,7 @@ const SCHEMA: &str = "
     CREATE TABLE named (a TEXT, k TEXT COLLATE NOCASE PRIMARY KEY, twice AS (a || a),
                         b INTEGER CHECK (b IS NOT 2), both AS (a || b) STORED, c BLOB);
     CREATE INDEX named_by_both ON named (both);
-    CREATE TABLE pairs (k TEXT, j INTEGER, a NUMERIC, b, c, PRIMARY KEY (j DESC, k COLLATE RTRIM));
+    CREATE TABLE pairs (k TEXT, j INTEGER, a NUMBER, b, c, PRIMARY KEY (j DESC, k COLLATE RTRIM));
     CREATE INDEX pairs_by_a ON pairs (a) WHERE b IS NOT NULL;
     CREATE TABLE members (k, j, PRIMARY KEY (k, j));";
 const TABLES: [(&str, &[&str], &[&str]); 4] = [

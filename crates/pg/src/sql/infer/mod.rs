@@ -1,4 +1,5 @@
-//! Types for expressions and result columns. SQLite knows only the declared types of plain columns.
+//! Types for the results of statements and views in SQLite's dialect. SQLite knows only the declared
+//! types of plain columns.
 
 mod parameters;
 
@@ -7,7 +8,7 @@ use meshrow_schema::{Catalog, Table, View};
 use meshrow_store::Description;
 
 use super::dialect::{clause, parameter_number, type_name};
-use crate::types::{Field, Type};
+use crate::types::{Field, Type, by_affinity, in_sqlite};
 
 /// Deeper expressions stay untyped.
 const MAX_DEPTH: u32 = 16;
@@ -20,11 +21,11 @@ const GIVE_INTEGERS: &[&str] = &[
 const TRANSPARENT: &str = "abs coalesce ifnull max min nullif sum";
 const FUNCTIONS: &[(Type, &str)] = &[
     (
-        Type::Int,
+        Type::Int8,
         "changes count dense_rank instr json_array_length json_error_position json_valid length \
          ntile octet_length random rank row_number sign unicode unixepoch",
     ),
-    (Type::Float, "avg cume_dist julianday percent_rank round total"),
+    (Type::Float8, "avg cume_dist julianday percent_rank round total"),
     (Type::Bytes, "randomblob unhex zeroblob"),
     (
         Type::Text,
@@ -57,7 +58,7 @@ impl<'t> Typer<'t> {
         catalog: &'t Catalog,
         declared: &[u32],
     ) -> Self {
-        let given = |at| declared.get(at).copied().and_then(Type::of_oid);
+        let given = |at| declared.get(at).copied().and_then(in_sqlite);
         let parameters = (0..description.parameters).map(given).collect();
         Self { tokens, description, catalog, parameters }
     }
@@ -79,7 +80,7 @@ impl<'t> Typer<'t> {
                 Some(item) => self.of(without_alias(item), 0),
                 None => self.column(None, name, 0),
             };
-            let kind = declared.as_deref().map_or_else(inferred, Type::named);
+            let kind = declared.as_deref().map_or_else(inferred, by_affinity);
             Field { name: name.clone(), kind }
         };
         columns.iter().enumerate().map(field).collect()
@@ -104,20 +105,20 @@ impl<'t> Typer<'t> {
         let find =
             |words: &[&str]| outermost(tokens).find(|(_, it)| it.is_any(words)).map(|it| it.0);
         if find(COMPARISONS).or_else(|| find(GIVE_INTEGERS)).is_some() {
-            return Some(Type::Int);
+            return Some(Type::Int8);
         }
         if let Some(at) = find(ARITHMETIC) {
             let sides = [&tokens[..at], &tokens[at + 1..]];
             return self.common(sides.into_iter(), depth).map(|kind| match kind {
-                Type::Int | Type::Bool => Type::Int,
-                _ => Type::Float,
+                Type::Int8 | Type::Bool => Type::Int8,
+                _ => Type::Float8,
             });
         }
         if let Some(at) = find(&["||", "->", "->>"]) {
             return Some(Type::Text).filter(|_| !tokens[at].is("->>"));
         }
         if let Some((at, _)) = outermost(tokens).filter(|(_, token)| token.is("::")).last() {
-            return Type::named(&type_name(&tokens[at + 1..])?.0);
+            return by_affinity(&type_name(&tokens[at + 1..])?.0);
         }
         match tokens {
             [only] => self.of_token(only, depth),
@@ -134,8 +135,8 @@ impl<'t> Typer<'t> {
 
     fn of_token(&self, token: &Token, depth: u32) -> Option<Type> {
         match token.kind {
-            Kind::Number if token.text.parse::<i64>().is_ok() => Some(Type::Int),
-            Kind::Number => Some(Type::Float),
+            Kind::Number if token.text.parse::<i64>().is_ok() => Some(Type::Int8),
+            Kind::Number => Some(Type::Float8),
             Kind::String => Some(Type::Text),
             Kind::Blob => Some(Type::Bytes),
             Kind::Parameter => *self.parameters.get(parameter_number(token)? - 1)?,
@@ -147,7 +148,7 @@ impl<'t> Typer<'t> {
     fn of_call(&self, name: &Token, arguments: Tokens, depth: u32) -> Option<Type> {
         let among = |names: &str| names.split_whitespace().any(|it| name.is(it));
         if name.is("CAST") {
-            return Type::named(&type_name(clause(arguments, "AS", &[])?)?.0);
+            return by_affinity(&type_name(clause(arguments, "AS", &[])?)?.0);
         }
         if among("iif if") {
             return self.common(items(arguments).into_iter().skip(1), depth);
@@ -157,7 +158,7 @@ impl<'t> Typer<'t> {
         }
         if among(TRANSPARENT) {
             let kind = self.common(items(arguments).into_iter(), depth)?;
-            return Some(if name.is("sum") && kind == Type::Bool { Type::Int } else { kind });
+            return Some(if name.is("sum") && kind == Type::Bool { Type::Int8 } else { kind });
         }
         FUNCTIONS.iter().find(|(_, names)| among(names)).map(|(kind, _)| *kind)
     }
@@ -178,8 +179,8 @@ impl<'t> Typer<'t> {
                 (_, None) if abstains => continue,
                 (None, own) => own?,
                 (Some(one), Some(other)) if one == other => one,
-                (Some(Type::Int | Type::Bool), Some(Type::Int | Type::Bool)) => Type::Int,
-                (Some(Type::Int | Type::Float), Some(Type::Int | Type::Float)) => Type::Float,
+                (Some(Type::Int8 | Type::Bool), Some(Type::Int8 | Type::Bool)) => Type::Int8,
+                (Some(Type::Int8 | Type::Float8), Some(Type::Int8 | Type::Float8)) => Type::Float8,
                 _ => return None,
             });
         }
@@ -244,7 +245,7 @@ impl<'t> Typer<'t> {
 }
 
 fn declared_type(table: &Table, column: &str) -> Option<Type> {
-    Type::named(&table.column(column)?.declared_type)
+    by_affinity(&table.column(column)?.declared_type)
 }
 
 fn without_alias<'t>(item: Tokens<'t>) -> Tokens<'t> {
@@ -269,16 +270,27 @@ fn without_alias<'t>(item: Tokens<'t>) -> Tokens<'t> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::prepared::Prepared;
+    use crate::prepared::{Prepared, Request};
     use crate::schema::Schema;
+    use crate::settings::{Dialect, Reading};
+    use crate::sql::Command;
 
     /// One letter for each parameter, then one for each column.
     fn types(sql: &str) -> String {
         let ddl = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER, r REAL, b BLOB, ok BOOLEAN, x);
                    CREATE TABLE u (id INTEGER PRIMARY KEY)";
         let (schema, tokens) = (Schema::new(Catalog::from_ddl(&[ddl]).unwrap()), tokenize(sql));
-        let prepared = Prepared::parse(sql, &tokens, &schema).unwrap();
-        let prepared = prepared.describe(&tokens, &[], &schema).unwrap();
+        let reading =
+            std::sync::Arc::new(Reading { dialect: Dialect::Sqlite, ..Default::default() });
+        let request = Request {
+            source: sql,
+            tokens: &tokens,
+            declared: &[],
+            schema: &schema,
+            reading: &reading,
+        };
+        let prepared =
+            Prepared::new(Command::parse(&tokens, &schema.catalog).unwrap(), request).unwrap();
         let letter = |kind: Option<Type>| match kind {
             Some(Type::Bool) => 'o',
             Some(kind) => format!("{kind:?}").to_lowercase().remove(0),
@@ -288,7 +300,7 @@ mod tests {
             crate::parameter::Parameter::Inferred(kind) => letter(Some(*kind)),
             _ => '?',
         });
-        let fields = prepared.fields.unwrap();
+        let fields = &prepared.fields;
         parameters.chain([' ']).chain(fields.iter().map(|field| letter(field.kind))).collect()
     }
 

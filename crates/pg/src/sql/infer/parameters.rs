@@ -4,7 +4,7 @@ use meshrow_schema::lexer::{Kind, Token, closing, starts_with};
 
 use super::{ARITHMETIC, COMPARISONS, TRANSPARENT, Typer, declared_type};
 use crate::sql::dialect::{clause, operand_start, parameter_number, type_name};
-use crate::types::Type;
+use crate::types::{Type, by_affinity};
 
 /// An open parenthesis, and how many commas have come since.
 struct List {
@@ -59,7 +59,7 @@ impl Typer<'_> {
             }
             None => {
                 let stored = table.columns.iter().filter(|column| column.generated.is_none());
-                stored.map(|column| Type::named(&column.declared_type)).collect()
+                stored.map(|column| by_affinity(&column.declared_type)).collect()
             }
         };
         let start = self.tokens.partition_point(|token| token.offset < first.offset);
@@ -75,7 +75,7 @@ impl Typer<'_> {
         if before.is_any(&["substr", "substring", "round"]) && list.position > 0
             || before.is_any(&["zeroblob", "randomblob", "char", "ntile"])
         {
-            return Some(Type::Int);
+            return Some(Type::Int8);
         }
         let is_transparent = TRANSPARENT.split(' ').any(|name| before.is(name));
         let close = closing(self.tokens, list.open).filter(|_| is_transparent)?;
@@ -90,10 +90,10 @@ impl Typer<'_> {
         let next_is = |words: &[&str]| next.is_some_and(|it| it.is_any(words));
         let casts = before.len() >= 2 && starts_with(&before[before.len() - 2..], &["CAST", "("]);
         if next_is(&["::"]) || casts && next_is(&["AS"]) {
-            return Type::named(&type_name(&after[1..])?.0);
+            return by_affinity(&type_name(&after[1..])?.0);
         }
         if previous.is_any(&["LIMIT", "OFFSET"]) {
-            return Some(Type::Int);
+            return Some(Type::Int8);
         }
         if previous.is_any(&["LIKE", "GLOB", "||"]) || next_is(&["LIKE", "GLOB", "||"]) {
             return Some(Type::Text);
@@ -123,7 +123,7 @@ impl Typer<'_> {
         let end = self.tokens[..at].iter().rposition(|token| !token.is("NOT"))?;
         let start = operand_start(self.tokens, end);
         match self.tokens[..start].last() {
-            Some(previous) if previous.is("::") => Type::named(self.tokens[end].text),
+            Some(previous) if previous.is("::") => by_affinity(self.tokens[end].text),
             Some(previous) if previous.is_any(&["->>", "->", "||", "COLLATE"]) => None,
             _ => self.of(&self.tokens[start..=end], 0),
         }

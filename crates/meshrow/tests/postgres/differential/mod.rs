@@ -1,0 +1,164 @@
+//! Sends the same random statements to PostgreSQL and to a node, from two sessions.
+//!
+//! `MESHROW_STATEMENTS` sets how many, and `MESHROW_SEED` which.
+
+mod grammar;
+mod wire;
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+
+use self::grammar::{SCHEMA, Statement, ZONES};
+use self::wire::{Client, Outcome, Postgres};
+use crate::Cluster;
+
+const CONFLICT: &str = "40001";
+const TEXT: u32 = 25;
+const VARCHAR: u32 = 1043;
+const UNSUPPORTED: &str = "0A000";
+
+/// One session on each server.
+struct Pair {
+    real: Client,
+    node: Client,
+    in_transaction: bool,
+}
+
+#[derive(Default)]
+struct Tally {
+    counts: BTreeMap<&'static str, usize>,
+    faults: Vec<String>,
+}
+
+fn send(client: &mut Client, statement: &Statement, binary: bool) -> Outcome {
+    let mut outcome = match &statement.parameters {
+        Some(parameters) => client.extended(&statement.sql, parameters, binary),
+        None => client.simple(&statement.sql),
+    };
+    if let Ok(answer) = &mut outcome {
+        if !statement.is_ordered {
+            answer.rows.sort();
+        }
+        // A node sends every character type as `text`.
+        answer.columns.iter_mut().filter(|it| it.1 == VARCHAR).for_each(|it| it.1 = TEXT);
+    }
+    outcome
+}
+
+fn has_state(outcome: &Outcome, state: &str) -> bool {
+    outcome.as_ref().is_err_and(|failure| failure.state.starts_with(state))
+}
+
+impl Pair {
+    fn both(&mut self, sql: &str) {
+        self.real.simple(sql).unwrap();
+        self.node.simple(sql).unwrap_or_else(|failure| panic!("{sql}: {failure:?}"));
+    }
+
+    fn end(&mut self, commits: bool) {
+        let outcome = self.node.simple(if commits { "COMMIT" } else { "ROLLBACK" });
+        assert!(outcome.is_ok() || has_state(&outcome, CONFLICT), "{outcome:?}");
+        self.real.simple(if commits && outcome.is_ok() { "COMMIT" } else { "ROLLBACK" }).unwrap();
+        self.in_transaction = false;
+    }
+
+    /// A statement has its effect on both servers, or on neither.
+    fn run(&mut self, statement: &Statement, binary: bool) -> (Outcome, Outcome) {
+        if self.in_transaction {
+            self.both("SAVEPOINT s");
+        } else {
+            self.real.simple("BEGIN").unwrap();
+        }
+        let real = send(&mut self.real, statement, binary);
+        let is_trial = !self.in_transaction && real.is_err() && statement.writes;
+        if is_trial {
+            self.node.simple("BEGIN").unwrap();
+        }
+        let node = send(&mut self.node, statement, binary);
+        match (self.in_transaction, real.is_ok() && node.is_ok()) {
+            (true, _) if has_state(&node, CONFLICT) => self.end(false),
+            (true, true) => self.both("RELEASE s"),
+            (true, false) => self.both("ROLLBACK TO s; RELEASE s"),
+            (false, true) => drop(self.real.simple("COMMIT").unwrap()),
+            (false, false) => self.end(false),
+        }
+        (real, node)
+    }
+}
+
+impl Tally {
+    fn judge(&mut self, statement: &Statement, real: Outcome, node: Outcome) {
+        let verdict = match (&real, &node) {
+            (Ok(real), Ok(node)) if real == node && statement.is_listed => "listed, the same",
+            (Ok(real), Ok(node)) if real == node => "not listed, the same",
+            (Ok(_), _) if has_state(&node, UNSUPPORTED) && !statement.is_listed => {
+                "not listed, refused"
+            }
+            (Ok(_), _) if has_state(&node, CONFLICT) => "a conflict with the other session",
+            (Err(_), Err(_)) => "an error on both",
+            // These are read as SQLite's.
+            (Err(_), Ok(_)) if has_state(&real, "42") => "rejected by PostgreSQL",
+            // PostgreSQL also computes constants that no row needs.
+            (Err(_), Ok(_)) if !has_state(&real, "23") => "an error only on PostgreSQL",
+            _ => {
+                let show = |outcome: &Outcome| match outcome {
+                    Ok(answer) => format!("{:?} {:?}", answer.columns, answer.rows),
+                    Err(failure) => format!("{} {}", failure.state, failure.message),
+                };
+                let Statement { sql, parameters, .. } = statement;
+                let (real, node) = (show(&real), show(&node));
+                self.faults
+                    .push(format!("{sql}\n  with {parameters:?}\n  real {real}\n  node {node}"));
+                "different"
+            }
+        };
+        *self.counts.entry(verdict).or_default() += 1;
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (count, seed) = (setting("MESHROW_STATEMENTS", 4000), setting("MESHROW_SEED", 1));
+    let (postgres, cluster) = (Postgres::start(), Cluster::empty(1, &[]));
+    let node = || Client::of_node(&cluster.url("n0"));
+    let mut pairs =
+        [(); 2].map(|()| Pair { real: postgres.connect(), node: node(), in_transaction: false });
+    pairs[0].both(SCHEMA);
+    let (mut rng, mut tally) = (Rng::with_seed(seed), Tally::default());
+    for step in 0..count {
+        let session = rng.usize(..2);
+        let pair = &mut pairs[session];
+        match rng.u8(..40) {
+            0..4 if pair.in_transaction => pair.end(rng.u8(..4) > 0),
+            0..2 => {
+                pair.both("BEGIN");
+                pair.in_transaction = true;
+            }
+            2 => pair.both(&format!("SET TIME ZONE {}", rng.choice(ZONES).unwrap())),
+            _ => {}
+        }
+        let statement = grammar::statement(&mut rng, session, step < 40);
+        let (real, node) = pair.run(&statement, rng.bool());
+        tally.judge(&statement, real, node);
+        if statement.writes {
+            let sql = "SELECT *, 'a' FROM a UNION ALL SELECT *, 'o' FROM o".to_owned();
+            let all =
+                Statement { sql, parameters: None, writes: false, is_ordered: false, ..statement };
+            let (real, node) = pairs[rng.usize(..2)].run(&all, false);
+            let agree = has_state(&node, CONFLICT) || real.as_ref().ok() == node.as_ref().ok();
+            assert!(
+                agree,
+                "{}\nafter {}\n{real:?}\n{node:?}",
+                tally.faults.join("\n"),
+                statement.sql
+            );
+        }
+    }
+    println!("seed {seed}: {:#?}", tally.counts);
+    assert!(tally.faults.is_empty(), "{}", tally.faults.join("\n"));
+    assert!(tally.counts["listed, the same"] > count as usize / 2);
+    assert!(tally.counts["not listed, refused"] > count as usize / 50);
+}

@@ -1,0 +1,141 @@
+//! The listed aggregates and window functions.
+
+use sqlparser::ast::{
+    DuplicateTreatment, Function, FunctionArgumentClause, FunctionArguments, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, WindowType,
+};
+
+use super::comparisons::check_comparable;
+use super::expressions::written_number;
+use super::functions::{no_function, signature};
+use super::term::{Kind, Term};
+use super::{Result, Translator, unsupported};
+use crate::types::Type;
+
+pub(super) fn is_listed(name: &str) -> bool {
+    "count sum avg min max bool_and bool_or every string_agg row_number rank dense_rank lag lead \
+     first_value last_value"
+        .split(' ')
+        .any(|listed| listed == name)
+}
+
+impl Translator<'_> {
+    /// `arguments` is `None` for `(*)`.
+    pub(super) fn aggregate(
+        &mut self,
+        name: &str,
+        function: &Function,
+        arguments: Option<Vec<Term>>,
+    ) -> Result<Term> {
+        let FunctionArguments::List(list) = &function.args else { return unsupported(name) };
+        let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        let order = match &list.clauses[..] {
+            [] => String::new(),
+            [FunctionArgumentClause::OrderBy(keys)] => self.order(keys, &[])?,
+            _ => return unsupported(format_args!("this clause in {name}")),
+        };
+        let mut after = match &function.filter {
+            Some(filter) => format!(" FILTER (WHERE {})", self.condition(filter)?),
+            None => String::new(),
+        };
+        match &function.over {
+            Some(window) => after += &self.window(window)?,
+            None => self.counts.aggregates += 1,
+        }
+        let distinct = if is_distinct { "DISTINCT " } else { "" };
+        let call = |name: &str, inside: &str| format!("{name}({distinct}{inside}{order}){after}");
+        let arguments = match arguments {
+            Some(arguments) => arguments,
+            None if name == "count" => return Ok(Term::new(call(name, "*"), Type::Int8)),
+            None => Vec::new(),
+        };
+        if is_distinct {
+            arguments.iter().try_for_each(check_comparable)?;
+        }
+        let term = match (name, &arguments[..]) {
+            ("row_number" | "rank" | "dense_rank", []) => Term::new(call(name, ""), Type::Int8),
+            ("count", [value]) => Term::new(call(name, &value.collated()), Type::Int8),
+            ("min" | "max", [value]) => {
+                let value = self.settle(value.clone())?;
+                check_comparable(&value)?;
+                if [Type::Bool, Type::Uuid, Type::Bytes].into_iter().any(|kind| value.is(kind)) {
+                    return no_function(name, &arguments);
+                }
+                Term::new(call(name, &value.collated()), value.kind)
+            }
+            ("bool_and" | "every" | "bool_or", [value]) => {
+                let value = self.coerce(value.clone(), Type::Bool)?;
+                Term::new(
+                    call(if name == "bool_or" { "max" } else { "min" }, &value.sql),
+                    Type::Bool,
+                )
+            }
+            ("string_agg", [value, separator]) if !is_distinct && !value.is(Type::Bytes) => {
+                let value = self.coerce(value.clone(), Type::Text)?.sql;
+                let separator = self.coerce(separator.clone(), Type::Text)?.sql;
+                Term::new(call(name, &format!("{value}, {separator}")), Type::Text)
+            }
+            ("first_value" | "last_value" | "lag" | "lead", [value]) => {
+                let value = self.settle(value.clone())?;
+                Term::new(call(name, &value.sql), value.kind)
+            }
+            ("sum" | "avg", [value]) => {
+                let is_window = function.over.is_some();
+                let own = match value.kind {
+                    Kind::Known(own) if own.is_integer() => own,
+                    Kind::Known(own @ (Type::Numeric | Type::Float8)) if !is_window => own,
+                    Kind::Known(own) if !own.is_number() && own != Type::Interval => {
+                        return no_function(name, &arguments);
+                    }
+                    Kind::Any => return no_function(name, &arguments),
+                    _ => return unsupported(format_args!("{} here", signature(name, &arguments))),
+                };
+                let is_small = own < Type::Int8;
+                let sum =
+                    call(if is_small || is_window { "sum" } else { "pg_sum" }, &value.collated());
+                let sum = match own {
+                    _ if is_small => Term::new(sum, Type::Int8),
+                    Type::Float8 => Term::new(sum, own),
+                    _ => Term::new(format!("({sum} || '')"), Type::Numeric),
+                };
+                if name == "sum" {
+                    return Ok(sum);
+                }
+                let sum = self.coerce(sum, own.max(Type::Numeric))?;
+                self.operator(sum, "/", Term::new(call("count", &value.collated()), Type::Int8))?
+            }
+            ("min" | "max" | "count", _) => return no_function(name, &arguments),
+            _ => return unsupported(format_args!("this form of {}", signature(name, &arguments))),
+        };
+        Ok(term)
+    }
+
+    fn window(&mut self, window: &WindowType) -> Result<String> {
+        let spec = match window {
+            WindowType::WindowSpec(spec) if spec.window_name.is_none() => spec,
+            _ => return unsupported("a named window"),
+        };
+        let keys = self.terms(&spec.partition_by)?;
+        keys.iter().try_for_each(check_comparable)?;
+        let partition = match super::term::list(&keys, Term::collated) {
+            keys if keys.is_empty() => keys,
+            keys => format!("PARTITION BY {keys}"),
+        };
+        let frame = spec.window_frame.as_ref().map_or(Ok(String::new()), frame)?;
+        Ok(format!(" OVER ({partition}{}{frame})", self.order(&spec.order_by, &[])?))
+    }
+}
+
+fn frame(frame: &WindowFrame) -> Result<String> {
+    let bound = |bound: &WindowFrameBound| match bound {
+        WindowFrameBound::Preceding(Some(count)) | WindowFrameBound::Following(Some(count))
+            if frame.units != WindowFrameUnits::Rows
+                || written_number(count).is_none_or(|it| it.parse::<u32>().is_err()) =>
+        {
+            unsupported("a window frame whose size is not a plain number of ROWS")
+        }
+        _ => Ok(bound.to_string()),
+    };
+    let end = frame.end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
+    Ok(format!(" {} BETWEEN {} AND {}", frame.units, bound(&frame.start_bound)?, bound(end)?))
+}

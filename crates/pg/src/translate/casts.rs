@@ -1,0 +1,183 @@
+//! PostgreSQL's rules for turning one type into another, asked or unasked.
+
+use meshrow_api::Value;
+use meshrow_schema::TypeName;
+use sqlparser::ast::DataType;
+
+use super::term::{Kind, Origin, Term, string};
+use super::{Result, Translator, rejected, unsupported};
+use crate::error::state;
+use crate::parameter::Parameter;
+use crate::types::Type;
+
+/// Each allows all the casts of the one before.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Context {
+    Operand,
+    Assignment,
+    Explicit,
+}
+
+/// The least context in which PostgreSQL has this cast.
+fn context_of(from: Type, to: Type) -> Option<Context> {
+    let same_family = from.is_number() && to.is_number() || from.is_time() && to.is_time();
+    Some(match (from, to) {
+        _ if from == to || from.is_integer() && to == Type::WideInt4 => Context::Operand,
+        _ if same_family && from < to => Context::Operand,
+        _ if same_family || from.is_json() && to.is_json() => Context::Assignment,
+        (_, Type::Text) => Context::Assignment,
+        (Type::Text, _) | (Type::Bool, Type::Int4) => Context::Explicit,
+        (Type::Int4 | Type::WideInt4 | Type::Jsonb, Type::Bool) => Context::Explicit,
+        (Type::Jsonb, _) if to.is_number() => Context::Explicit,
+        _ => return None,
+    })
+}
+
+/// The type that `CASE`, `UNION` and their like give to a mix of these.
+pub(super) fn common_kind(kinds: impl IntoIterator<Item = Kind>) -> Result<Kind> {
+    kinds.into_iter().try_fold(Kind::Unknown, |common, next| match (common, next) {
+        (Kind::Opaque, _) | (_, Kind::Opaque) => opaque(),
+        (Kind::Unknown, other) | (other, Kind::Unknown) => Ok(other),
+        (Kind::Any, _) | (_, Kind::Any) => Ok(Kind::Any),
+        (Kind::Known(one), Kind::Known(other)) => match (one.min(other), one.max(other)) {
+            (low, high) if context_of(low, high) == Some(Context::Operand) => Ok(high.into()),
+            _ => {
+                let message =
+                    format!("types {} and {} cannot be matched", one.name(), other.name());
+                rejected(state::TYPE_MISMATCH, message)
+            }
+        },
+    })
+}
+
+pub(super) fn opaque<T>() -> Result<T> {
+    unsupported("computing with an array, a time of day, an interval column or a like type")
+}
+
+impl Translator<'_> {
+    /// The session's time zone, as an argument for a function on values of this type.
+    pub(super) fn zone_for(&self, kind: Type) -> String {
+        string(if kind == Type::Timestamptz { &self.reading.zone_name } else { "UTC" })
+    }
+
+    /// Makes text of a term that nothing has given a type.
+    pub(super) fn settle(&mut self, term: Term) -> Result<Term> {
+        if term.kind == Kind::Unknown { self.coerce(term, Type::Text) } else { Ok(term) }
+    }
+
+    pub(super) fn coerce(&mut self, term: Term, to: Type) -> Result<Term> {
+        self.convert(term, to, Context::Operand)
+    }
+
+    pub(super) fn coerce_to_kind(&mut self, term: Term, to: Kind) -> Result<Term> {
+        match to {
+            Kind::Known(to) => self.coerce(term, to),
+            Kind::Unknown => self.settle(term),
+            Kind::Any | Kind::Opaque => Ok(as_sqlite_value(term)),
+        }
+    }
+
+    /// Brings terms to their common type.
+    pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
+        let kind = common_kind(terms.iter().map(|term| term.kind))?;
+        terms.into_iter().map(|term| self.coerce_to_kind(term, kind)).collect()
+    }
+
+    pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {
+        let from = match (term.kind, &term.origin) {
+            (Kind::Known(from), _) => from,
+            (Kind::Opaque, _) => return opaque(),
+            (Kind::Unknown, &Origin::Parameter(at)) => match self.parameters[at] {
+                Parameter::Exact(from, _) => from,
+                _ => {
+                    self.parameters[at] = Parameter::Exact(to, to.oid());
+                    to
+                }
+            },
+            (Kind::Unknown, Origin::Constant(Value::Text(text))) => return self.literal(text, to),
+            (Kind::Unknown, _) => to,
+            (Kind::Any, _) if context == Context::Explicit || to == Type::Text => {
+                let sql = format!("pg_cast_any({}, {}, 'UTC')", term.sql, to.oid());
+                return Ok(Term::new(sql, to));
+            }
+            (Kind::Any, _) if context == Context::Assignment || to == Type::Bool => to,
+            (Kind::Any, _) => return rejected(state::TYPE_MISMATCH, "a column has no known type"),
+        };
+        if !context_of(from, to).is_some_and(|needed| needed <= context) {
+            let state = if context == Context::Explicit { "42846" } else { state::TYPE_MISMATCH };
+            return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
+        }
+        let widens = from.is_integer() && (to == Type::WideInt4 || to.is_integer() && from < to);
+        let is_same_text = matches!((from, to), (Type::Timestamp, Type::Timestamptz))
+            && self.reading.zone_name == "UTC";
+        if from == to || widens || is_same_text || (from, to) == (Type::Float4, Type::Float8) {
+            return Ok(Term { kind: to.into(), ..term });
+        }
+        if let Origin::Constant(value) = &term.origin
+            && let Ok(value) = meshrow_values::cast(value, from, to, &self.reading.zone)
+        {
+            return Ok(Term::constant(value, to));
+        }
+        let zone = self.zone_for(if from == Type::Timestamptz { from } else { to });
+        let sql = format!("pg_cast({}, {}, {}, {zone})", term.sql, from.oid(), to.oid());
+        Ok(Term { not_null: term.not_null, ..Term::new(sql, to) })
+    }
+
+    fn literal(&mut self, text: &str, kind: Type) -> Result<Term> {
+        if kind.is_time() && text.eq_ignore_ascii_case("now") {
+            let now = self.now();
+            return self.convert(now, kind, Context::Explicit);
+        }
+        Ok(Term::constant(meshrow_values::parse(text, kind, &self.reading.zone)?, kind))
+    }
+
+    pub(super) fn now(&mut self) -> Term {
+        self.takes_time = true;
+        Term::new(format!("?{}", self.parameters.len() + 1), Type::Timestamptz)
+    }
+
+    pub(super) fn cast(&mut self, term: Term, target: &DataType) -> Result<Term> {
+        let (kind, sizes) = cast_target(target)?;
+        let term = self.convert(term, kind, Context::Explicit)?;
+        Ok(match (kind, &sizes[..]) {
+            (Type::Text, [length]) => Term::new(format!("substr({}, 1, {length})", term.sql), kind),
+            _ => rounded(term, &sizes),
+        })
+    }
+}
+
+/// The type that a cast names, and the numbers after its name.
+pub(super) fn cast_target(target: &DataType) -> Result<(Type, Vec<i64>)> {
+    let TypeName { name, sizes } = TypeName::parse(&target.to_string());
+    match (Type::called(name.strip_prefix("pg_catalog . ").unwrap_or(&name)), &sizes[..]) {
+        (Some(Type::Float8), [..=24]) => Ok((Type::Float4, Vec::new())),
+        (Some(Type::Interval), [_, ..]) => unsupported(format_args!("the type {target}")),
+        (Some(kind), _) => Ok((kind, sizes)),
+        (None, _) if ["blob", "datetime", "string", "double", "clob"].contains(&&*name) => {
+            rejected(state::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))
+        }
+        (None, _) => unsupported(format_args!("the type {target}")),
+    }
+}
+
+/// Keeps as many decimal places as a type such as `numeric(10, 2)` or `timestamp(3)` has.
+pub(super) fn rounded(term: Term, sizes: &[i64]) -> Term {
+    let sql = match (term.kind.known(), sizes) {
+        (Some(Type::Numeric), [_]) => format!("pg_round({}, 0)", term.sql),
+        (Some(Type::Numeric), [_, places]) => format!("pg_round({}, {places})", term.sql),
+        (Some(Type::Timestamp | Type::Timestamptz), [places]) => {
+            format!("pg_round_time({}, {places})", term.sql)
+        }
+        _ => return term,
+    };
+    Term::new(sql, term.kind)
+}
+
+/// For a place that has no type of PostgreSQL's, where a number must be one of SQLite's.
+pub(super) fn as_sqlite_value(term: Term) -> Term {
+    match (term.is(Type::Numeric), term.text()) {
+        (true, Some(digits)) => Term::new(format!("({digits})"), Kind::Any),
+        (true, None) => Term::new(format!("(0 + {})", term.sql), Kind::Any),
+        (false, _) => Term { kind: Kind::Any, ..term },
+    }
+}

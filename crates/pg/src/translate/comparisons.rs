@@ -1,0 +1,283 @@
+//! Comparisons, `IN`, `= ANY` and `LIKE`.
+
+use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Expr, InTarget, Query};
+
+use super::casts::{cast_target, common_kind};
+use super::expressions::{bare, negate};
+use super::operators::{no_operator, wider};
+use super::term::{Kind, Origin, Term, list};
+use super::{Result, Translator, rejected, unsupported};
+use crate::error::state;
+use crate::parameter::{Parameter, text_list};
+use crate::types::Type;
+
+/// The parts of a row such as `(a, b)`, or the one value.
+fn parts(expr: &Expr) -> &[Expr] {
+    if let Expr::Tuple(parts) = bare(expr) { parts } else { std::slice::from_ref(expr) }
+}
+
+fn check_width(one: usize, other: usize) -> Result<()> {
+    if one == other { Ok(()) } else { unsupported("comparing rows of unequal widths") }
+}
+
+/// Refuses what PostgreSQL cannot sort or tell apart, and what SQLite would do otherwise.
+pub(super) fn check_comparable(term: &Term) -> Result<()> {
+    match term.kind {
+        Kind::Known(Type::Json) => rejected("42883", "there is no comparison for type json"),
+        Kind::Known(Type::Jsonb) => unsupported("sorting, grouping or listing jsonb values"),
+        Kind::Opaque => super::casts::opaque(),
+        _ => Ok(()),
+    }
+}
+
+/// A test on a column as it is stored. It follows from the comparison, and lets SQLite use an index.
+fn index_hint(column: &Term, sign: &str, other: &Term) -> Option<String> {
+    let Origin::Irregular { stored, indexed: true } = &column.origin else { return None };
+    let value = &other.sql;
+    let from = || format!("{stored} >= date({value}, '-2 day') AND ");
+    let until = || format!("{stored} < date(min({value}, '9999-12-28'), '+2 day') || '~~' AND ");
+    match (column.kind.known()?, sign) {
+        _ if value.contains("random") => None,
+        (Type::Uuid, "=") => Some(format!("{stored} IN ({}) AND ", uuid_spellings(value))),
+        (kind, "=") if kind.is_time() => Some(from() + &until()),
+        (kind, ">" | ">=") if kind.is_time() => Some(from()),
+        (kind, "<" | "<=") if kind.is_time() => Some(until()),
+        _ => None,
+    }
+}
+
+fn uuid_spellings(value: &str) -> String {
+    let digits = format!("replace({value}, '-', '')");
+    format!("{value}, upper({value}), {digits}, upper({digits}), unhex({digits})")
+}
+
+impl Translator<'_> {
+    /// Brings two operands to the type in which they are compared.
+    fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+        let kind = match (left.kind, right.kind) {
+            (Kind::Known(one), Kind::Known(other)) if one.is_number() && other.is_number() => {
+                wider(one, other).into()
+            }
+            (one, other) => match common_kind([one, other]) {
+                Err(super::Stop::NotPostgres(_)) => return no_operator(&left, sign, &right),
+                kind => kind?,
+            },
+        };
+        Ok((self.coerce_to_kind(left, kind)?, self.coerce_to_kind(right, kind)?))
+    }
+
+    pub(super) fn compare(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+        let (left, right) = self.pair(left, sign, right)?;
+        if left.is(Type::Jsonb) && ["=", "<>"].contains(&sign) {
+            let equal =
+                Term::new(format!("pg_json_equal({}, {})", left.sql, right.sql), Type::Bool);
+            return Ok(negate(equal, sign == "<>"));
+        }
+        check_comparable(&left)?;
+        let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
+        let hints = [index_hint(&left, sign, &right), index_hint(&right, &mirrored, &left)];
+        let hints: String = hints.into_iter().flatten().collect();
+        Ok(Term::new(
+            format!("({hints}{} {sign} {})", left.collated(), right.collated()),
+            Type::Bool,
+        ))
+    }
+
+    pub(super) fn comparison(&mut self, left: &Expr, sign: &str, right: &Expr) -> Result<Term> {
+        let (mut left, mut right) = (self.terms(parts(left))?, self.terms(parts(right))?);
+        check_width(left.len(), right.len())?;
+        if left.len() == 1 {
+            return self.compare(left.remove(0), sign, right.remove(0));
+        }
+        let pairs = left.into_iter().zip(right).map(|(left, right)| self.pair(left, sign, right));
+        let (left, right): (Vec<_>, Vec<_>) = pairs.collect::<Result<_>>()?;
+        left.iter().try_for_each(check_comparable)?;
+        let (left, right) = (list(&left, Term::collated), list(&right, Term::collated));
+        Ok(Term::new(format!("(({left}) {sign} ({right}))"), Type::Bool))
+    }
+
+    pub(super) fn is_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Term> {
+        match target {
+            InTarget::List(items) => match &items[..] {
+                [] => rejected(state::SYNTAX, "syntax error: IN needs a value"),
+                [only] => match bare(only) {
+                    Expr::Subquery(query) => self.is_in_query(subject, query),
+                    _ => self.comparison(subject, "=", only),
+                },
+                _ if parts(subject).len() > 1 => self.is_in_rows(subject, items),
+                _ => {
+                    let (subject, items) = (self.term(subject)?, self.terms(items)?);
+                    self.is_in_list(subject, items)
+                }
+            },
+            InTarget::Subquery(query) => self.is_in_query(subject, query),
+            _ => rejected(state::SYNTAX, "syntax error: IN needs parentheses"),
+        }
+    }
+
+    fn is_in_list(&mut self, subject: Term, mut items: Vec<Term>) -> Result<Term> {
+        if subject.kind == Kind::Unknown && common_kind(items.iter().map(|it| it.kind)).is_err()
+            || items.iter().chain([&subject]).any(|term| term.is(Type::Float4))
+        {
+            return unsupported("IN with this mix of types");
+        }
+        items.push(subject);
+        let items = self.unify(items)?;
+        let (subject, items) = items.split_last().expect("the subject is there");
+        check_comparable(subject)?;
+        let hint = match &subject.origin {
+            Origin::Irregular { stored, indexed: true } if subject.is(Type::Uuid) => {
+                format!("{stored} IN ({}) AND ", list(items, |item| uuid_spellings(&item.sql)))
+            }
+            _ => String::new(),
+        };
+        let items = list(items, Term::collated);
+        Ok(Term::new(format!("({hint}{} IN ({items}))", subject.collated()), Type::Bool))
+    }
+
+    fn is_in_rows(&mut self, subject: &Expr, rows: &[Expr]) -> Result<Term> {
+        let rows = [subject].into_iter().chain(rows).map(parts);
+        let mut rows = self.unified_rows(rows)?.into_iter();
+        let subject = rows.next().unwrap_or_default();
+        subject.iter().try_for_each(check_comparable)?;
+        let rows: Vec<_> = rows.map(|row| format!("({})", list(&row, Term::collated))).collect();
+        let (subject, rows) = (list(&subject, Term::collated), rows.join(", "));
+        Ok(Term::new(format!("(({subject}) IN (SELECT * FROM (VALUES {rows})))"), Type::Bool))
+    }
+
+    /// Rows in which each column has one type.
+    pub(super) fn unified_rows<'e>(
+        &mut self,
+        rows: impl Iterator<Item = &'e [Expr]>,
+    ) -> Result<Vec<Vec<Term>>> {
+        let rows = rows.map(|row| self.terms(row)).collect::<Result<Vec<_>>>()?;
+        rows.iter().try_for_each(|row| check_width(row.len(), rows[0].len()))?;
+        let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
+        let kinds = (0..rows[0].len()).map(kind).collect::<Result<Vec<_>>>()?;
+        let unified = |row: Vec<Term>| {
+            row.into_iter()
+                .zip(&kinds)
+                .map(|(term, &kind)| self.coerce_to_kind(term, kind))
+                .collect()
+        };
+        rows.into_iter().map(unified).collect()
+    }
+
+    fn is_in_query(&mut self, subject: &Expr, query: &Query) -> Result<Term> {
+        let mut subjects = self.terms(parts(subject))?;
+        let select = self.query(query)?;
+        let mut select = self.open(select);
+        check_width(subjects.len(), select.columns.len())?;
+        for (subject, column) in subjects.iter_mut().zip(&mut select.columns) {
+            let value = self.settle(column.term.clone())?;
+            (*subject, column.term) = self.pair(subject.clone(), "=", value)?;
+            check_comparable(subject)?;
+        }
+        let subjects = list(&subjects, Term::collated);
+        Ok(Term::new(format!("(({subjects}) IN ({}))", select.render()), Type::Bool))
+    }
+
+    /// `= ANY (…)` of a subquery, or of an array that is written out or is a parameter.
+    pub(super) fn is_any(&mut self, subject: &Expr, array: &Expr) -> Result<Term> {
+        let (array, element) = match bare(array) {
+            Expr::Subquery(query) => return self.is_in_query(subject, query),
+            Expr::Cast {
+                expr,
+                data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, None)),
+                ..
+            } => (bare(expr), Some(&**element)),
+            other => (other, None),
+        };
+        let subject = self.term(subject)?;
+        let element_kind = match element.map(cast_target).transpose()? {
+            Some((kind, sizes)) if sizes.is_empty() => kind,
+            Some(_) => return unsupported("an array of a type with a size"),
+            None => subject.kind.known().unwrap_or(Type::Text),
+        };
+        let items = match array {
+            Expr::Array(ast::Array { elem, named: true }) => self.terms(elem)?,
+            Expr::Value(value) => match &value.value {
+                ast::Value::Placeholder(name) => {
+                    return self.is_in_parameter(subject, name, element_kind, element.is_some());
+                }
+                ast::Value::SingleQuotedString(text) => {
+                    let items = text_list(text, element_kind, &self.reading.zone);
+                    let items = items.map_err(super::Stop::Refused)?.into_iter();
+                    let items = items.map(|item| Term::constant(item, element_kind)).collect();
+                    return self.is_in_list(subject, items);
+                }
+                _ => return unsupported("ANY of this kind of array"),
+            },
+            _ => return unsupported("ANY of this kind of array"),
+        };
+        let items = match element {
+            Some(kind) => items.into_iter().map(|item| self.cast(item, kind)).collect(),
+            None => self.unify(items),
+        }?;
+        self.is_in_list(subject, items)
+    }
+
+    /// The array arrives as JSON.
+    fn is_in_parameter(
+        &mut self,
+        subject: Term,
+        name: &str,
+        kind: Type,
+        is_cast: bool,
+    ) -> Result<Term> {
+        let at = self.parameter_index(name)?;
+        if self.parameters[at] == Parameter::Unknown {
+            self.parameters[at] = Parameter::List(kind, kind.array_oid());
+        }
+        let own = match self.parameters[at] {
+            Parameter::List(own, _) if own != Type::Bytes => own,
+            _ => return unsupported(format_args!("ANY of {name} with this type")),
+        };
+        let value = format!("pg_cast_any(value, {}, 'UTC')", own.oid());
+        let mut value = Term::new(value, own);
+        if is_cast {
+            value = self.convert(value, kind, super::casts::Context::Explicit)?;
+        }
+        let (subject, value) = self.pair(subject, "=", value)?;
+        check_comparable(&subject)?;
+        let values = format!("SELECT {} FROM json_each(?{})", value.collated(), at + 1);
+        // Unlike an empty array, a NULL one gives NULL.
+        let sql = format!(
+            "({} IN ({values} UNION ALL SELECT NULL WHERE ?{} IS NULL))",
+            subject.collated(),
+            at + 1
+        );
+        Ok(Term::new(sql, Type::Bool))
+    }
+
+    pub(super) fn like(
+        &mut self,
+        text: &Expr,
+        pattern: &Expr,
+        escape: Option<&Expr>,
+        ignores_case: bool,
+    ) -> Result<Term> {
+        let text = self.term(text)?;
+        let pattern = self.term(pattern)?;
+        if text.is(Type::Bytes) || pattern.is(Type::Bytes) {
+            return unsupported("LIKE on bytea");
+        }
+        let (text, pattern) = (self.coerce(text, Type::Text)?, self.coerce(pattern, Type::Text)?);
+        let escape = match escape {
+            Some(escape) => self.typed(escape, Type::Text)?,
+            None => Term::constant("\\".into(), Type::Text),
+        };
+        // SQLite uses an index only for a pattern that it can see.
+        let glob = match pattern.text().zip(escape.text()) {
+            Some((pattern, escape)) => {
+                super::term::string(&meshrow_values::like_to_glob(pattern, escape)?)
+            }
+            None => format!("pg_glob({}, {})", pattern.sql, escape.sql),
+        };
+        let sql = match ignores_case {
+            true => format!("(pg_lower({}) GLOB pg_lower({glob}))", text.sql),
+            false => format!("({} GLOB {glob})", text.sql),
+        };
+        Ok(Term::new(sql, Type::Bool))
+    }
+}

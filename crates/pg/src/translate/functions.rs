@@ -1,0 +1,261 @@
+//! The listed functions of single values.
+
+use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::casts::Context;
+use super::comparisons::check_comparable;
+use super::term::{Kind, Term, list, plain};
+use super::{Result, Translator, refuse_any, rejected, unqualified, unsupported};
+use crate::types::Type::{self, Bool, Float8, Int4, Int8, Json, Jsonb, Numeric, Text, Timestamptz};
+
+/// Names, the types of the arguments and of the result, and the SQL, with `#` for each argument.
+const FIXED: &[(&str, &[Type], Type, &str)] = &[
+    ("lower", &[Text], Text, "pg_lower(#)"),
+    ("upper", &[Text], Text, "pg_upper(#)"),
+    ("length char_length character_length", &[Text], Int4, "length(#)"),
+    ("length octet_length", &[Type::Bytes], Int4, "octet_length(#)"),
+    ("octet_length", &[Text], Int4, "octet_length(#)"),
+    ("substr substring", &[Text, Int8], Text, "pg_substring(#, #, 4294967296)"),
+    ("substr substring", &[Text, Int8, Int8], Text, "pg_substring(#, #, #)"),
+    ("left", &[Text, Int8], Text, "pg_left(#, #)"),
+    ("right", &[Text, Int8], Text, "pg_right(#, #)"),
+    ("btrim", &[Text], Text, "trim(#)"),
+    ("btrim", &[Text, Text], Text, "trim(#, #)"),
+    ("ltrim", &[Text], Text, "ltrim(#)"),
+    ("ltrim", &[Text, Text], Text, "ltrim(#, #)"),
+    ("rtrim", &[Text], Text, "rtrim(#)"),
+    ("rtrim", &[Text, Text], Text, "rtrim(#, #)"),
+    ("replace", &[Text, Text, Text], Text, "replace(#, #, #)"),
+    ("strpos position", &[Text, Text], Int4, "instr(#, #)"),
+    ("starts_with", &[Text, Text], Bool, "pg_starts_with(#, #)"),
+    ("split_part", &[Text, Text, Int8], Text, "pg_split_part(#, #, #)"),
+    ("round", &[Numeric, Int8], Numeric, "pg_round(#, #)"),
+    ("to_timestamp", &[Float8], Timestamptz, "pg_to_timestamp(#)"),
+    ("json_typeof", &[Json], Text, "pg_json_typeof(#)"),
+    ("jsonb_typeof", &[Jsonb], Text, "pg_json_typeof(#)"),
+    ("json_array_length", &[Json], Int4, "pg_json_length(#)"),
+    ("jsonb_array_length", &[Jsonb], Int4, "pg_json_length(#)"),
+    ("random", &[], Float8, "((random() & 4503599627370495) / 4503599627370496.0)"),
+    ("gen_random_uuid", &[], Type::Uuid, "pg_random_uuid(randomblob(16))"),
+];
+
+/// The arguments of a call, or `None` for `(*)`.
+pub(super) fn arguments_of(function: &Function) -> Result<Option<Vec<&Expr>>> {
+    let arguments = match &function.args {
+        FunctionArguments::None => return Ok(Some(Vec::new())),
+        FunctionArguments::List(list) => &list.args,
+        FunctionArguments::Subquery(_) => return unsupported("ARRAY of a subquery"),
+    };
+    let argument = |argument| match argument {
+        &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref expr)) => Ok(expr),
+        other => unsupported(format_args!("the argument {other}")),
+    };
+    match &arguments[..] {
+        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Ok(None),
+        _ => arguments.iter().map(argument).collect::<Result<_>>().map(Some),
+    }
+}
+
+pub(super) fn signature(name: &str, arguments: &[Term]) -> String {
+    format!("the function {name}({})", list(arguments, |term| term.kind.name().to_owned()))
+}
+
+pub(super) fn no_function<T>(name: &str, arguments: &[Term]) -> Result<T> {
+    rejected("42883", format!("{} does not exist", signature(name, arguments)))
+}
+
+impl Translator<'_> {
+    pub(super) fn function(&mut self, function: &Function) -> Result<Term> {
+        let name = unqualified(&function.name, "pg_catalog")?;
+        refuse_any(&[
+            (!function.within_group.is_empty(), "WITHIN GROUP"),
+            (function.null_treatment.is_some(), "IGNORE NULLS"),
+            (function.parameters != FunctionArguments::None, "a second list of arguments"),
+        ])?;
+        let arguments = arguments_of(function)?;
+        let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;
+        if super::aggregates::is_listed(&name) {
+            return self.aggregate(&name, function, arguments);
+        }
+        let has_clauses = matches!(&function.args, FunctionArguments::List(list)
+            if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+        match arguments {
+            Some(arguments)
+                if !has_clauses && function.over.is_none() && function.filter.is_none() =>
+            {
+                self.call(&name, arguments)
+            }
+            _ => unsupported(format_args!("the aggregate or window function {name}")),
+        }
+    }
+
+    pub(super) fn call(&mut self, name: &str, mut arguments: Vec<Term>) -> Result<Term> {
+        match (name, &arguments[..]) {
+            ("coalesce" | "greatest" | "least", [_, ..]) => self.choice(name, arguments),
+            ("nullif", [first, second]) => {
+                let equal = self.compare(first.clone(), "=", second.clone())?.sql;
+                let kind = match (first.kind.known(), second.kind.known()) {
+                    (Some(one), Some(other)) if one.is_number() && other.is_number() => {
+                        let keeps = one.is_float() || one.is_integer() && other.is_integer();
+                        if keeps { one } else { super::operators::wider(one, other) }.into()
+                    }
+                    _ if first.kind == Kind::Unknown => second.kind,
+                    _ => first.kind,
+                };
+                let value = self.coerce_to_kind(arguments.remove(0), kind)?;
+                if value.sql.contains("random") {
+                    return unsupported("nullif of a random value");
+                }
+                Ok(Term::new(format!("iif({equal}, NULL, {})", value.sql), value.kind))
+            }
+            // SQLite ignores the last argument if the second is empty, even where it is NULL.
+            ("replace", [_, _, last]) if !last.not_null => {
+                let last = self.coerce(last.clone(), Text)?.sql;
+                let replaced = self.fixed(name, arguments)?.sql;
+                Ok(Term::new(format!("iif({last} IS NULL, NULL, {replaced})"), Text))
+            }
+            ("concat", [_, ..]) => {
+                Ok(Term::new(format!("concat({})", self.printed(arguments)?), Text))
+            }
+            ("abs" | "floor" | "ceil" | "ceiling" | "round" | "trunc" | "sqrt", [_]) => {
+                self.math(name, arguments.remove(0))
+            }
+            ("mod" | "power" | "pow", [left, right]) => {
+                self.operator(left.clone(), if name == "mod" { "%" } else { "^" }, right.clone())
+            }
+            ("now" | "transaction_timestamp" | "current_timestamp", []) => Ok(self.now()),
+            ("current_date" | "localtimestamp", []) => {
+                let kind = if name == "current_date" { Type::Date } else { Type::Timestamp };
+                let now = self.now();
+                self.convert(now, kind, Context::Explicit)
+            }
+            ("date", [_]) => self.convert(arguments.remove(0), Type::Date, Context::Explicit),
+            ("extract" | "date_part" | "date_trunc" | "timezone", [_, _]) => {
+                let (time, word) = (arguments.remove(1), arguments.remove(0));
+                self.on_time(name, word, time)
+            }
+            _ => self.fixed(name, arguments),
+        }
+    }
+
+    fn fixed(&mut self, name: &str, arguments: Vec<Term>) -> Result<Term> {
+        let fits = |term: &Term, wanted: Type| match term.kind {
+            Kind::Known(own) => {
+                own == wanted || own.is_number() && wanted.is_number() && own < wanted
+            }
+            // After `substring`, a string is a regular expression.
+            Kind::Unknown => wanted == Text || name != "substring",
+            Kind::Any => wanted == Text,
+            Kind::Opaque => false,
+        };
+        let mut named = FIXED.iter().filter(|it| it.0.split(' ').any(|known| known == name));
+        let is_listed = named.clone().next().is_some();
+        let found = named.find(|(_, wanted, ..)| {
+            wanted.len() == arguments.len()
+                && arguments.iter().zip(*wanted).all(|(term, &wanted)| fits(term, wanted))
+        });
+        let Some(&(_, wanted, kind, template)) = found else {
+            // PostgreSQL has further forms of these functions, but none for these arguments.
+            let is_sqlites = |term: &Term| match term.kind {
+                Kind::Known(own) if name == "round" => own.is_float(),
+                Kind::Known(own) if name.starts_with("json") => own == Text || own == Jsonb,
+                Kind::Known(own) => own != Text && own != Type::Bytes && name != "to_timestamp",
+                other => other == Kind::Any,
+            };
+            return match is_listed && arguments.first().is_some_and(is_sqlites) {
+                true => no_function(name, &arguments),
+                false => unsupported(signature(name, &arguments)),
+            };
+        };
+        self.counts.random_values += usize::from(name.contains("random"));
+        let mut pieces = template.split('#');
+        let mut sql = pieces.next().unwrap_or_default().to_owned();
+        for ((term, &wanted), piece) in arguments.into_iter().zip(wanted).zip(pieces) {
+            let wanted = if wanted == Int8 && term.kind == Kind::Unknown { Int4 } else { wanted };
+            sql = sql + &self.coerce(term, wanted)?.sql + piece;
+        }
+        Ok(Term::new(sql, kind))
+    }
+
+    /// Unlike SQLite's `max` and `min`, `greatest` and `least` skip NULL.
+    fn choice(&mut self, name: &str, arguments: Vec<Term>) -> Result<Term> {
+        let terms = self.unify(arguments)?;
+        if name == "coalesce" {
+            return Ok(Term::new(
+                format!("coalesce({}, NULL)", list(&terms, plain)),
+                terms[0].kind,
+            ));
+        }
+        check_comparable(&terms[0])?;
+        if terms.len() > 8 || terms.iter().any(|term| term.sql.contains("random")) {
+            return unsupported(format_args!("{name} of random values, or of more than eight,"));
+        }
+        // Of equal values, SQLite's `max` gives the first and its `min` the last.
+        let mut order: Vec<_> = terms.iter().collect();
+        if name == "least" {
+            order.reverse();
+        }
+        self.charge(terms.iter().map(|term| term.sql.len() * terms.len()).sum())?;
+        let any = list(&terms, plain);
+        let or_any = |term: &&Term| Term::new(format!("coalesce({}, {any})", term.sql), term.kind);
+        let values = list(&order.iter().map(or_any).collect::<Vec<_>>(), Term::collated);
+        let sql = match name {
+            _ if terms.len() == 1 => terms[0].sql.clone(),
+            "least" => format!("min({values})"),
+            _ => format!("max({values})"),
+        };
+        Ok(Term::new(sql, terms[0].kind))
+    }
+
+    /// The values as a client would see them.
+    fn printed(&mut self, arguments: Vec<Term>) -> Result<String> {
+        let print = |term: Term| match term.is(Bool) {
+            true => Ok(Term::new(format!("substr('ft', {} + 1, 1)", term.sql), Text)),
+            false => self.convert(term, Text, Context::Explicit),
+        };
+        Ok(list(&arguments.into_iter().map(print).collect::<Result<Vec<_>>>()?, plain))
+    }
+
+    fn math(&mut self, name: &str, number: Term) -> Result<Term> {
+        let kind = match (name, number.kind) {
+            ("abs", Kind::Known(kind)) if kind.is_integer() => {
+                let sql = format!("pg_arithmetic(abs({}), '+', 0, {})", number.sql, kind.oid());
+                return Ok(Term::new(sql, kind));
+            }
+            ("sqrt", Kind::Known(Numeric)) => return unsupported("sqrt of a numeric"),
+            (_, Kind::Known(Numeric)) => Numeric,
+            ("abs", Kind::Known(Type::Float4)) => Type::Float4,
+            _ => Float8,
+        };
+        let name = if name == "ceiling" { "ceil" } else { name };
+        Ok(Term::new(format!("pg_math('{name}', {})", self.coerce(number, kind)?.sql), kind))
+    }
+
+    /// `word` is a field, a unit or a time zone.
+    fn on_time(&mut self, name: &str, word: Term, time: Term) -> Result<Term> {
+        let is_extract = matches!(name, "extract" | "date_part");
+        let kind = match time.kind.known() {
+            Some(Type::Date) if name == "date_part" => Type::Timestamp,
+            Some(Type::Date) if !is_extract => Timestamptz,
+            Some(kind) if kind.is_time() || kind == Type::Interval && is_extract => kind,
+            _ => return unsupported(signature(name, &[word, time])),
+        };
+        if !word.is(Text) && word.kind != Kind::Unknown {
+            return unsupported(signature(name, &[word, time]));
+        }
+        let (word, time) = (self.coerce(word, Text)?.sql, self.coerce(time, kind)?.sql);
+        let (zone, oid) = (self.zone_for(kind), kind.oid());
+        match name {
+            "date_trunc" => Ok(Term::new(format!("pg_date_trunc({word}, {time}, {zone})"), kind)),
+            "timezone" => {
+                let to = if kind == Timestamptz { Type::Timestamp } else { Timestamptz };
+                Ok(Term::new(format!("pg_cast({time}, {oid}, {}, {word})", to.oid()), to))
+            }
+            _ => {
+                let field =
+                    Term::new(format!("pg_extract({word}, {time}, {oid}, {zone})"), Numeric);
+                self.coerce(field, if name == "extract" { Numeric } else { Float8 })
+            }
+        }
+    }
+}

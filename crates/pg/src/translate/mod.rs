@@ -1,0 +1,219 @@
+//! Turns a read or a write in PostgreSQL's dialect into one in SQLite's that gives the same answer.
+//!
+//! Every name is resolved and every expression is given a type, as PostgreSQL would do it. Only the
+//! constructs listed in `docs/postgres.md` are translated, and any other is refused. A statement
+//! that PostgreSQL itself would reject is not a failure here: it may be meant for SQLite.
+
+mod aggregates;
+mod casts;
+mod comparisons;
+mod expressions;
+mod functions;
+mod operators;
+mod parser;
+mod queries;
+mod sources;
+mod term;
+mod writes;
+
+use meshrow_schema::lexer::Token;
+use sqlparser::ast::{Ident, ObjectName, Statement};
+
+use self::sources::{Scope, WithQuery};
+use self::term::Kind;
+pub(crate) use self::{parser::string_value, sources::column_type};
+use crate::error::{Error, state};
+use crate::parameter::Parameter;
+use crate::schema::Schema;
+use crate::settings::Reading;
+use crate::sql::parameter_number;
+use crate::types::{Field, Type};
+
+/// As in SQLite.
+const MAX_COLUMNS: usize = 2000;
+/// Some constructs repeat their operands, so a short statement could stand for a huge one.
+const MAX_WORK_BYTES: usize = 96 << 20;
+
+pub(crate) struct Translation {
+    pub sql: String,
+    /// One for each number up to the highest that the statement uses.
+    pub parameters: Vec<Parameter>,
+    pub fields: Vec<Field>,
+    pub writes: Option<String>,
+    /// It takes the transaction's time as one more parameter.
+    pub takes_time: bool,
+}
+
+/// Why there is no translation.
+pub(crate) enum Stop {
+    /// The statement is outside the list, or has a bad value.
+    Refused(Error),
+    /// PostgreSQL would reject it with this error.
+    NotPostgres(Error),
+}
+
+type Result<T> = std::result::Result<T, Stop>;
+
+impl From<meshrow_values::Error> for Stop {
+    fn from(error: meshrow_values::Error) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+fn unsupported<T>(what: impl std::fmt::Display) -> Result<T> {
+    Err(Stop::Refused(Error::unsupported(what)))
+}
+
+fn rejected<T>(state: &'static str, message: impl ToString) -> Result<T> {
+    Err(Stop::NotPostgres(Error::new(state, message)))
+}
+
+fn too_large<T>(message: impl ToString) -> Result<T> {
+    Err(Stop::Refused(Error::new(state::TOO_LARGE, message)))
+}
+
+/// Refuses the first clause that is present.
+fn refuse_any(clauses: &[(bool, &str)]) -> Result<()> {
+    clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| unsupported(name))
+}
+
+struct Translator<'a> {
+    schema: &'a Schema,
+    reading: &'a Reading,
+    parameters: Vec<Parameter>,
+    /// The names in view, the innermost last.
+    scopes: Vec<Scope>,
+    with_queries: Vec<WithQuery>,
+    /// The rows of a long `INSERT` after its first, which are parsed one at a time.
+    more_rows: Vec<&'a [Token<'a>]>,
+    source: &'a str,
+    writes: Option<String>,
+    takes_time: bool,
+    /// A refusal that counts only if PostgreSQL would accept the rest of the statement.
+    doubt: Option<Error>,
+    /// The name of the column of the last subquery that was used as a value.
+    subquery_label: String,
+    counts: Counts,
+}
+
+/// How many of each there have been so far.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    aliases: usize,
+    aggregates: usize,
+    random_values: usize,
+    queries: usize,
+    bytes: usize,
+}
+
+/// `tokens` are one statement of `source`.
+pub(crate) fn translate(
+    source: &str,
+    tokens: &[Token],
+    declared: &[u32],
+    schema: &Schema,
+    reading: &Reading,
+) -> Result<Translation> {
+    let count = tokens.iter().filter_map(parameter_number).max().unwrap_or(0);
+    let parameter = |at| Parameter::in_postgres(declared.get(at).copied().unwrap_or(0));
+    let mut translator = Translator {
+        schema,
+        reading,
+        parameters: (0..count).map(parameter).collect(),
+        scopes: Vec::new(),
+        with_queries: Vec::new(),
+        more_rows: Vec::new(),
+        source,
+        writes: None,
+        takes_time: false,
+        doubt: None,
+        subquery_label: String::new(),
+        counts: Counts::default(),
+    };
+    let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
+        translator.more_rows = more_rows;
+        translator.statement(statement)
+    })?;
+    let Translator { parameters, writes, takes_time, doubt, .. } = translator;
+    match doubt {
+        Some(error) => Err(Stop::Refused(error)),
+        None => Ok(Translation { sql, parameters, fields, writes, takes_time }),
+    }
+}
+
+impl Translator<'_> {
+    fn statement(&mut self, statement: &Statement) -> Result<(String, Vec<Field>)> {
+        match statement {
+            Statement::Query(query) => match writes::write_after_with(query) {
+                Some(write) => {
+                    let with = self.with(query.with.as_ref())?;
+                    self.statement(write).map(|(sql, fields)| (with + &sql, fields))
+                }
+                None => {
+                    let mut select = self.query(query)?;
+                    let (list, fields) = self.results(std::mem::take(&mut select.columns))?;
+                    Ok((select.around(&list), fields))
+                }
+            },
+            Statement::Insert(insert) => self.insert(insert),
+            Statement::Update(update) => self.update(update),
+            Statement::Delete(delete) => self.delete(delete),
+            _ => unsupported("this kind of statement"),
+        }
+    }
+
+    /// The list of what goes to the client, and its description.
+    fn results(&mut self, columns: Vec<sources::Column>) -> Result<(String, Vec<Field>)> {
+        let (mut list, mut fields) = (Vec::new(), Vec::new());
+        for sources::Column { name, term } in columns {
+            let term = self.settle(term)?.into_result();
+            let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
+            let Reading { prints_times, prints_intervals, .. } = *self.reading;
+            refuse_any(&[
+                (kind.is_some_and(Type::is_time) && !prints_times, "a DateStyle other than ISO"),
+                (kind == Some(Type::Interval) && !prints_intervals, "this IntervalStyle"),
+            ])?;
+            list.push(format!("{} AS {}", term.collated(), meshrow_schema::quote(&name)));
+            fields.push(Field { name, kind });
+        }
+        Ok((list.join(", "), fields))
+    }
+
+    /// A name for a table or a subquery, which nothing of the user's can clash with.
+    fn alias(&mut self) -> String {
+        self.counts.aliases += 1;
+        format!("\"#{}\"", self.counts.aliases)
+    }
+
+    fn charge(&mut self, bytes: usize) -> Result<()> {
+        self.counts.bytes += bytes;
+        match self.counts.bytes > MAX_WORK_BYTES {
+            true => {
+                too_large("the statement is too long to translate: pass its data as parameters")
+            }
+            false => Ok(()),
+        }
+    }
+}
+
+/// PostgreSQL folds a name to lower case unless it is quoted.
+fn folded(name: &Ident) -> Result<String> {
+    match name.quote_style {
+        None => Ok(name.value.to_ascii_lowercase()),
+        Some('"') => Ok(name.value.clone()),
+        Some(_) => unsupported(format_args!("the string {name} in this place")),
+    }
+}
+
+/// A name without the one schema that it may be in.
+fn unqualified(name: &ObjectName, schema: &str) -> Result<String> {
+    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident()).collect();
+    match parts.as_deref() {
+        Some([name]) => folded(name),
+        Some([qualifier, name]) if folded(qualifier)? == schema => folded(name),
+        Some([qualifier, _]) if ["main", "temp"].contains(&&*folded(qualifier)?) => {
+            rejected("3F000", format!("schema {qualifier} does not exist"))
+        }
+        _ => unsupported(format_args!("the qualified name {name}")),
+    }
+}

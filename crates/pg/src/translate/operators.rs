@@ -1,0 +1,263 @@
+//! Arithmetic, concatenation and the JSON operators, chosen by the types of their operands.
+
+use sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
+
+use super::casts::{Context, opaque};
+use super::term::{Kind, Term};
+use super::{Result, Translator, rejected, unsupported};
+use crate::error::Error;
+use crate::types::Type;
+
+/// How tightly PostgreSQL binds each kind of operator.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Binding {
+    Or,
+    And,
+    Not,
+    Is,
+    Comparison,
+    Like,
+    Other,
+    Sum,
+    Product,
+    Power,
+    Zone,
+    Sign,
+    Cast,
+}
+
+pub(super) fn symbol(operator: &BinaryOperator) -> Option<&'static str> {
+    listed(operator).map(|(symbol, _)| symbol)
+}
+
+fn listed(operator: &BinaryOperator) -> Option<(&'static str, Binding)> {
+    use BinaryOperator::*;
+    Some(match operator {
+        Or => ("OR", Binding::Or),
+        And => ("AND", Binding::And),
+        Eq => ("=", Binding::Comparison),
+        NotEq => ("<>", Binding::Comparison),
+        Lt => ("<", Binding::Comparison),
+        LtEq => ("<=", Binding::Comparison),
+        Gt => (">", Binding::Comparison),
+        GtEq => (">=", Binding::Comparison),
+        StringConcat => ("||", Binding::Other),
+        Arrow => ("->", Binding::Other),
+        LongArrow => ("->>", Binding::Other),
+        AtArrow => ("@>", Binding::Other),
+        ArrowAt => ("<@", Binding::Other),
+        Question => ("?", Binding::Other),
+        BitwiseAnd => ("&", Binding::Other),
+        BitwiseOr => ("|", Binding::Other),
+        Plus => ("+", Binding::Sum),
+        Minus => ("-", Binding::Sum),
+        Multiply => ("*", Binding::Product),
+        Divide => ("/", Binding::Product),
+        Modulo => ("%", Binding::Product),
+        PGExp => ("^", Binding::Power),
+        _ => return None,
+    })
+}
+
+/// An operator's binding, and the operands that are exposed at its left and right ends.
+fn shape(expr: &Expr) -> Option<(Binding, Option<&Expr>, Option<&Expr>)> {
+    use Expr::*;
+    Some(match expr {
+        BinaryOp { left, op, right } => (listed(op)?.1, Some(left), Some(right)),
+        UnaryOp { op: UnaryOperator::Not, expr } => (Binding::Not, None, Some(expr)),
+        Exists { negated: true, .. } => (Binding::Not, None, Some(expr)),
+        UnaryOp { expr, .. } => (Binding::Sign, None, Some(expr)),
+        IsNull(it) | IsNotNull(it) | IsTrue(it) | IsNotTrue(it) | IsFalse(it) | IsNotFalse(it)
+        | IsUnknown(it) | IsNotUnknown(it) => (Binding::Is, Some(it), None),
+        IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
+            (Binding::Is, Some(left), Some(right))
+        }
+        AnyOp { left, .. } | AllOp { left, .. } => (Binding::Comparison, Some(left), None),
+        In { expr, .. } => (Binding::Like, Some(expr), None),
+        Between { expr, high, .. } => (Binding::Like, Some(expr), Some(high)),
+        Like { expr, pattern, escape_char, .. } | ILike { expr, pattern, escape_char, .. } => {
+            (Binding::Like, Some(expr), Some(escape_char.as_ref().unwrap_or(pattern)))
+        }
+        AtTimeZone { timestamp, time_zone } => (Binding::Zone, Some(timestamp), Some(time_zone)),
+        Cast { kind: CastKind::DoubleColon, expr, .. } => (Binding::Cast, Some(expr), None),
+        _ => return None,
+    })
+}
+
+/// The parser serves many dialects. Where it has grouped operators otherwise than PostgreSQL
+/// would, the statement is refused.
+pub(super) fn check_grouping(expr: &Expr) -> Result<()> {
+    let Some((own, left, right)) = shape(expr) else { return Ok(()) };
+    let is_loose_left = left.and_then(shape).is_some_and(|(it, _, end)| it < own && end.is_some());
+    let is_loose_right =
+        right.and_then(shape).is_some_and(|(it, start, _)| it <= own && start.is_some());
+    match is_loose_left || is_loose_right {
+        true => unsupported(format_args!("without more parentheses, {:.80}", expr.to_string())),
+        false => Ok(()),
+    }
+}
+
+pub(super) fn no_operator<T>(left: &Term, sign: &str, right: &Term) -> Result<T> {
+    let (left, right) = (left.kind.name(), right.kind.name());
+    rejected("42883", format!("operator does not exist: {left} {sign} {right}"))
+}
+
+/// The type in which PostgreSQL compares or combines two numbers.
+pub(super) fn wider(one: Type, other: Type) -> Type {
+    match one.max(other) {
+        Type::Float4 if one != other => Type::Float8,
+        wider => wider,
+    }
+}
+
+impl Translator<'_> {
+    pub(super) fn operator(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+        if left.kind == Kind::Opaque || right.kind == Kind::Opaque {
+            return opaque();
+        }
+        match sign {
+            "||" => self.concatenate(left, right),
+            "->" | "->>" => self.json_member(left, sign, right),
+            "<@" => self.operator(right, "@>", left),
+            "@>" | "?" if left.is(Type::Jsonb) || sign == "@>" && right.is(Type::Jsonb) => {
+                let (function, kind) = match sign {
+                    "?" => ("pg_json_has", Type::Text),
+                    _ => ("pg_json_contains", Type::Jsonb),
+                };
+                let (left, right) = (self.coerce(left, Type::Jsonb)?, self.coerce(right, kind)?);
+                Ok(Term::new(format!("{function}({}, {})", left.sql, right.sql), Type::Bool))
+            }
+            "@>" | "?" => unsupported(format_args!("the operator {sign} on these types")),
+            _ if left.is(Type::Jsonb) => unsupported(format_args!("the operator {sign} on jsonb")),
+            _ => self.arithmetic(left, sign, right),
+        }
+    }
+
+    fn arithmetic(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+        use Type::{Date, Float8, Interval};
+        // An operand without a type is first taken to be like the other.
+        let guess = |other: Type| match sign {
+            "+" if other.is_time() && other != Date => Interval,
+            "*" | "/" if other == Interval => Float8,
+            _ => other,
+        };
+        let (one, other) = match (left.kind, right.kind) {
+            (Kind::Known(one), Kind::Known(other)) => (one, other),
+            (Kind::Known(one), Kind::Unknown) => (one, guess(one)),
+            (Kind::Unknown, Kind::Known(other)) => (guess(other), other),
+            (Kind::Unknown, Kind::Unknown) if sign == "^" => (Float8, Float8),
+            _ => return no_operator(&left, sign, &right),
+        };
+        let times = if sign == "-" { -1 } else { 1 };
+        let mut operands = |to: Type, also: Type| {
+            Ok::<_, super::Stop>(format!(
+                "{}, {}",
+                self.coerce(left.clone(), to)?.sql,
+                self.coerce(right.clone(), also)?.sql
+            ))
+        };
+        let (sql, kind) = match (one, sign, other) {
+            _ if one.is_number() && other.is_number() => {
+                let kind = match (sign, wider(one, other)) {
+                    ("^", Type::Numeric) => return unsupported("a power of a numeric"),
+                    ("^", _) => Float8,
+                    ("&" | "|", kind) if kind.is_integer() => {
+                        let (left, right) = (self.coerce(left, kind)?, self.coerce(right, kind)?);
+                        return Ok(Term::new(format!("({} {sign} {})", left.sql, right.sql), kind));
+                    }
+                    ("&" | "|", _) | ("%", Type::Float4 | Float8) => {
+                        return no_operator(&left, sign, &right);
+                    }
+                    (_, kind) => kind,
+                };
+                let left = self.coerce(left, one).and_then(|it| self.coerce(it, kind))?.sql;
+                let right = self.coerce(right, other).and_then(|it| self.coerce(it, kind))?.sql;
+                (format!("pg_arithmetic({left}, '{sign}', {right}, {})", kind.oid()), kind)
+            }
+            (Date, "+" | "-", _) if other.is_integer() => {
+                (format!("pg_add_days({} * {times})", operands(Date, other)?), Date)
+            }
+            (Date, "-", Date) => {
+                (format!("pg_days_between({})", operands(Date, Date)?), Type::Int4)
+            }
+            (_, "-", _) if one.is_time() && other.is_time() => {
+                let kind = one.max(other);
+                (format!("pg_between({})", operands(kind, kind)?), Interval)
+            }
+            (_, "+" | "-", Interval) if one.is_time() => {
+                let kind = one.max(Type::Timestamp);
+                let operands = operands(kind, Interval)?;
+                (format!("pg_add_to_time({operands}, {times}, {})", self.zone_for(kind)), kind)
+            }
+            (Interval, "+" | "-", Interval) => (
+                format!("pg_add_to_interval({}, {times})", operands(Interval, Interval)?),
+                Interval,
+            ),
+            (Interval, "*" | "/", _) if other.is_number() => {
+                (format!("pg_scale_interval('{sign}', {})", operands(Interval, Float8)?), Interval)
+            }
+            (_, "+", Date) if one.is_integer() => return self.arithmetic(right, sign, left),
+            (Interval, "+", _) if other.is_time() => return self.arithmetic(right, sign, left),
+            (_, "*", Interval) if one.is_number() => return self.arithmetic(right, sign, left),
+            (Date, "+", Date) | (Type::Text | Type::Jsonb, "-", _)
+                if left.kind == Kind::Unknown || one == Date =>
+            {
+                return unsupported(format_args!("{sign} on these types without a cast"));
+            }
+            _ => return no_operator(&left, sign, &right),
+        };
+        Ok(Term::new(sql, kind))
+    }
+
+    pub(super) fn signed(&mut self, term: Term, negative: bool) -> Result<Term> {
+        match term.kind {
+            Kind::Known(kind) if kind.is_number() && !negative => Ok(Term::new(term.sql, kind)),
+            Kind::Known(kind) if kind.is_number() => {
+                let minus_one = Term::constant((-1).into(), Type::Int2);
+                let minus_one = self.coerce(minus_one, kind)?;
+                self.arithmetic(term, "*", minus_one)
+            }
+            Kind::Known(Type::Interval) if negative => {
+                Ok(Term::new(format!("pg_add_to_interval('0', {}, -1)", term.sql), Type::Interval))
+            }
+            Kind::Unknown | Kind::Opaque => unsupported("a sign before a value of this type"),
+            _ => rejected("42883", format!("operator does not exist: - {}", term.kind.name())),
+        }
+    }
+
+    fn concatenate(&mut self, left: Term, right: Term) -> Result<Term> {
+        let fits = |term: &Term, kind| term.is(kind) || term.kind == Kind::Unknown;
+        let are =
+            |kind| fits(&left, kind) && fits(&right, kind) && (left.is(kind) || right.is(kind));
+        if are(Type::Jsonb) {
+            return unsupported("the operator || on jsonb");
+        }
+        let kind = if are(Type::Bytes) { Type::Bytes } else { Type::Text };
+        if !fits(&left, kind) && !fits(&right, kind) {
+            return no_operator(&left, "||", &right);
+        }
+        let left = self.convert(left, kind, Context::Explicit)?.sql;
+        let right = self.convert(right, kind, Context::Explicit)?.sql;
+        let sql = format!("({left} || {right})");
+        Ok(Term::new(if kind == Type::Bytes { format!("CAST({sql} AS BLOB)") } else { sql }, kind))
+    }
+
+    fn json_member(&mut self, document: Term, sign: &str, step: Term) -> Result<Term> {
+        let step = self.settle(step)?;
+        let is_step = step.kind.known().is_some_and(|it| it.is_integer() || it == Type::Text);
+        let Some(kind) = document.kind.known().filter(|it| it.is_json() && is_step) else {
+            return no_operator(&document, sign, &step);
+        };
+        if let Some(path) = step.text().filter(|it| it.starts_with("$.") || it.starts_with("$[")) {
+            self.doubt = Some(Error::new(
+                crate::error::state::NOT_SUPPORTED,
+                format!("PostgreSQL would take '{path}' after {sign} as one key: use json_extract"),
+            ));
+        }
+        let member = format!("pg_json_get({}, {}, {})", document.sql, step.sql, kind.oid());
+        Ok(match sign {
+            "->" => Term::new(member, kind),
+            _ => Term::new(format!("pg_json_text({member})"), Type::Text),
+        })
+    }
+}

@@ -1,0 +1,147 @@
+//! Calls the parser, within limits of memory and of stack.
+
+use meshrow_schema::lexer::{Kind, Token, closing, outermost};
+use sqlparser::ast::{Expr, Statement};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token as Word, Tokenizer};
+
+use super::{Result, Stop, too_large};
+use crate::error::{Error, state};
+use crate::sql::Rewrite;
+
+/// The memory that parsing and translating take for each token.
+const TOKEN_BYTES: usize = 400;
+const MAX_TOKENS: usize = 250_000;
+const MAX_NESTING: usize = 100;
+/// A chain such as `a + b + c` is a tree as deep as it is long.
+const MAX_CHAIN: usize = 10_000;
+const STACK_FOR_LINK: usize = 512;
+const LEAST_STACK: usize = 256 << 10;
+/// An `INSERT` with more tokens is parsed a row at a time.
+const LONG_INSERT: usize = 1000;
+
+type Tokens<'t> = &'t [Token<'t>];
+
+/// Runs `work` on the parsed statement, and on the rows that were left out of it.
+pub(super) fn with_statement<'t, T>(
+    source: &str,
+    tokens: Tokens<'t>,
+    work: impl FnOnce(&Statement, Vec<Tokens<'t>>) -> Result<T>,
+) -> Result<T> {
+    let chain = longest_chain(tokens)?;
+    let (text, rows) = match later_rows(tokens) {
+        Some((head, rows, tail)) => (text_of(source, head)? + " " + &text_of(source, tail)?, rows),
+        None => (text_of(source, tokens)?, Vec::new()),
+    };
+    let parsed = tokens.len() - rows.iter().map(|row| row.len() + 3).sum::<usize>();
+    let room = meshrow_store::budget::reserve(parsed * TOKEN_BYTES + 4 * text.len());
+    let _room = room.map_err(|error| Stop::Refused(error.into()))?;
+    // Parsing and translating grow the stack as they go. Dropping the tree does not.
+    let stack = LEAST_STACK + chain * STACK_FOR_LINK;
+    stacker::maybe_grow(stack, 2 * stack, || work(&parse(&text, Parser::parse_statement)?, rows))
+}
+
+/// One of the rows that [`with_statement`] left out.
+pub(super) fn row(source: &str, tokens: Tokens) -> Result<Vec<Expr>> {
+    parse(&text_of(source, tokens)?, |parser| parser.parse_comma_separated(Parser::parse_expr))
+}
+
+/// What a string in any of PostgreSQL's notations stands for.
+pub(crate) fn string_value(literal: &str) -> Option<String> {
+    match Tokenizer::new(&PostgreSqlDialect {}, literal).tokenize().ok()?.pop()? {
+        Word::EscapedStringLiteral(text) | Word::SingleQuotedString(text) => Some(text),
+        Word::DollarQuotedString(quoted) => Some(quoted.value),
+        _ => None,
+    }
+}
+
+fn text_of(source: &str, tokens: Tokens) -> Result<String> {
+    if tokens.len() > MAX_TOKENS {
+        return too_large(format!(
+            "a statement is limited to {MAX_TOKENS} words and signs, besides the rows of an \
+             INSERT: pass a long list as an array, with = ANY($1)"
+        ));
+    }
+    let mut rewrite = Rewrite::new(source, tokens);
+    rewrite.remove_locks();
+    // The parser would take this operator for a column's alias.
+    for at in (1..tokens.len()).filter(|&at| tokens[at].is("ISNULL")) {
+        if !tokens[at - 1].is_any(&["AS", "."]) {
+            rewrite.replace(at..at + 1, "IS NULL");
+        }
+    }
+    Ok(rewrite.render())
+}
+
+fn parse<T>(
+    text: &str,
+    read: impl FnOnce(&mut Parser<'static>) -> std::result::Result<T, ParserError>,
+) -> Result<T> {
+    let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(4 * MAX_NESTING);
+    let parsed = parser.try_with_sql(text).and_then(|mut parser| {
+        let parsed = read(&mut parser)?;
+        parser.expect_token(&Word::EOF).map(|_| parsed)
+    });
+    parsed.or_else(|error| {
+        let (state, cause) = match error {
+            ParserError::RecursionLimitExceeded => {
+                return too_large("the statement is nested too deeply");
+            }
+            ParserError::TokenizerError(cause) | ParserError::ParserError(cause) => {
+                let ends_early = cause.ends_with("found: EOF") || cause.starts_with("Unterminated");
+                (if ends_early { state::SYNTAX } else { state::NOT_SUPPORTED }, cause)
+            }
+        };
+        let message = format!("syntax error, or syntax that is not supported: {cause}");
+        Err(Stop::Refused(Error::new(state, message)))
+    })
+}
+
+/// At least the depth of the statement's tree.
+fn longest_chain(tokens: Tokens) -> Result<usize> {
+    /// For one pair of parentheses: links in this item of its list, the deepest group or item so far,
+    /// and links that commas do not end.
+    #[derive(Default)]
+    struct Level(usize, usize, usize, usize);
+    let depth = |Level(links, inner, earlier, lasting)| earlier.max(links + inner) + lasting;
+    let (mut level, mut outer) = (Level::default(), Vec::new());
+    for token in tokens {
+        match token.text {
+            "(" | "[" if outer.len() >= MAX_NESTING => {
+                return too_large(format!("parentheses are limited to a depth of {MAX_NESTING}"));
+            }
+            "(" | "[" => outer.push(std::mem::take(&mut level)),
+            ")" | "]" => {
+                let inner = depth(std::mem::replace(&mut level, outer.pop().unwrap_or_default()));
+                level.1 = level.1.max(inner + 1);
+            }
+            "," => level = Level(0, 0, level.2.max(level.0 + level.1), level.3),
+            _ if token.is_any(&["UNION", "INTERSECT", "EXCEPT", "MINUS"]) => level.3 += 10,
+            _ => level.0 += usize::from(!matches!(token.kind, Kind::Number | Kind::String)),
+        }
+    }
+    match outer.into_iter().map(depth).sum::<usize>() + depth(level) {
+        chain @ ..=MAX_CHAIN => Ok(chain),
+        _ => too_large(format!("an expression is limited to {MAX_CHAIN} names and operators")),
+    }
+}
+
+/// For a long `INSERT … VALUES`: all through its first row, the insides of the others, and the rest.
+fn later_rows(tokens: Tokens) -> Option<(Tokens, Vec<Tokens>, Tokens)> {
+    if tokens.len() < LONG_INSERT || !tokens[0].is("INSERT") {
+        return None;
+    }
+    let (at, word) = outermost(tokens).find(|(_, it)| it.is_any(&["VALUES", "SELECT", "WITH"]))?;
+    let close = |open: usize| closing(tokens, open).filter(|_| tokens[open].is("("));
+    let first = close(at + 1).filter(|_| word.is("VALUES"))?;
+    let (mut end, mut rows) = (first, Vec::new());
+    while tokens.get(end + 1).is_some_and(|next| next.is(",")) {
+        let open = end + 2;
+        end = close(open)?;
+        rows.push(&tokens[open + 1..end]);
+    }
+    let tail = &tokens[end + 1..];
+    let ends = tail.first().is_none_or(|next| next.is_any(&["ON", "RETURNING"]));
+    ends.then_some((&tokens[..=first], rows, tail))
+}

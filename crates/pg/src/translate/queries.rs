@@ -1,0 +1,402 @@
+//! `SELECT`, `VALUES`, their unions, and `WITH`.
+
+use sqlparser::ast::{
+    self, Cte, Distinct, Expr, GroupByExpr, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
+    Query, SetExpr, SetOperator, SetQuantifier, With,
+};
+
+use super::casts::{Context, common_kind};
+use super::comparisons::check_comparable;
+use super::expressions::{bare, deeper, written_number};
+use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
+use super::term::{Kind, Origin, Term, list};
+use super::{Result, Translator, folded, refuse_any, rejected, unsupported};
+use crate::error::state;
+use crate::types::Type;
+
+/// A translated query, whose list of columns is not yet text.
+pub(super) struct Select {
+    /// Through `SELECT`.
+    head: String,
+    pub columns: Vec<Column>,
+    /// From `FROM` on.
+    pub tail: String,
+    /// It has no clause that depends on its columns or that a `UNION` would take for its own.
+    is_open: bool,
+    /// It gives one row at most.
+    is_single: bool,
+    /// The union that it only selects from.
+    union: Option<String>,
+}
+
+impl Select {
+    fn new(columns: Vec<Column>, tail: String) -> Self {
+        Self {
+            head: "SELECT".to_owned(),
+            columns,
+            tail,
+            is_open: true,
+            is_single: false,
+            union: None,
+        }
+    }
+
+    pub fn around(&self, list: &str) -> String {
+        format!("{} {list}{}", self.head, self.tail)
+    }
+
+    /// Its columns are called `c0`, `c1` and so on.
+    pub fn render(&self) -> String {
+        let item = |(at, column): (usize, &Column)| format!("{} AS c{at}", column.term.collated());
+        self.around(&self.columns.iter().enumerate().map(item).collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// SQLite would take an integer here for a column's place, and it folds some conditions to one.
+fn as_key(term: &Term) -> String {
+    match term.origin {
+        Origin::Constant(_) => format!("coalesce({}, NULL)", term.sql),
+        Origin::Computed if term.is(Type::Bool) || !term.sql.contains('"') => {
+            Term::new(format!("coalesce({}, NULL)", term.sql), term.kind).collated()
+        }
+        _ => term.collated(),
+    }
+}
+
+/// Which of the results a number or a bare name stands for.
+fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
+    if let Some(digits) = written_number(key).filter(|_| !results.is_empty()) {
+        return match digits.parse::<usize>() {
+            Ok(number) if (1..=results.len()).contains(&number) => Ok(Some(number - 1)),
+            _ => rejected("42P10", format!("position {digits} is not in the select list")),
+        };
+    }
+    let Expr::Identifier(name) = bare(key) else { return Ok(None) };
+    let name = folded(name)?;
+    Ok(results.iter().position(|column| column.name == name))
+}
+
+impl Translator<'_> {
+    pub(super) fn query(&mut self, query: &Query) -> Result<Select> {
+        self.counts.queries += 1;
+        let (known, aggregates) = (self.with_queries.len(), self.counts.aggregates);
+        let with = self.with(query.with.as_ref())?;
+        let keys = match query.order_by.as_ref().map(|order| &order.kind) {
+            None => &[][..],
+            Some(OrderByKind::Expressions(keys)) => keys,
+            Some(OrderByKind::All(_)) => return unsupported("ORDER BY ALL"),
+        };
+        let has_clauses = query.limit_clause.is_some() || query.fetch.is_some() || !with.is_empty();
+        let mut select = match &*query.body {
+            SetExpr::Select(select) => deeper(|| self.select(select, keys))?,
+            body if keys.is_empty() && !has_clauses => self.body(body)?,
+            body => {
+                let select = self.body(body)?;
+                let mut select = self.wrap(select);
+                self.scopes.push(Scope::of(select.columns.clone()));
+                select.tail += &self.order(keys, &select.columns)?;
+                self.scopes.pop();
+                select
+            }
+        };
+        self.limit(query, &mut select)?;
+        select.is_open &= keys.is_empty() && !has_clauses;
+        select.head.insert_str(0, &with);
+        self.with_queries.truncate(known);
+        self.counts.aggregates = aggregates;
+        self.charge(select.head.len() + select.tail.len()).map(|()| select)
+    }
+
+    fn body(&mut self, body: &SetExpr) -> Result<Select> {
+        deeper(|| match body {
+            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::Values(values) => {
+                let rows = self.unified_rows(values.rows.iter().map(|row| &row.content[..]))?;
+                let alias = self.alias();
+                let column = |(at, term): (usize, &Term)| {
+                    let name = format!("column{}", at + 1);
+                    Column { term: Term::new(format!("{alias}.{name}"), term.kind), name }
+                };
+                let columns = rows[0].iter().enumerate().map(column).collect();
+                let rows: Vec<_> = rows.iter().map(|row| list(row, Term::collated)).collect();
+                Ok(Select::new(
+                    columns,
+                    format!(" FROM (VALUES ({})) AS {alias}", rows.join("), (")),
+                ))
+            }
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let (left, right) = (self.body(left)?, self.body(right)?);
+                let (sql, columns) = self.combine(left, (op, set_quantifier), right)?;
+                let alias = self.alias();
+                let select =
+                    Select::new(columns_of(&alias, &columns), format!(" FROM ({sql}) AS {alias}"));
+                Ok(Select { union: Some(sql), ..select })
+            }
+            SetExpr::Table(_) => unsupported("TABLE as a query"),
+            _ => unsupported("a write inside WITH"),
+        })
+    }
+
+    fn combine(
+        &mut self,
+        left: Select,
+        operator: (&SetOperator, &SetQuantifier),
+        right: Select,
+    ) -> Result<(String, Vec<Column>)> {
+        let word = match operator {
+            (SetOperator::Union, SetQuantifier::All) => "UNION ALL".to_owned(),
+            (operator, SetQuantifier::None | SetQuantifier::Distinct) => operator.to_string(),
+            (operator, quantifier) => return unsupported(format_args!("{operator} {quantifier}")),
+        };
+        let (mut left, mut right) = (self.open(left), self.open(right));
+        if left.columns.len() != right.columns.len() {
+            return rejected(
+                state::SYNTAX,
+                format!("each side of {word} must have the same columns"),
+            );
+        }
+        for (one, other) in left.columns.iter_mut().zip(&mut right.columns) {
+            let kind = common_kind([one.term.kind, other.term.kind])?;
+            one.term = self.coerce_to_kind(one.term.clone(), kind)?;
+            other.term = self.coerce_to_kind(other.term.clone(), kind)?;
+            one.term.not_null &= other.term.not_null;
+            if word != "UNION ALL" {
+                check_comparable(&one.term)?;
+            }
+        }
+        // A chain of unions stays flat, unless a cast comes between.
+        let is_uncast = left.columns.iter().all(|column| column.term.origin == Origin::Column);
+        let first = left.union.take().filter(|_| is_uncast).unwrap_or_else(|| left.render());
+        let sql = format!("{first} {word} {}", right.render());
+        self.charge(sql.len()).map(|()| (sql, left.columns))
+    }
+
+    /// The same rows, from a query whose columns may still be changed.
+    pub(super) fn open(&mut self, select: Select) -> Select {
+        if select.is_open { select } else { self.wrap(select) }
+    }
+
+    /// `SELECT … FROM (select)`. A constant without a type stays outside, where it can yet get one.
+    pub(super) fn wrap(&mut self, select: Select) -> Select {
+        let alias = self.alias();
+        let mut columns = columns_of(&alias, &select.columns);
+        for (outer, inner) in columns.iter_mut().zip(&select.columns) {
+            if inner.term.kind == Kind::Unknown {
+                outer.term = inner.term.clone();
+            }
+        }
+        Select::new(columns, format!(" FROM ({}) AS {alias}", select.render()))
+    }
+
+    /// A query for `FROM` or `WITH`, with a type for every column.
+    pub(super) fn table_query(&mut self, query: &Query) -> Result<Select> {
+        let random_values = self.counts.random_values;
+        let select = self.query(query)?;
+        let mut select = self.settled(select)?;
+        // This stops SQLite from computing a column again at each use.
+        if random_values != self.counts.random_values {
+            select = self.open(select);
+            select.tail += " LIMIT -1 OFFSET 0";
+        }
+        Ok(select)
+    }
+
+    fn settled(&mut self, mut select: Select) -> Result<Select> {
+        for column in &mut select.columns {
+            column.term = self.settle(column.term.clone())?;
+        }
+        Ok(select)
+    }
+
+    pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Term> {
+        let select = self.query(query)?;
+        let select = self.settled(select)?;
+        let [Column { name, term }] = &select.columns[..] else {
+            return rejected(state::SYNTAX, "subquery must return only one column");
+        };
+        self.subquery_label.clone_from(name);
+        let sql = match select.is_single {
+            true => format!("({})", select.render()),
+            false => format!("(SELECT pg_only(c0) FROM ({}))", select.render()),
+        };
+        Ok(Term::new(sql, term.kind))
+    }
+
+    fn select(&mut self, select: &ast::Select, keys: &[OrderByExpr]) -> Result<Select> {
+        let groups = match &select.group_by {
+            GroupByExpr::Expressions(groups, modifiers) if modifiers.is_empty() => groups,
+            _ => return unsupported("this form of GROUP BY"),
+        };
+        refuse_any(&[
+            (matches!(select.distinct, Some(Distinct::On(_))), "DISTINCT ON"),
+            (select.into.is_some(), "SELECT INTO"),
+            (!select.named_window.is_empty(), "a named window"),
+            (select.projection.is_empty(), "a SELECT of no columns"),
+            (select.top.is_some() || select.qualify.is_some(), "TOP or QUALIFY"),
+            (select.prewhere.is_some() || !select.connect_by.is_empty(), "PREWHERE or CONNECT BY"),
+            (!select.sort_by.is_empty() || !select.lateral_views.is_empty(), "SORT BY or VIEW"),
+        ])?;
+        let (from, scope) = self.from(&select.from)?;
+        self.scopes.push(scope);
+        let aggregates = self.counts.aggregates;
+        let columns = self.select_list(&select.projection)?;
+        let is_aggregate = aggregates != self.counts.aggregates;
+        let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
+        tail += &self.clause("WHERE", select.selection.as_ref())?;
+        let group = |key| self.group_key(key, &columns);
+        let group_keys = groups.iter().map(group).collect::<Result<Vec<_>>>()?;
+        if !groups.is_empty() {
+            tail += &format!(" GROUP BY {}", group_keys.join(", "));
+        }
+        tail += &self.clause("HAVING", select.having.as_ref())?;
+        tail += &self.order(keys, &columns)?;
+        self.scopes.pop();
+        let is_whole = select.having.is_some() || aggregates != self.counts.aggregates;
+        if is_whole && !is_aggregate && groups.is_empty() {
+            return unsupported("an aggregate query with no aggregate in its results");
+        }
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        if is_distinct {
+            columns.iter().try_for_each(|column| check_comparable(&column.term))?;
+        }
+        Ok(Select {
+            head: if is_distinct { "SELECT DISTINCT" } else { "SELECT" }.to_owned(),
+            is_open: !is_distinct && groups.is_empty(),
+            is_single: select.from.is_empty() || is_aggregate && groups.is_empty(),
+            ..Select::new(columns, tail)
+        })
+    }
+
+    /// Here a bare name is first a column of the input, and only then one of the results.
+    fn group_key(&mut self, key: &Expr, results: &[Column]) -> Result<String> {
+        let is_input = match bare(key) {
+            Expr::Identifier(name) => self.is_local(&folded(name)?),
+            _ => false,
+        };
+        match place(key, results)?.filter(|_| !is_input) {
+            Some(at) => check_comparable(&results[at].term).map(|()| (at + 1).to_string()),
+            None => self.term(key).and_then(|term| check_comparable(&term).map(|()| as_key(&term))),
+        }
+    }
+
+    /// PostgreSQL sorts NULL as the greatest value, and SQLite as the least.
+    pub(super) fn order(&mut self, keys: &[OrderByExpr], results: &[Column]) -> Result<String> {
+        let mut sql = String::new();
+        for key in keys {
+            let (text, term) = match place(&key.expr, results)? {
+                Some(at) => ((at + 1).to_string(), results[at].term.clone()),
+                None => self.term(&key.expr).map(|term| (as_key(&term), term))?,
+            };
+            check_comparable(&term)?;
+            let descends = match key.options.sort {
+                Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
+                ref sort => *sort == Some(OrderBySort::Desc),
+            };
+            let nulls = match key.options.nulls_first.unwrap_or(descends) {
+                _ if term.not_null => "",
+                true => " NULLS FIRST",
+                false => " NULLS LAST",
+            };
+            sql += if sql.is_empty() { " ORDER BY " } else { ", " };
+            sql += &format!("{text}{}{nulls}", if descends { " DESC" } else { "" });
+        }
+        Ok(sql)
+    }
+
+    fn limit(&mut self, query: &Query, select: &mut Select) -> Result<()> {
+        let one = Expr::value(ast::Value::Number("1".to_owned(), false));
+        let (mut limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, .. }) => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => return rejected(state::SYNTAX, "LIMIT #,# syntax is not supported"),
+        };
+        if let Some(fetch) = &query.fetch {
+            refuse_any(&[(fetch.with_ties || fetch.percent, "FETCH … WITH TIES")])?;
+            limit = Some(fetch.quantity.as_ref().unwrap_or(&one));
+        }
+        let mut count = |expr: Option<&Expr>, if_null: &str| {
+            let Some(expr) = expr else { return Ok(if_null.to_owned()) };
+            let term = self.term(expr)?;
+            let term = self.convert(term, Type::Int8, Context::Assignment)?;
+            match term.origin {
+                Origin::Constant(meshrow_api::Value::Integer(..0)) => {
+                    rejected("2201W", "LIMIT and OFFSET must not be negative")
+                }
+                Origin::Constant(meshrow_api::Value::Integer(_)) => Ok(term.sql),
+                _ => Ok(format!("coalesce(pg_count({}), {if_null})", term.sql)),
+            }
+        };
+        if limit.is_some() || offset.is_some() {
+            let limit = count(limit, "-1")?;
+            select.is_single |= limit == "1";
+            select.tail += &format!(" LIMIT {limit}");
+        }
+        if offset.is_some() {
+            select.tail += &format!(" OFFSET {}", count(offset, "0")?);
+        }
+        Ok(())
+    }
+
+    /// The clause, with a space after it. Its names stay in view for the caller to remove.
+    pub(super) fn with(&mut self, with: Option<&With>) -> Result<String> {
+        let Some(with) = with else { return Ok(String::new()) };
+        let mut definitions = Vec::new();
+        for (at, cte) in with.cte_tables.iter().enumerate() {
+            let (known, alias) = (self.with_queries.len(), self.alias());
+            // Under RECURSIVE, these names hide tables before their queries are translated.
+            for later in with.cte_tables[at..].iter().rev().filter(|_| with.recursive) {
+                let name = folded(&later.alias.name)?;
+                self.with_queries.push(WithQuery { name, alias: alias.clone(), columns: None });
+            }
+            let (sql, columns) = self.with_query(cte, with.recursive)?;
+            self.with_queries.truncate(known);
+            let columns = Some(renamed(columns, &cte.alias)?);
+            definitions.push(format!("{alias} AS ({sql})"));
+            self.with_queries.push(WithQuery { name: folded(&cte.alias.name)?, alias, columns });
+        }
+        Ok(format!("WITH {} ", definitions.join(", ")))
+    }
+
+    fn with_query(&mut self, cte: &Cte, may_recur: bool) -> Result<(String, Vec<Column>)> {
+        let Query { with, body, order_by, limit_clause, fetch, .. } = &*cte.query;
+        let is_bare =
+            with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
+        match &**body {
+            SetExpr::SetOperation { left, op: op @ SetOperator::Union, set_quantifier, right }
+                if may_recur && is_bare =>
+            {
+                let first = self.body(left)?;
+                let mut first = self.settled(first)?;
+                first.columns.iter_mut().for_each(|column| column.term.not_null = false);
+                let own = self.with_queries.last_mut().expect("the caller put its name there");
+                own.columns = Some(renamed(first.columns.clone(), &cte.alias)?);
+                let kinds: Vec<_> = first.columns.iter().map(|column| column.term.kind).collect();
+                let next = self.body(right)?;
+                let is_open = next.is_open;
+                let (sql, columns) = self.combine(first, (op, set_quantifier), next)?;
+                let stays = |(column, kind): (&Column, &Kind)| {
+                    let is_integer = |kind: Kind| kind.known().is_some_and(Type::is_integer);
+                    column.term.kind == *kind || is_integer(column.term.kind) && is_integer(*kind)
+                };
+                match is_open && columns.iter().zip(&kinds).all(stays) {
+                    true => Ok((sql, columns)),
+                    false => {
+                        unsupported("a recursive query that groups, sorts or changes its types")
+                    }
+                }
+            }
+            SetExpr::SetOperation { .. }
+                if may_recur && with.is_none() && limit_clause.is_some() =>
+            {
+                match self.table_query(&cte.query) {
+                    Ok(select) => Ok((select.render(), select.columns)),
+                    Err(_) => rejected(state::NOT_SUPPORTED, "LIMIT in a recursive query"),
+                }
+            }
+            _ => self.table_query(&cte.query).map(|select| (select.render(), select.columns)),
+        }
+    }
+}

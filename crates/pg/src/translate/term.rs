@@ -1,0 +1,123 @@
+//! A translated expression.
+
+use meshrow_api::Value;
+
+use crate::types::Type;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Kind {
+    Known(Type),
+    /// A string, a NULL or a parameter, which takes its type from its place.
+    Unknown,
+    /// It comes from a column with no type, or with one that only SQLite has.
+    Any,
+    /// It has a type of PostgreSQL's that is not supported, so it can only be stored and shown.
+    Opaque,
+}
+
+/// What else is known of a term.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Origin {
+    Computed,
+    Column,
+    Constant(Value),
+    /// Counted from 0.
+    Parameter(usize),
+    /// A column whose stored values may be in other forms than the one of their type.
+    Irregular {
+        stored: String,
+        indexed: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Term {
+    /// It needs no further parentheses to be an operand.
+    pub sql: String,
+    pub kind: Kind,
+    pub origin: Origin,
+    pub not_null: bool,
+}
+
+pub(super) fn string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+impl Kind {
+    pub fn known(self) -> Option<Type> {
+        if let Self::Known(kind) = self { Some(kind) } else { None }
+    }
+
+    pub fn name(self) -> &'static str {
+        self.known().map_or("unknown", Type::name)
+    }
+}
+
+impl From<Type> for Kind {
+    fn from(kind: Type) -> Self {
+        Self::Known(kind)
+    }
+}
+
+impl Term {
+    pub fn new(sql: String, kind: impl Into<Kind>) -> Self {
+        Self { sql, kind: kind.into(), origin: Origin::Computed, not_null: false }
+    }
+
+    pub fn constant(value: Value, kind: impl Into<Kind>) -> Self {
+        let sql = match &value {
+            Value::Text(text) => string(text),
+            Value::Integer(number @ ..0) => format!("({number})"),
+            Value::Real(number) => match format!("{number:?}") {
+                short if short.len() <= 15 && !short.contains(['e', 'i']) => format!("({short})"),
+                // SQLite does not promise to read a long number exactly.
+                long => format!("pg_cast_any('{long}', {}, 'UTC')", Type::Float8.oid()),
+            },
+            other => other.to_string(),
+        };
+        let not_null = value != Value::Null;
+        Self { sql, kind: kind.into(), origin: Origin::Constant(value), not_null }
+    }
+
+    pub fn is(&self, kind: Type) -> bool {
+        self.kind == Kind::Known(kind)
+    }
+
+    pub fn text(&self) -> Option<&str> {
+        if let Origin::Constant(value) = &self.origin { value.as_str() } else { None }
+    }
+
+    /// For a place where SQLite compares it. A collation spreads from any part of an expression to
+    /// the whole, so it is also taken back where it does not belong.
+    pub fn collated(&self) -> String {
+        let collation = match self.kind {
+            Kind::Known(Type::Numeric) => "pg_numeric",
+            Kind::Known(Type::Interval) => "pg_interval",
+            _ if self.sql.contains(" COLLATE pg_") => "BINARY",
+            _ => return self.sql.clone(),
+        };
+        format!("{} COLLATE {collation}", self.sql)
+    }
+
+    /// A stored value that is not of its column's type can still be shown as it is.
+    pub fn into_result(self) -> Self {
+        match (&self.origin, self.kind) {
+            (Origin::Irregular { stored, .. }, Kind::Known(kind)) => {
+                Self::new(format!("pg_regular_if_valid({stored}, {})", kind.oid()), kind)
+            }
+            _ => self,
+        }
+    }
+}
+
+/// The terms with commas between them.
+pub(super) fn list<'t>(
+    terms: impl IntoIterator<Item = &'t Term>,
+    sql: fn(&Term) -> String,
+) -> String {
+    terms.into_iter().map(sql).collect::<Vec<_>>().join(", ")
+}
+
+pub(super) fn plain(term: &Term) -> String {
+    term.sql.clone()
+}

@@ -1,0 +1,328 @@
+//! `INSERT`, `UPDATE` and `DELETE`.
+
+use meshrow_schema::{Table, quote};
+use sqlparser::ast::{
+    Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Insert, ObjectName,
+    OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement, TableFactor,
+    TableObject, TableWithJoins, Update, UpdateTableFromKind,
+};
+
+use super::casts::{Context, as_sqlite_value, rounded};
+use super::sources::{Scope, column_kind};
+use super::term::{Kind, Term};
+use super::{Result, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported};
+use crate::error::state;
+use crate::types::{Field, Type};
+
+/// A column that is given a value.
+struct Target<'t> {
+    column: &'t meshrow_schema::Column,
+    kind: Kind,
+    sizes: Vec<i64>,
+}
+
+impl<'t> Target<'t> {
+    fn of(column: &'t meshrow_schema::Column) -> Self {
+        let (kind, sizes) = column_kind(&column.declared_type);
+        Self { column, kind, sizes }
+    }
+
+    fn named(table: &'t Table, name: &ObjectName) -> Result<Self> {
+        let name = unqualified(name, "")?;
+        match table.column(&name) {
+            Some(column) => Ok(Self::of(column)),
+            None => rejected("42703", format!("table {} has no column named {name}", table.name)),
+        }
+    }
+}
+
+/// The write in `WITH … INSERT` and its like.
+pub(super) fn write_after_with(query: &Query) -> Option<&Statement> {
+    match &*query.body {
+        SetExpr::Insert(write) | SetExpr::Update(write) | SetExpr::Delete(write) => Some(write),
+        _ => None,
+    }
+}
+
+fn is_default(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+/// The rows of a query that is only `VALUES`.
+fn plain_rows(query: &Query) -> Option<Vec<&[Expr]>> {
+    let Query { with: None, body, order_by: None, limit_clause: None, fetch: None, .. } = query
+    else {
+        return None;
+    };
+    let SetExpr::Values(values) = &**body else { return None };
+    Some(values.rows.iter().map(|row| &row.content[..]).collect())
+}
+
+impl<'a> Translator<'a> {
+    /// The table that is written. SQLite allows no alias for it in `RETURNING`, so it gets none.
+    fn written(&mut self, name: &ObjectName, alias: Option<String>) -> Result<(&'a Table, Scope)> {
+        let name = unqualified(name, "public")?;
+        let catalog = &self.schema.catalog;
+        let Some(table) = catalog.table(&name) else {
+            return match catalog.views.iter().any(|it| it.name.eq_ignore_ascii_case(&name)) {
+                true => unsupported(format_args!("writing to the view {name}")),
+                false if name == "only" => unsupported("ONLY"),
+                false => rejected("42P01", format!("no such table: {name}")),
+            };
+        };
+        self.writes = Some(table.name.clone());
+        let columns = self.table_columns(table, &quote(&table.name));
+        Ok((table, Scope::named(alias.unwrap_or(name), columns)))
+    }
+
+    fn written_source(&mut self, source: &TableWithJoins) -> Result<(&'a Table, Scope)> {
+        match &source.relation {
+            TableFactor::Table { name, alias, args: None, .. } if source.joins.is_empty() => {
+                self.written(name, alias.as_ref().map(|alias| folded(&alias.name)).transpose()?)
+            }
+            _ => unsupported("a write to anything but one table"),
+        }
+    }
+
+    fn store(&mut self, term: Term, target: &Target) -> Result<String> {
+        let Kind::Known(kind) = target.kind else { return Ok(as_sqlite_value(term).sql) };
+        let term = rounded(self.convert(term, kind, Context::Assignment)?, &target.sizes);
+        Ok(match kind {
+            Type::Json | Type::Jsonb => format!("pg_json_storable({})", term.sql),
+            _ => term.sql,
+        })
+    }
+
+    fn stored_value(&mut self, expr: &Expr, target: &Target) -> Result<String> {
+        if is_default(expr) {
+            let default = target.column.default.as_deref().unwrap_or("NULL");
+            return self.charge(default.len()).map(|()| format!("({default})"));
+        }
+        let term = self.term(expr)?;
+        self.store(term, target)
+    }
+
+    pub(super) fn insert(&mut self, insert: &Insert) -> Result<(String, Vec<Field>)> {
+        refuse_any(&[
+            (insert.overriding.is_some(), "OVERRIDING"),
+            (!insert.into, "INSERT without INTO"),
+        ])?;
+        let TableObject::TableName(name) = &insert.table else {
+            return unsupported("a write to anything but one table");
+        };
+        let alias = insert.table_alias.as_ref().map(|it| folded(&it.alias)).transpose()?;
+        let (table, scope) = self.written(name, alias)?;
+        let listed = insert.columns.iter().map(|name| Target::named(table, name));
+        let mut targets = listed.collect::<Result<Vec<_>>>()?;
+        let rows = match insert.source.as_deref() {
+            None => "DEFAULT VALUES".to_owned(),
+            Some(query) => {
+                let rows = match plain_rows(query) {
+                    Some(rows) => {
+                        fit(&mut targets, table, rows[0].len())?;
+                        self.inserted_rows(&rows, &targets)?
+                    }
+                    None => self.inserted_query(query, table, &mut targets)?,
+                };
+                let stored = targets.iter().filter(|target| target.column.generated.is_none());
+                let names: Vec<_> = stored.map(|target| quote(&target.column.name)).collect();
+                // With no list, the statement outlasts a rename before its commit.
+                let is_whole = insert.columns.is_empty() && targets.len() == table.columns.len();
+                if is_whole { rows } else { format!("({}) {rows}", names.join(", ")) }
+            }
+        };
+        let mut sql = format!("INSERT INTO {} {rows}", quote(&table.name));
+        self.scopes.push(scope);
+        match &insert.on {
+            None => {}
+            Some(OnInsert::OnConflict(conflict)) if insert.source.is_some() => {
+                sql += &self.on_conflict(table, conflict)?;
+            }
+            Some(_) => return unsupported("this form of ON CONFLICT"),
+        }
+        self.returning(sql, insert.returning.as_deref())
+    }
+
+    fn inserted_rows(&mut self, rows: &[&[Expr]], targets: &[Target]) -> Result<String> {
+        let mut sql = "VALUES ".to_owned();
+        for row in rows {
+            sql += &self.inserted_row(row, targets)?;
+        }
+        for tokens in std::mem::take(&mut self.more_rows) {
+            sql += &self.inserted_row(&parser::row(self.source, tokens)?, targets)?;
+        }
+        sql.pop();
+        Ok(sql)
+    }
+
+    /// With a comma after it.
+    fn inserted_row(&mut self, row: &[Expr], targets: &[Target]) -> Result<String> {
+        if row.len() != targets.len() {
+            return rejected(state::SYNTAX, "VALUES lists must all be the same length");
+        }
+        let mut values = Vec::new();
+        for (expr, target) in row.iter().zip(targets) {
+            match target.column.generated {
+                None => values.push(self.stored_value(expr, target)?),
+                Some(_) if is_default(expr) => {}
+                Some(_) => return generated(target),
+            }
+        }
+        Ok(format!("({}),", values.join(",")))
+    }
+
+    fn inserted_query<'t>(
+        &mut self,
+        query: &Query,
+        table: &'t Table,
+        targets: &mut Vec<Target<'t>>,
+    ) -> Result<String> {
+        let select = self.query(query)?;
+        let mut select = self.wrap(select);
+        fit(targets, table, select.columns.len())?;
+        for (column, target) in select.columns.iter_mut().zip(targets) {
+            if target.column.generated.is_some() {
+                return generated(target);
+            }
+            column.term = Term::new(self.store(column.term.clone(), target)?, Kind::Any);
+        }
+        // Without a WHERE, SQLite would take ON CONFLICT for a join's condition.
+        Ok(select.render() + " WHERE 1")
+    }
+
+    fn on_conflict(&mut self, table: &Table, conflict: &OnConflict) -> Result<String> {
+        let target = match &conflict.conflict_target {
+            Some(ConflictTarget::Columns { columns, predicate: None }) => {
+                let names = columns.iter().map(|name| folded(name).map(|name| quote(&name)));
+                format!("({})", names.collect::<Result<Vec<_>>>()?.join(", "))
+            }
+            Some(ConflictTarget::OnConstraint(name))
+                if unqualified(name, "")?.eq_ignore_ascii_case(&format!("{}_pkey", table.name)) =>
+            {
+                String::new()
+            }
+            None => String::new(),
+            Some(_) => return unsupported("ON CONFLICT on anything but the primary key"),
+        };
+        let OnConflictAction::DoUpdate(update) = &conflict.action else {
+            return Ok(format!(" ON CONFLICT {target} DO NOTHING"));
+        };
+        let excluded = ("excluded".to_owned(), self.table_columns(table, "excluded"));
+        self.scopes.push(Scope { tables: vec![excluded], columns: Vec::new() });
+        let queries = self.counts.queries;
+        let set = self.assignments(table, &update.assignments)?;
+        let condition = self.clause("WHERE", update.selection.as_ref())?;
+        self.scopes.pop();
+        // SQLite would let it see the rows that the statement has already written.
+        refuse_any(&[(queries != self.counts.queries, "a subquery in DO UPDATE")])?;
+        Ok(format!(" ON CONFLICT {target} DO UPDATE SET {set}{condition}"))
+    }
+
+    fn assignments(&mut self, table: &Table, assignments: &[Assignment]) -> Result<String> {
+        let mut list = Vec::new();
+        for Assignment { target, value } in assignments {
+            let (names, values) = match (target, value) {
+                (AssignmentTarget::ColumnName(name), _) => {
+                    (std::slice::from_ref(name), std::slice::from_ref(value))
+                }
+                (AssignmentTarget::Tuple(names), Expr::Tuple(values))
+                    if names.len() == values.len() =>
+                {
+                    (&names[..], &values[..])
+                }
+                _ => return unsupported("setting several columns from one value"),
+            };
+            for (name, value) in names.iter().zip(values) {
+                let target = Target::named(table, name)?;
+                if target.column.generated.is_some() && is_default(value) {
+                    return unsupported("setting a generated column to DEFAULT");
+                }
+                list.push(format!(
+                    "{} = {}",
+                    quote(&target.column.name),
+                    self.stored_value(value, &target)?
+                ));
+            }
+        }
+        Ok(list.join(", "))
+    }
+
+    pub(super) fn update(&mut self, update: &Update) -> Result<(String, Vec<Field>)> {
+        refuse_any(&[(update.limit.is_some() || !update.order_by.is_empty(), "UPDATE … LIMIT")])?;
+        let (table, scope) = self.written_source(&update.table)?;
+        let others = match &update.from {
+            Some(UpdateTableFromKind::AfterSet(list) | UpdateTableFromKind::BeforeSet(list)) => {
+                &list[..]
+            }
+            None => &[],
+        };
+        let mut from = self.enter(scope, others)?;
+        let queries = self.counts.queries;
+        let set = self.assignments(table, &update.assignments)?;
+        // With a FROM, SQLite computes every new value before it changes a row, as PostgreSQL does.
+        if from.is_empty() && queries != self.counts.queries {
+            from = "(SELECT 1)".to_owned();
+        }
+        let from = if from.is_empty() { from } else { format!(" FROM {from}") };
+        let condition = self.clause("WHERE", update.selection.as_ref())?;
+        let sql = format!("UPDATE {} SET {set}{from}{condition}", quote(&table.name));
+        self.returning(sql, update.returning.as_deref())
+    }
+
+    pub(super) fn delete(&mut self, delete: &Delete) -> Result<(String, Vec<Field>)> {
+        refuse_any(&[(delete.limit.is_some() || !delete.order_by.is_empty(), "DELETE … LIMIT")])?;
+        let (table, scope) = match &delete.from {
+            FromTable::WithFromKeyword(list) if list.len() == 1 && delete.tables.is_empty() => {
+                self.written_source(&list[0])?
+            }
+            _ => return unsupported("a write to anything but one table"),
+        };
+        let using = self.enter(scope, delete.using.as_deref().unwrap_or_default())?;
+        let mut condition = self.clause("WHERE", delete.selection.as_ref())?;
+        if !using.is_empty() {
+            condition = format!(" WHERE EXISTS (SELECT 1 FROM {using}{condition})");
+        }
+        let sql = format!("DELETE FROM {}{condition}", quote(&table.name));
+        self.returning(sql, delete.returning.as_deref())
+    }
+
+    /// Brings the written table and the others into view, and gives the list of the others.
+    fn enter(&mut self, mut scope: Scope, others: &[TableWithJoins]) -> Result<String> {
+        let (list, more) = self.from(others)?;
+        scope.extend(more);
+        self.scopes.push(scope);
+        Ok(list)
+    }
+
+    fn returning(
+        &mut self,
+        sql: String,
+        items: Option<&[SelectItem]>,
+    ) -> Result<(String, Vec<Field>)> {
+        let Some(items) = items else { return Ok((sql, Vec::new())) };
+        let queries = self.counts.queries;
+        let columns = self.select_list(items)?;
+        refuse_any(&[
+            (queries != self.counts.queries, "a subquery in RETURNING"),
+            (columns.iter().any(|it| it.term.sql.contains("\"#")), "RETURNING from another table"),
+        ])?;
+        let (list, fields) = self.results(columns)?;
+        Ok((format!("{sql} RETURNING {list}"), fields))
+    }
+}
+
+/// Without a list of columns, values go to the table's first columns.
+fn fit<'t>(targets: &mut Vec<Target<'t>>, table: &'t Table, count: usize) -> Result<()> {
+    if targets.is_empty() {
+        targets.extend(table.columns.iter().take(count).map(Target::of));
+    }
+    match targets.len() == count {
+        true => Ok(()),
+        false => rejected(state::SYNTAX, format!("{count} values for {} columns", targets.len())),
+    }
+}
+
+fn generated<T>(target: &Target) -> Result<T> {
+    rejected("428C9", format!("cannot insert into generated column \"{}\"", target.column.name))
+}

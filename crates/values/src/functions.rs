@@ -1,0 +1,290 @@
+//! The functions and collations that translated statements call. Types are passed as their OIDs.
+
+use bigdecimal::{BigDecimal, RoundingMode};
+use jiff::civil::DateTime;
+use meshrow_api::Value;
+use rusqlite::Connection;
+use rusqlite::functions::{Aggregate, Context, FunctionFlags};
+use rusqlite::types::{Value as SqlValue, ValueRef};
+
+use crate::cast::{mismatch, real};
+use crate::error::{BAD_ARGUMENT, MANY_ROWS};
+use crate::json::{self, Jsonb};
+use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse, text, time};
+
+type Function = fn(&Arguments) -> Result<Value>;
+
+/// Each gives NULL if any argument is NULL.
+const FUNCTIONS: &[(&str, i32, Function)] = &[
+    ("pg_cast", 4, |it| cast(&it.0[0], it.kind(1)?, it.kind(2)?, &it.zone(3)?)),
+    ("pg_cast_any", 3, |it| {
+        let from = Type::of_value(it.0[0].as_ref()).unwrap_or(Type::Text);
+        cast(&it.0[0], from, it.kind(1)?, &it.zone(2)?)
+    }),
+    ("pg_regular", 2, |it| normalise(&it.0[0], it.kind(1)?)),
+    ("pg_regular_if_valid", 2, |it| {
+        Ok(normalise(&it.0[0], it.kind(1)?).unwrap_or_else(|_| it.0[0].clone()))
+    }),
+    ("pg_arithmetic", 4, |it| match (it.text(1)?, it.kind(3)?) {
+        (operator, Type::Numeric) => numeric::on_numerics(operator, &it.exact(0)?, &it.exact(2)?),
+        (operator, kind) if kind.is_float() => {
+            numeric::on_floats(operator, real(&it.0[0])?, real(&it.0[2])?, kind)
+        }
+        (operator, kind) => numeric::on_integers(operator, it.integer(0)?, it.integer(2)?, kind),
+    }),
+    ("pg_round", 2, |it| numeric::print(&numeric::round(&it.exact(0)?, it.integer(1)?))),
+    ("pg_math", 2, |it| math(it.text(0)?, &it.0[1])),
+    ("pg_count", 1, |it| match it.integer(0)? {
+        ..0 => Err(Error::new(BAD_ARGUMENT, "LIMIT and OFFSET must not be negative")),
+        count => Ok(count.into()),
+    }),
+    ("pg_glob", 2, |it| text::like_to_glob(it.text(0)?, it.text(1)?).map(Value::Text)),
+    ("pg_lower", 1, |it| Ok(text::lower(it.text(0)?).into())),
+    ("pg_upper", 1, |it| Ok(text::upper(it.text(0)?).into())),
+    ("pg_substring", 3, |it| {
+        text::substring(it.text(0)?, it.integer(1)?, it.integer(2)?).map(Value::Text)
+    }),
+    ("pg_left", 2, |it| {
+        let (whole, count) = (it.text(0)?, it.integer(1)?);
+        Ok(whole.chars().take(text::kept(whole, count)).collect::<String>().into())
+    }),
+    ("pg_right", 2, |it| {
+        let (whole, count) = (it.text(0)?, it.integer(1)?);
+        let skipped = whole.chars().count() - text::kept(whole, count);
+        Ok(whole.chars().skip(skipped).collect::<String>().into())
+    }),
+    ("pg_split_part", 3, |it| {
+        Ok(text::split_part(it.text(0)?, it.text(1)?, it.integer(2)?)?.into())
+    }),
+    ("pg_starts_with", 2, |it| Ok(it.text(0)?.starts_with(it.text(1)?).into())),
+    ("pg_add_days", 2, |it| {
+        Ok(time::store(time::add_days(it.time(0)?, it.integer(1)?)?, Type::Date))
+    }),
+    ("pg_days_between", 2, |it| Ok(time::between(it.time(0)?, it.time(1)?).days.into())),
+    ("pg_between", 2, |it| Ok(time::between(it.time(0)?, it.time(1)?).to_string().into())),
+    ("pg_add_to_time", 4, |it| {
+        let interval = Interval::default().plus(it.interval(1)?, it.integer(2)?)?;
+        timestamp(time::add(it.time(0)?, interval, &it.zone(3)?))
+    }),
+    ("pg_add_to_interval", 3, |it| {
+        Ok(it.interval(0)?.plus(it.interval(1)?, it.integer(2)?)?.to_string().into())
+    }),
+    ("pg_scale_interval", 3, |it| {
+        let scaled = match (it.text(0)?, real(&it.0[2])?) {
+            ("*", factor) => it.interval(1)?.scaled(|part| part * factor),
+            (_, 0.0) => Err(Error::division_by_zero()),
+            (_, divisor) => it.interval(1)?.scaled(|part| part / divisor),
+        };
+        Ok(scaled?.to_string().into())
+    }),
+    ("pg_round_time", 2, |it| timestamp(time::round(it.time(0)?, it.integer(1)?))),
+    ("pg_to_timestamp", 1, |it| timestamp(time::from_unix(real(&it.0[0])?))),
+    ("pg_date_trunc", 3, |it| timestamp(time::truncate(it.text(0)?, it.time(1)?, &it.zone(2)?))),
+    ("pg_extract", 4, |it| time::extract(it.text(0)?, it.text(1)?, it.kind(2)?, &it.zone(3)?)),
+    ("pg_random_uuid", 1, |it| match &it.0[0] {
+        Value::Blob(bytes) if bytes.len() == 16 => {
+            let mut bytes = bytes.clone();
+            (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+            normalise(&bytes.into(), Type::Uuid)
+        }
+        other => Err(mismatch(other, "uuid")),
+    }),
+    ("pg_json_get", 3, |it| {
+        Ok(json::get(it.text(0)?, &it.0[1], it.kind(2)? == Type::Jsonb)?
+            .map_or(Value::Null, Into::into))
+    }),
+    ("pg_json_text", 1, |it| json::as_text(it.text(0)?)),
+    ("pg_json_typeof", 1, |it| Ok(json::type_name(it.text(0)?)?.into())),
+    ("pg_json_length", 1, |it| Ok((json::array_length(it.text(0)?)? as i64).into())),
+    ("pg_json_equal", 2, |it| Ok((it.jsonb(0)? == it.jsonb(1)?).into())),
+    ("pg_json_contains", 2, |it| Ok(it.jsonb(0)?.contains(&it.jsonb(1)?, true).into())),
+    ("pg_json_has", 2, |it| Ok(it.jsonb(0)?.has(it.text(1)?).into())),
+    ("pg_json_list", 1, |it| {
+        match it.0[0].as_str().is_some_and(|text| text.trim_start().starts_with('{')) {
+            true => Err(Error::unsupported(
+                "json_each of an object, unless it is SQLite's json_each(x, '$'),",
+            )),
+            false => Ok(it.0[0].clone()),
+        }
+    }),
+    ("pg_json_storable", 1, |it| storable_json(it.text(0)?)),
+];
+
+/// Gives a connection PostgreSQL's operators.
+pub fn install(conn: &mut Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8
+        | FunctionFlags::SQLITE_DETERMINISTIC
+        | FunctionFlags::SQLITE_DIRECTONLY;
+    for &(name, count, function) in FUNCTIONS {
+        conn.create_scalar_function(name, count, flags, move |call| {
+            let arguments = Arguments((0..call.len()).map(|at| argument(call, at)).collect());
+            let has_null = arguments.0.contains(&Value::Null);
+            result(if has_null { Ok(Value::Null) } else { function(&arguments) })
+        })?;
+    }
+    conn.create_aggregate_function("pg_sum", 1, flags, Fold(add))?;
+    conn.create_aggregate_function("pg_only", 1, flags, Fold(only))?;
+    conn.create_collation("pg_numeric", numeric::compare)?;
+    conn.create_collation("pg_interval", |left, right| {
+        let length = |text: &str| text.parse().map(Interval::length).ok();
+        length(left).cmp(&length(right))
+    })
+}
+
+fn argument(call: &Context, at: usize) -> Value {
+    match call.get_raw(at) {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(number) => number.into(),
+        ValueRef::Real(number) => number.into(),
+        ValueRef::Text(bytes) => String::from_utf8_lossy(bytes).into_owned().into(),
+        ValueRef::Blob(bytes) => bytes.into(),
+    }
+}
+
+fn failure(error: Error) -> rusqlite::Error {
+    rusqlite::Error::UserFunctionError(error.into())
+}
+
+fn result(value: Result<Value>) -> rusqlite::Result<SqlValue> {
+    Ok(match value.map_err(failure)? {
+        Value::Null => SqlValue::Null,
+        Value::Integer(number) => number.into(),
+        Value::Real(number) => number.into(),
+        Value::Text(text) => text.into(),
+        Value::Blob(bytes) => bytes.into(),
+    })
+}
+
+struct Arguments(Vec<Value>);
+
+impl Arguments {
+    fn text(&self, at: usize) -> Result<&str> {
+        self.0[at].as_str().ok_or_else(|| mismatch(&self.0[at], "text"))
+    }
+
+    fn integer(&self, at: usize) -> Result<i64> {
+        self.0[at].as_i64().ok_or_else(|| mismatch(&self.0[at], "bigint"))
+    }
+
+    fn exact(&self, at: usize) -> Result<BigDecimal> {
+        exact(&self.0[at])
+    }
+
+    fn kind(&self, at: usize) -> Result<Type> {
+        Type::of_oid(self.integer(at)? as u32).ok_or_else(|| Error::unsupported("that type"))
+    }
+
+    fn zone(&self, at: usize) -> Result<Zone> {
+        Zone::named(self.text(at)?)
+    }
+
+    fn time(&self, at: usize) -> Result<DateTime> {
+        time::stored_time(self.text(at)?)
+    }
+
+    fn interval(&self, at: usize) -> Result<Interval> {
+        self.text(at)?.parse()
+    }
+
+    fn jsonb(&self, at: usize) -> Result<Jsonb<'_>> {
+        Jsonb::parse(self.text(at)?)
+    }
+}
+
+fn exact(value: &Value) -> Result<BigDecimal> {
+    match value {
+        Value::Integer(number) => Ok(number.into()),
+        Value::Text(text) => numeric::parse(text),
+        other => Err(mismatch(other, "numeric")),
+    }
+}
+
+fn timestamp(time: Result<DateTime>) -> Result<Value> {
+    Ok(time::print(time?).into())
+}
+
+/// A function of one float, or of one `numeric`.
+fn math(name: &str, value: &Value) -> Result<Value> {
+    if let Value::Text(text) = value {
+        let number = numeric::parse(text)?;
+        return numeric::print(&match name {
+            "abs" => number.abs(),
+            "floor" => number.with_scale_round(0, RoundingMode::Floor),
+            "ceil" => number.with_scale_round(0, RoundingMode::Ceiling),
+            "trunc" => number.with_scale_round(0, RoundingMode::Down),
+            _ => numeric::round(&number, 0),
+        });
+    }
+    let number = real(value)?;
+    Ok(Value::Real(match name {
+        "abs" => number.abs(),
+        "floor" => number.floor(),
+        "ceil" => number.ceil(),
+        "trunc" => number.trunc(),
+        "round" => number.round_ties_even(),
+        _ if number < 0.0 => {
+            return Err(Error::new(BAD_ARGUMENT, "cannot take square root of a negative number"));
+        }
+        _ => number.sqrt(),
+    }))
+}
+
+/// A column declared `JSON` turns a bare number into one of SQLite's, which must print the same.
+fn storable_json(text: &str) -> Result<Value> {
+    let reads_back = match (text.parse::<i64>(), text.trim_ascii().parse::<f64>()) {
+        (Ok(integer), _) => integer.to_string() == text,
+        (_, Ok(real)) => {
+            let stored = normalise(&real.into(), Type::Json);
+            real.fract() != 0.0 && stored == parse(text, Type::Json, &Zone::default())
+        }
+        _ => true,
+    };
+    if reads_back {
+        return Ok(text.into());
+    }
+    Err(Error::unsupported(format_args!(
+        "storing the bare number {text:.200} as JSON, where SQLite would change its digits,"
+    )))
+}
+
+/// An aggregate that keeps one value. The function takes the value so far, if any, and the next.
+struct Fold(fn(Option<Value>, Value) -> Result<Option<Value>>);
+
+impl Aggregate<Option<Value>, SqlValue> for Fold {
+    fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Option<Value>> {
+        Ok(None)
+    }
+
+    fn step(&self, call: &mut Context<'_>, kept: &mut Option<Value>) -> rusqlite::Result<()> {
+        *kept = self.0(kept.take(), argument(call, 0)).map_err(failure)?;
+        Ok(())
+    }
+
+    fn finalize(
+        &self,
+        _: &mut Context<'_>,
+        kept: Option<Option<Value>>,
+    ) -> rusqlite::Result<SqlValue> {
+        result(Ok(kept.flatten().unwrap_or_default()))
+    }
+}
+
+/// Floats add as floats. Integers add as integers while they fit, and then like `numeric`.
+fn add(sum: Option<Value>, next: Value) -> Result<Option<Value>> {
+    let sum = match (sum, next) {
+        (sum, Value::Null) => return Ok(sum),
+        (None, next) => next,
+        (Some(Value::Real(sum)), next) => numeric::on_floats("+", sum, real(&next)?, Type::Float8)?,
+        (Some(Value::Integer(sum)), Value::Integer(next)) if sum.checked_add(next).is_some() => {
+            (sum + next).into()
+        }
+        (Some(sum), next) => numeric::on_numerics("+", &exact(&sum)?, &exact(&next)?)?,
+    };
+    Ok(Some(sum))
+}
+
+/// The value of a subquery that must give one row at most.
+fn only(earlier: Option<Value>, next: Value) -> Result<Option<Value>> {
+    let message = "more than one row returned by a subquery used as an expression";
+    earlier.map_or(Ok(Some(next)), |_| Err(Error::new(MANY_ROWS, message)))
+}

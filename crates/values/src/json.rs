@@ -1,0 +1,150 @@
+//! JSON documents. `json` keeps its text as it was written, and `jsonb` has one way to print.
+
+use std::collections::BTreeMap;
+
+use bigdecimal::BigDecimal;
+use meshrow_api::Value;
+use serde_json::value::RawValue;
+
+use crate::{Error, Result, numeric};
+
+/// Each level reads its text again.
+const MAX_DEPTH: usize = 128;
+
+#[derive(PartialEq)]
+pub(crate) enum Jsonb<'a> {
+    /// `null`, `true` or `false`.
+    Word(&'a str),
+    Number(BigDecimal),
+    String(String),
+    Array(Vec<Self>),
+    /// Shorter keys come first, so each follows its length.
+    Object(BTreeMap<(usize, String), Self>),
+}
+
+fn invalid(text: &str) -> impl Fn(serde_json::Error) -> Error {
+    move |_| Error::invalid("json", text)
+}
+
+/// Checks a document, and gives it without the white space around it.
+pub(crate) fn checked(text: &str) -> Result<&str> {
+    serde_json::from_str::<&RawValue>(text).map(RawValue::get).map_err(invalid(text))
+}
+
+fn elements(array: &str) -> Result<Vec<&RawValue>> {
+    serde_json::from_str(array).map_err(invalid(array))
+}
+
+/// Of members with one key, the last counts.
+fn members(object: &str) -> Result<BTreeMap<String, &RawValue>> {
+    serde_json::from_str(object).map_err(invalid(object))
+}
+
+fn string(quoted: &str) -> Result<String> {
+    let text: String = serde_json::from_str(quoted).map_err(invalid(quoted))?;
+    if text.contains('\0') { Err(Error::invalid("text", quoted)) } else { Ok(text) }
+}
+
+impl<'a> Jsonb<'a> {
+    pub fn parse(text: &'a str) -> Result<Self> {
+        Self::read(checked(text)?, 0)
+    }
+
+    fn read(text: &'a str, depth: usize) -> Result<Self> {
+        if depth > MAX_DEPTH {
+            return Err(Error::unsupported(format_args!("jsonb nested over {MAX_DEPTH} deep")));
+        }
+        let inner = |raw: &'a RawValue| Self::read(raw.get(), depth + 1);
+        Ok(match text.as_bytes()[0] {
+            b'[' => Self::Array(elements(text)?.into_iter().map(inner).collect::<Result<_>>()?),
+            b'{' => {
+                let member = |(key, raw): (String, _)| Ok(((key.len(), key), inner(raw)?));
+                Self::Object(members(text)?.into_iter().map(member).collect::<Result<_>>()?)
+            }
+            b'"' => Self::String(string(text)?),
+            b'n' | b't' | b'f' => Self::Word(text),
+            _ => Self::Number(numeric::parse(text)?),
+        })
+    }
+
+    pub fn print(&self) -> String {
+        let quote = |text: &String| serde_json::Value::from(text.as_str()).to_string();
+        match self {
+            Self::Word(word) => (*word).to_owned(),
+            Self::Number(number) => number.to_plain_string(),
+            Self::String(text) => quote(text),
+            Self::Array(items) => {
+                format!("[{}]", items.iter().map(Self::print).collect::<Vec<_>>().join(", "))
+            }
+            Self::Object(members) => {
+                let member = |((_, key), value): (&(_, _), &Self)| {
+                    format!("{}: {}", quote(key), value.print())
+                };
+                format!("{{{}}}", members.iter().map(member).collect::<Vec<_>>().join(", "))
+            }
+        }
+    }
+
+    /// The operator `@>`. Only at the top may an array contain a bare value.
+    pub fn contains(&self, part: &Self, is_top: bool) -> bool {
+        match (self, part) {
+            (Self::Object(own), Self::Object(wanted)) => wanted
+                .iter()
+                .all(|(key, value)| own.get(key).is_some_and(|it| it.contains(value, false))),
+            (Self::Array(own), Self::Array(wanted)) => {
+                wanted.iter().all(|value| own.iter().any(|it| it.contains(value, false)))
+            }
+            (Self::Array(_), Self::Object(_)) => false,
+            (Self::Array(own), _) => is_top && own.contains(part),
+            _ => self == part,
+        }
+    }
+
+    /// The operator `?`.
+    pub fn has(&self, key: &str) -> bool {
+        match self {
+            Self::Object(members) => members.contains_key(&(key.len(), key.to_owned())),
+            _ => self.contains(&Self::String(key.to_owned()), true),
+        }
+    }
+}
+
+/// The operator `->`. A `jsonb` that is a bare value counts as an array of one.
+pub(crate) fn get<'a>(text: &'a str, step: &Value, is_jsonb: bool) -> Result<Option<&'a str>> {
+    let text = checked(text)?;
+    Ok(match (text.as_bytes()[0], step) {
+        (b'{', Value::Text(key)) => members(text)?.get(key).map(|raw| raw.get()),
+        (b'{', _) => None,
+        (b'[', &Value::Integer(index)) => {
+            let items = elements(text)?;
+            let at = if index < 0 { index + items.len() as i64 } else { index };
+            usize::try_from(at).ok().and_then(|at| items.get(at)).map(|raw| raw.get())
+        }
+        (_, Value::Integer(0 | -1)) if is_jsonb => Some(text),
+        _ => None,
+    })
+}
+
+/// What `->>` gives for a value that `->` found.
+pub(crate) fn as_text(text: &str) -> Result<Value> {
+    match text {
+        "null" => Ok(Value::Null),
+        _ if text.starts_with('"') => string(text).map(Value::Text),
+        _ => Ok(text.into()),
+    }
+}
+
+pub(crate) fn type_name(text: &str) -> Result<&'static str> {
+    Ok(match checked(text)?.as_bytes()[0] {
+        b'{' => "object",
+        b'[' => "array",
+        b'"' => "string",
+        b'n' => "null",
+        b't' | b'f' => "boolean",
+        _ => "number",
+    })
+}
+
+pub(crate) fn array_length(text: &str) -> Result<usize> {
+    elements(text).map(|items| items.len())
+}

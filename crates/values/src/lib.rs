@@ -1,0 +1,25 @@
+//! PostgreSQL's types as SQLite values, and its operators as SQLite functions.
+//!
+//! Each [`Type`] has one form in SQLite. Booleans are 0 and 1. Numbers and bytes are SQLite's own,
+//! except `numeric`. Everything else is the text that PostgreSQL would print, with times in UTC.
+//! The functions serve clients' statements only. No schema can name them, so none of them runs while
+//! a peer's write is applied.
+
+mod cast;
+mod error;
+mod functions;
+mod interval;
+mod json;
+mod numeric;
+mod text;
+mod time;
+mod types;
+
+pub use cast::{cast, is_regular, normalise, parse, parse_bool, print_float};
+pub use error::{Error, Result};
+pub use functions::install;
+pub use interval::Interval;
+pub use numeric::{numeric_from_binary, numeric_to_binary};
+pub use text::like_to_glob;
+pub use time::{Zone, time_from_binary, time_to_binary, timestamp_of};
+pub use types::Type;

@@ -7,8 +7,10 @@
 mod harness;
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use harness::{BINARY, Http, eventually};
+use harness::{BINARY, Http, StopOnDrop, eventually};
 use meshrow_fleet::{Fleet, Options};
 use serde_json::json;
 
@@ -19,6 +21,56 @@ const SCHEMA: &str = "
 
 fn identical(node: &Http) {
     eventually("all nodes are identical", || node.get("/v1/verify").json()["identical"] == true);
+}
+
+/// Two nodes write what merges into bad rows and out of them again, while the third is killed and
+/// wiped. No acknowledged write may be lost, and the index may never give a wrong answer.
+fn flap_under_faults(fleet: &Fleet, nodes: &[Http]) {
+    let stop = &AtomicBool::new(false);
+    let wiped = nodes[0].members().into_iter().find(|member| member["name"] == "n1").unwrap();
+    let client = |node: &Http, id: u64, flips: [&str; 2]| {
+        let mut acknowledged = 0;
+        while !stop.load(Relaxed) {
+            let flip =
+                format!("UPDATE t SET {} WHERE id = 1", flips[usize::from(fastrand::bool())]);
+            let key = id << 32 | acknowledged;
+            let add =
+                format!("INSERT INTO t (id, meta, flag) VALUES ({key}, '{{\"a\": {id}}}', 1)");
+            let reply = node.post("/v1/transactions", json!([flip, add]));
+            acknowledged += u64::from(reply.status == 200);
+            assert!(reply.status == 200 || reply.body.contains("malformed JSON"), "{reply:?}");
+            let count =
+                format!("SELECT count(*) FROM t INDEXED BY i WHERE flag AND meta ->> 'a' = {id}");
+            let reply = node.query("", &count);
+            if !reply.body.contains("no query solution") {
+                assert_eq!(reply.rows(), json!([[acknowledged]]));
+            }
+        }
+        acknowledged
+    };
+    let acknowledged: u64 = std::thread::scope(|scope| {
+        let stopper = StopOnDrop(stop);
+        let clients = [
+            scope.spawn(|| client(&nodes[0], 2, ["meta = 'oops'", "meta = '{}'"])),
+            scope.spawn(|| client(&nodes[2], 3, ["flag = 0", "flag = 1"])),
+        ];
+        for wipes in [false, true, false] {
+            std::thread::sleep(Duration::from_secs(2));
+            fleet.kill("n1").unwrap();
+            if wipes { fleet.wipe("n1") } else { fleet.start("n1") }.unwrap();
+            nodes[1].await_health();
+        }
+        drop(stopper);
+        clients.into_iter().map(|client| client.join().unwrap()).sum()
+    });
+    let retire = ["member", "retire", wiped["id"].as_str().unwrap(), "--url", &nodes[0].url];
+    assert!(Command::new(BINARY).args(retire).status().unwrap().success());
+    identical(&nodes[0]);
+    let log = std::fs::read_to_string(fleet.node("n0").unwrap().log).unwrap();
+    let returns = log.matches("index i has been built again").count();
+    assert!(returns > 1, "the index never flapped");
+    println!("{acknowledged} transactions; the index came back {returns} times");
+    assert_eq!(nodes[1].rows("SELECT count(*) FROM t WHERE id > 1"), json!([[acknowledged]]));
 }
 
 #[test]
@@ -75,6 +127,8 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     std::fs::write(&file, schema(&["show"])).unwrap();
     assert!(schema(&["apply", file.to_str().unwrap()]).contains("already matches"));
 
+    nodes[2].write("UPDATE t SET meta = '{}'").ok();
+    flap_under_faults(&fleet, &nodes);
     nodes[2].write("UPDATE t SET meta = '{}'").ok();
     nodes[1].migrate("DROP INDEX b").ok();
     identical(&nodes[0]);

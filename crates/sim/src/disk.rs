@@ -43,15 +43,17 @@ pub struct Past {
 impl Disk {
     /// Logs and applies a transaction that the ledger finds ready.
     pub fn commit(&mut self, txn: &Txn, log_limit: usize) {
-        if let Some(Decree::Schema { change, .. }) = self.ledger.apply(txn)
+        let (mut stamp, mut effects) = (txn.stamp(), txn.rows());
+        if let Some((change, rows)) = self.ledger.apply(txn).and_then(Decree::schema_change)
             && let Ok((_, change)) = postcard::from_bytes::<(u64, Change)>(change)
         {
             self.schema.apply(change);
             self.schema.trim(&mut self.tables);
+            (stamp, effects) = rows.map_or((stamp, effects), |rows| (rows.stamp, &rows.effects));
         }
-        let effects = rows::decode(txn.rows()).unwrap_or_default();
+        let effects = rows::decode(effects).unwrap_or_default();
         for effect in effects.into_iter().filter_map(|effect| self.schema.fit(effect)) {
-            self.tables.merge(txn.stamp(), &effect);
+            self.tables.merge(stamp, &effect);
         }
         self.append([txn.clone()], log_limit);
     }

@@ -1,9 +1,9 @@
 //! What clients and operators ask of a node, and what they are told.
 
-use meshrow_core::control::{Control, Decree};
+use meshrow_core::control::{Control, Decree, Migration, MigrationRows};
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
-use meshrow_core::engine::Event;
-use meshrow_core::ids::{MemberId, Micros, SECOND};
+use meshrow_core::engine::{Event, STRICT_COPIES};
+use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND, Stamp, TxnId};
 use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
 use meshrow_core::txn::Txn;
 
@@ -179,11 +179,40 @@ impl World {
         let disk = self.machines[host].disk.as_ref()?;
         let change =
             postcard::to_stdvec(&(nonce, disk.schema.random_change(&mut self.rng))).ok()?;
+        let (base, change) = (disk.ledger.schema_number(), change.into());
+        let rows = nonce.is_multiple_of(3).then(|| self.migration_rows(host));
         self.propose(
             host,
-            Decree::Schema { base: disk.ledger.schema_number(), change: change.into() },
+            Decree::Migration(Box::new(Migration { base, change, key: None, rows })),
             false,
         )
+    }
+
+    /// Rows to go with a schema change. A real node first spreads the writes that they follow, so
+    /// these follow only writes that have their copies.
+    fn migration_rows(&mut self, host: Host) -> MigrationRows {
+        self.count("write: beside a schema change");
+        let origin = OriginId(self.rng.u64(..));
+        let (disk, writes) = (self.disk(host), &self.history.writes);
+        let (ledger, lineage) = (&disk.ledger, disk.past.lineage);
+        let (stamp, mut deps) = (Stamp { time: ledger.clock() + 1, origin }, ledger.frontier());
+        deps.retain(|dep| writes.get(dep).is_some_and(|it| it.copies.len() >= STRICT_COPIES));
+        let settled = ledger.report().settled.max(ledger.prune_point());
+        let effects = [End::First, End::Last].map(|end| witness(origin, end, 1)).to_vec();
+        let encoded = rows::encode(effects.clone()).into();
+        let (id, copies) = (TxnId { origin, version: 1 }, Vec::new());
+        let write = Write {
+            id,
+            stamp,
+            serial: 1,
+            effects,
+            lineage,
+            acknowledged: false,
+            copies,
+            confirmed: None,
+        };
+        self.history.writes.insert(stamp, write);
+        MigrationRows { stamp, settled, deps, effects: encoded }
     }
 
     pub fn retire(&mut self, host: Host, member: MemberId) -> Option<u64> {
@@ -201,7 +230,7 @@ impl World {
             return None;
         }
         trace!(self, 1, host, "is asked for {decree:?}, forced: {forced}");
-        if self.has_bug(Bug::DecideAlone) && matches!(decree, Decree::Schema { .. }) {
+        if self.has_bug(Bug::DecideAlone) && decree.schema_change().is_some() {
             let number = self.disk(host).ledger.decree_number() + 1;
             self.submit(host, Job::Author(Control::Decree { number, decree }));
             return None;
@@ -247,7 +276,7 @@ impl World {
                 }
             }
             Err(Refusal::Undecided) => {}
-            Err(_) if matches!(decree, Decree::Schema { .. }) => self.history.refused.push(decree),
+            Err(_) if decree.schema_change().is_some() => self.history.refused.push(decree),
             Err(_) => {}
         }
         self.outcomes.insert(request, result);

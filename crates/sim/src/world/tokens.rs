@@ -110,7 +110,9 @@ impl World {
         self.count("strict: confirmed with what it found");
         let own = self.disk(host).past.lineage;
         let short = self.history.writes.values().find(|write| {
-            let is_last = found.get(&write.id.origin) == Some(&write.serial);
+            // The history does not list the copies of a migration's rows.
+            let is_last =
+                found.get(&write.id.origin) == Some(&write.serial) && write.id.version > 1;
             is_last && {
                 let disks = write.copies.iter().map(|copy| copy.lineage).chain([write.lineage]);
                 let is_sealed = write.stamp.time <= self.disk(host).ledger.prune_point();

@@ -3,7 +3,21 @@
 use fastrand::Rng;
 use meshrow_schema::{Catalog, Table};
 
-const TYPES: &[&str] = &["", "", "TEXT", "TEXT", "INT", "REAL", "BLOB", "JSONB", "ANY", "DATETIME"];
+const TYPES: &[&str] = &[
+    "",
+    "",
+    "TEXT",
+    "TEXT",
+    "INT",
+    "REAL",
+    "BLOB",
+    "JSONB",
+    "ANY",
+    "DATETIME",
+    "UUID",
+    "TIMESTAMPTZ",
+    "BOOLEAN",
+];
 const KEYS: &[&str] = &["1", "1", "2", "1.0", "'a'", "'A'", "x'61'", "NULL", "-1 << 63"];
 const VALUES: &[&str] = &[
     "NULL",
@@ -24,6 +38,8 @@ const VALUES: &[&str] = &[
     "''",
     "'now'",
     "'oops'",
+    "'2027-01-05 09:00:00+09'",
+    "'9598828724364587856451e415501559'",
     "'%'",
     "'$.a['",
     "'{}'",

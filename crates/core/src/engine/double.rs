@@ -3,6 +3,7 @@
 //! The identity file cannot tell a disk that was rolled back or cloned beneath the file system.
 //! Peers can: they hold transactions of this member that this disk never wrote.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use crate::control::Control;
@@ -22,6 +23,8 @@ const FORMER_ADDRESS: Micros = SECOND;
 pub struct Double {
     me: MemberId,
     origin: OriginId,
+    /// What this run's start followed of the member's earlier origins, once it has started.
+    followed: Option<BTreeMap<OriginId, u64>>,
     /// When a peer first showed transactions of this member that this disk lacks.
     doubted_at: Option<Micros>,
     /// Whether a peer has taken all that this disk could bring in late. Until then it must not
@@ -36,7 +39,15 @@ impl Double {
     pub fn new(me: MemberId, origin: OriginId, address: SocketAddr, held: &Ledger) -> Self {
         let last = held.member(me).filter(|me| me.started.is_some()).map(|me| me.card.address);
         let former = last.filter(|last| *last != address).map(|last| (last, Micros::MAX));
-        Self { me, origin, doubted_at: None, cleared: false, taken_until: 0, former }
+        Self {
+            me,
+            origin,
+            followed: None,
+            doubted_at: None,
+            cleared: false,
+            taken_until: 0,
+            former,
+        }
     }
 
     /// Whether a peer has shown a starting node that its disk was rolled back.
@@ -77,12 +88,15 @@ impl Double {
         let Some(reply) = reply else { return false };
         self.on_contact(now);
         let is_lacked = |(origin, version): &(OriginId, u64)| {
-            *origin != self.origin && held.version(*origin) < *version && !held.is_closed(*origin)
+            let followed = self.followed.as_ref().map(|it| it.get(origin).copied().unwrap_or(0));
+            *origin != self.origin
+                && followed.unwrap_or(held.version(*origin)) < *version
+                && !held.is_closed(*origin)
         };
         if summary.standing == Standing::Outsider || !reply.yours.iter().any(is_lacked) {
             return false;
         }
-        if !held.origins().contains_key(&self.origin) {
+        if self.followed.is_none() {
             self.doubted_at.get_or_insert(now);
             self.cleared |= reply.lacks == Some(0) && held.has_started(self.me);
             // An older copy at another address is a clone, whether or not the original answers.
@@ -96,7 +110,8 @@ impl Double {
     }
 
     /// This run has begun to write, so doubts from before that are settled.
-    pub fn on_started(&mut self) {
+    pub fn on_started(&mut self, held: &Ledger) {
+        self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;
     }
 

@@ -90,7 +90,7 @@ impl Engine {
             self.timers.chores_at = 0;
         }
         match state {
-            State::Ready => self.double.on_started(),
+            State::Ready => self.double.on_started(&self.durable),
             State::Outcast => self.double.stop_asking(),
             _ => {}
         }

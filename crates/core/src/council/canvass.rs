@@ -8,6 +8,8 @@ use crate::ids::{MILLI, MemberId, Micros};
 
 /// Longer than a round trip between any two regions plus a sync.
 const RESEND: Micros = 500 * MILLI;
+/// A question often overtakes the decree before it. It is repeated this much later, this many times.
+const OVERTAKEN: (Micros, u8) = (50 * MILLI, 4);
 
 #[derive(Debug)]
 pub(super) struct Canvass {
@@ -21,12 +23,24 @@ pub(super) struct Canvass {
     pub vacant: BTreeSet<MemberId>,
     pub started: Micros,
     pub resend_at: Micros,
+    pub sent_at: Micros,
+    pub hurried: u8,
 }
 
 impl Canvass {
     pub fn new(now: Micros, question: Question, asked: BTreeSet<MemberId>) -> Self {
         let (answers, elsewhere, vacant) = Default::default();
-        Self { question, asked, answers, elsewhere, vacant, started: now, resend_at: now }
+        Self {
+            question,
+            asked,
+            answers,
+            elsewhere,
+            vacant,
+            started: now,
+            resend_at: now,
+            sent_at: now,
+            hurried: 0,
+        }
     }
 
     /// The members to send the question to now. Those that answered a ballot are asked again
@@ -35,7 +49,7 @@ impl Canvass {
         if now < self.resend_at {
             return Vec::new();
         }
-        self.resend_at = now + RESEND;
+        (self.sent_at, self.resend_at) = (now, now + RESEND);
         let reads = self.question.ballot == Ballot::default();
         let settled = |id: &MemberId| reads && self.answers.get(id).is_some_and(|a| a.recovered);
         self.asked.iter().copied().filter(|member| !settled(member)).collect()
@@ -50,6 +64,13 @@ impl Canvass {
             self.answers.insert(from, answer.clone());
         } else {
             self.elsewhere.insert(from, answer.vote.slot);
+            let soon = self.sent_at + OVERTAKEN.0;
+            if answer.vote.slot == self.question.slot - 1
+                && soon < self.resend_at
+                && self.hurried < OVERTAKEN.1
+            {
+                (self.resend_at, self.hurried) = (soon, self.hurried + 1);
+            }
         }
     }
 

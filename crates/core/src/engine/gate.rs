@@ -210,7 +210,8 @@ impl Gate {
             // last writes only after this node has started and reported that.
             target.skips_frozen |= !is_new && now >= target.first_at + HANDOVER;
             // Nobody asks a witness again while its answer needs no update.
-            if target.is_witness && (held.is_empty() || target.is_reached(held, inbox)) {
+            let is_done = self.unshared.is_none() && target.is_reached(held, inbox);
+            if target.is_witness && (held.is_empty() || is_done) {
                 target.latest_at = now;
             }
             now < target.latest_at + ALONE

@@ -44,7 +44,7 @@ use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
 use self::strict::{Strict, can_spare_a_member};
-use self::upkeep::Upkeep;
+pub(crate) use self::upkeep::Upkeep;
 pub use self::upkeep::{REPLACED_GRACE, report_period};
 use crate::control::{Candidate, Card, Control, Decree};
 use crate::council::{self, Council, Refusal};

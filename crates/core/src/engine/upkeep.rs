@@ -12,6 +12,9 @@ use crate::ledger::Ledger;
 const VOTER_GONE: Micros = 60 * SECOND;
 /// Transactions of an ended origin spread only once a report vouches for them.
 const CLAIM_WITHIN: Micros = 500 * MILLI;
+/// The time between two retirements at the end of a grace. Dozens in a row would keep outbidding
+/// any schema change.
+const RETIREMENT_GAP: Micros = 2 * SECOND;
 /// How long pruning waits for a member whose place another has taken, unless a setting says otherwise.
 pub const REPLACED_GRACE: Micros = 3600 * SECOND;
 
@@ -28,6 +31,7 @@ pub struct Upkeep {
     report_at: Micros,
     claim_at: Option<Micros>,
     seal_at: Micros,
+    retire_at: Micros,
     /// The number of the first decree that this run published.
     pub first_published: Option<u64>,
     /// When this run first knew of each replacement. Wall clocks could cut a grace short.
@@ -44,6 +48,7 @@ impl Upkeep {
             report_at: Micros::MAX,
             claim_at: None,
             seal_at: 0,
+            retire_at: 0,
             first_published: None,
             replaced_since: BTreeMap::new(),
             down_since: BTreeMap::new(),
@@ -136,8 +141,9 @@ impl Upkeep {
             .or_else(|| self.seal(now, ledger))
     }
 
-    fn overdue_retirement(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
-        let (member, _) = self.graces(now).find(|(_, left)| *left == 0)?;
+    fn overdue_retirement(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+        let (member, _) = self.graces(now).find(|(_, left)| *left == 0 && now >= self.retire_at)?;
+        self.retire_at = now + RETIREMENT_GAP;
         ledger.retirement(member, self.me)
     }
 

@@ -1,3 +1,5 @@
+mod members;
+
 use bytes::Bytes;
 
 use super::*;
@@ -227,71 +229,6 @@ fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
     assert!(original.ledger.is_due(2, &decree) && !original.ledger.can_publish(2, &decree));
     let draft = Control::Decree { number: 2, decree };
     assert!(original.author.control(&original.ledger, 0, draft).is_none());
-}
-
-#[test]
-fn a_start_that_branches_off_its_members_line_is_frozen_and_so_is_its_snapshot() {
-    let [a, b, mut taker] = fleet();
-    let mut backup = b.clone();
-    let mut nodes = [a, b];
-    backup.restart(201);
-    let branch = backup.log.last().unwrap().clone();
-    assert!(!nodes[0].ledger.is_frozen(&branch), "nothing shows yet that it is a copy");
-    taker.learn(&backup.log);
-
-    report(&mut nodes, 1);
-    let [a, b] = &mut nodes;
-    assert!(a.ledger.is_frozen(&branch) && a.ledger.is_frozen_in(&backup.ledger, b.id));
-    assert!(!a.ledger.is_frozen_in(&taker.ledger, taker.id), "a running member vouches for it");
-    assert!(taker.ledger.vouched().contains(&branch.stamp()));
-    b.restart(202);
-    assert!(!a.ledger.is_frozen(b.log.last().unwrap()));
-}
-
-#[test]
-fn a_seal_rests_on_no_report_from_before_a_members_latest_start() {
-    let mut nodes = fleet::<2>();
-    nodes[0].write(&[]);
-    report(&mut nodes, 4);
-    assert!(nodes[0].ledger.next_seal().is_some());
-    nodes[1].restart(201);
-    share(&mut nodes);
-    assert_eq!(nodes[0].ledger.next_seal(), None);
-}
-
-#[test]
-fn one_decree_admits_a_successor_and_seats_it_and_the_predecessor_still_holds_pruning() {
-    let [mut a, b, old] = fleet();
-    a.decree(Decree::Voters(vec![a.id, b.id, old.id]));
-    let mut new = Node::empty(9);
-    let candidate = Candidate { card: card(old.id), ..new.candidate() };
-    a.decree(Decree::Admit(vec![a.ledger.admission(&candidate).unwrap()]));
-    assert_eq!(a.ledger.voters(), [a.id, b.id, new.id]);
-    assert_eq!(a.ledger.admission(&candidate), None);
-    new.learn(&[old.log.clone(), a.log.clone()].concat());
-    new.control(Control::Start { member: new.id, card: card(old.id) });
-
-    let mut nodes = [a, b, new];
-    nodes[0].write(&[]);
-    report(&mut nodes, 5);
-    let a = &mut nodes[0];
-    assert_eq!((a.ledger.next_seal(), a.ledger.members().count()), (None, 3));
-    a.decree(Decree::Admit(vec![a.ledger.admission(&old.candidate()).unwrap()]));
-    assert!(a.ledger.voters().contains(&old.id) && a.ledger.is_replaced(MemberId(9)));
-}
-
-/// A backup from between a member's admission and its first start could otherwise start unnoticed.
-#[test]
-fn reports_name_the_first_start_of_a_member_that_was_admitted_twice() {
-    let [mut a] = fleet();
-    let mut b = Node::empty(2);
-    a.decree(Decree::Admit(vec![a.ledger.admission(&b.candidate()).unwrap()]));
-    b.learn(&a.log);
-    b.start();
-    let backup = Candidate { origin: OriginId(201), ..b.candidate() };
-    a.decree(Decree::Admit(vec![a.ledger.admission(&backup).unwrap()]));
-    a.learn(&b.log);
-    assert_eq!(a.ledger.vouched(), [b.log.last().unwrap().stamp()]);
 }
 
 #[test]

@@ -5,11 +5,11 @@
 
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::seal;
 
@@ -20,7 +20,12 @@ pub(crate) type Checksum = u32;
 pub(crate) const LOCK_BYTE: usize = 1 << 30;
 
 pub(crate) fn checksum(page: &[u8]) -> Checksum {
-    from_hash(xxh3_64(page))
+    from_hash(hash(page))
+}
+
+/// XXH3, from the library that uses the widest instructions which the processor turns out to have.
+pub(crate) fn hash(page: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(page)
 }
 
 pub(crate) fn from_hash(hash: u64) -> Checksum {
@@ -57,15 +62,15 @@ impl Table {
         ((at.ilog2() - Self::FIRST_BITS) as usize, at - (1 << at.ilog2()))
     }
 
-    fn get(&self, index: u32) -> Checksum {
+    fn get(&self, index: u32) -> u32 {
         let (part, at) = Self::place(index);
-        self.0[part].get().map_or(0, |part| part[at].load(Relaxed))
+        self.0[part].get().map_or(0, |part| part[at].load(Acquire))
     }
 
-    fn set(&self, index: u32, checksum: Checksum) {
+    fn set(&self, index: u32, value: u32) {
         let (part, at) = Self::place(index);
         let zeros = || (0..1u64 << Self::FIRST_BITS << part).map(|_| AtomicU32::new(0)).collect();
-        self.0[part].get_or_init(zeros)[at].store(checksum, Relaxed);
+        self.0[part].get_or_init(zeros)[at].store(value, Release);
     }
 }
 
@@ -78,8 +83,14 @@ pub(crate) struct Checksums {
     in_file: Table,
     /// By page number, as of the last commit.
     latest: Table,
+    /// By page number, the commit that last changed it in this process.
+    changed_in: Table,
     /// By frame number, from 0.
     frames: Table,
+    /// By frame number, its page once it is committed, and zero before.
+    page_in: Table,
+    /// The number of the last commit that was sealed.
+    count: AtomicU32,
     commits: Mutex<Commits>,
     damaged: AtomicBool,
     /// Held while the file is written or cut.
@@ -88,7 +99,6 @@ pub(crate) struct Checksums {
 
 #[derive(Default)]
 struct Commits {
-    count: u32,
     total: u64,
     /// The database's length in pages.
     len: u32,
@@ -105,6 +115,8 @@ pub(crate) struct Found<'a> {
     pub in_file: &'a [Checksum],
     pub latest: &'a [Checksum],
     pub frames: &'a [Checksum],
+    /// The page of each frame.
+    pub pages: &'a [u32],
     pub len: u32,
     pub commits: u32,
 }
@@ -112,14 +124,18 @@ pub(crate) struct Found<'a> {
 impl Checksums {
     /// Checks every read from now on.
     pub fn start(&self, found: &Found<'_>) {
-        let Found { page_size, in_file, latest, frames, len, commits: count } = *found;
-        for (table, list) in
-            [(&self.in_file, in_file), (&self.latest, latest), (&self.frames, frames)]
-        {
+        let Found { page_size, in_file, latest, frames, pages, len, commits } = *found;
+        for (table, list) in [
+            (&self.in_file, in_file),
+            (&self.latest, latest),
+            (&self.frames, frames),
+            (&self.page_in, pages),
+        ] {
             (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
         }
         let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
-        *self.commits.lock() = Commits { count, total, len, frames, ..Commits::default() };
+        *self.commits.lock() = Commits { total, len, frames, ..Commits::default() };
+        self.count.store(commits, Release);
         self.page_size.store(page_size, Relaxed);
         self.damaged.store(false, Relaxed);
     }
@@ -134,15 +150,32 @@ impl Checksums {
         self.damaged.load(Relaxed)
     }
 
-    /// Checks a page of the file itself, which is `None` if the file ends before it.
-    pub fn check_page(&self, page: u32, bytes: Option<&[u8]>) -> bool {
-        let (expected, found) = (self.in_file.get(page), bytes.map(checksum));
-        // Once the file is closed, another program may checkpoint it under the readers that stay.
-        self.judge(expected == 0 || found == Some(expected) || found == Some(self.latest.get(page)))
+    /// Call it as a read takes its lock. The read then sees at least every commit before this one.
+    pub fn last_commit(&self) -> u32 {
+        self.count.load(Acquire)
     }
 
-    pub fn check_frame(&self, frame: u32, bytes: Option<&[u8]>) -> bool {
-        self.judge(bytes.map(checksum) == Some(self.frames.get(frame)))
+    /// Checks a page of the file itself, which is `None` if the file ends before it. `began` is the
+    /// [`last_commit`](Self::last_commit) of the read that wants it, if there is one.
+    pub fn check_page(&self, page: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
+        let found = bytes.map(checksum);
+        let is_older = || {
+            let expected = self.in_file.get(page);
+            (expected == 0 || found == Some(expected)) && self.may_be_older(page, began)
+        };
+        self.judge(found == Some(self.latest.get(page)) || is_older())
+    }
+
+    pub fn check_frame(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
+        let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
+        let is_current = page == 0 || expected == self.latest.get(page);
+        let is_intact = bytes.map(checksum) == Some(expected);
+        self.judge(is_intact && (is_current || self.may_be_older(page, began)))
+    }
+
+    /// Otherwise it is damage to the log's index that has led the read to an older version.
+    fn may_be_older(&self, page: u32, began: Option<u32>) -> bool {
+        began.is_none_or(|began| self.changed_in.get(page).wrapping_sub(began).cast_signed() >= 0)
     }
 
     fn judge(&self, is_sound: bool) -> bool {
@@ -180,6 +213,7 @@ impl Checksums {
     /// A frame gets its bytes, which are not the first page's.
     pub fn on_frame(&self, frame: u32, bytes: &[u8]) {
         self.frames.set(frame, checksum(bytes));
+        self.page_in.set(frame, 0);
     }
 
     /// A frame gets its header, which says its page, and the database's length if it ends a commit.
@@ -187,8 +221,9 @@ impl Checksums {
     pub fn on_frame_header(&self, frame: u32, page: u32, len: u32) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let Some(at) = frame.checked_sub(commits.frames) else { return Ok(()) };
-        let ends_commit = (page, len) == (1, commits.len);
-        if commits.in_doubt != ends_commit || !ends_commit && (page == 1 || len > 0) {
+        // `len` is more than the seal covers if the file was found longer than its database.
+        let ends_commit = len > 0;
+        if commits.in_doubt != ends_commit || (page == 1) != ends_commit {
             return Err(cannot_seal());
         }
         if ends_commit {
@@ -214,21 +249,27 @@ impl Checksums {
         commits.in_doubt = true;
         let changed = changed.and_then(|count| commits.uncommitted.get(..count as usize));
         let share = |page| share(page, self.latest.get(page), size);
-        let mut total = commits.total;
+        let (mut total, count) = (commits.total, self.last_commit().wrapping_add(1));
+        let commit = |frame, page| {
+            // In this order, for the sake of reads that are under way.
+            self.changed_in.set(page, count);
+            self.latest.set(page, self.frames.get(frame));
+            self.page_in.set(frame, page);
+        };
         for (frame, &page) in (commits.frames..).zip(changed.ok_or_else(cannot_seal)?) {
             let old = share(page);
-            self.latest.set(page, self.frames.get(frame));
+            commit(frame, page);
             if page <= commits.len {
                 total = total.wrapping_sub(old).wrapping_add(share(page));
             }
         }
         total = (commits.len + 1..=len).map(share).fold(total, u64::wrapping_add);
         total = (len + 1..=commits.len).map(share).fold(total, u64::wrapping_sub);
-        (commits.total, commits.len, commits.count) = (total, len, commits.count.wrapping_add(1));
-        seal::put(first, total, commits.count);
-        let checksum = checksum(first);
-        self.frames.set(frame, checksum);
-        self.latest.set(1, checksum);
+        (commits.total, commits.len) = (total, len);
+        seal::put(first, total, count);
+        self.on_frame(frame, first);
+        commit(frame, 1);
+        self.count.store(count, Release);
         Ok(())
     }
 }

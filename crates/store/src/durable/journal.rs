@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::patch;
 use super::wal::{Generation, beside};
-use crate::{Error, Result};
+use crate::{Error, Result, checksums};
 
 const FORMAT: u64 = 1;
 const WRITE_BYTES: usize = 256 << 10;
@@ -125,7 +125,7 @@ impl Journal {
         self.runs.clear();
         patch::diff(older, new, &mut self.runs);
         put_varint(&mut self.buffer, page.into());
-        self.buffer.extend_from_slice(&xxh3_64(new).to_le_bytes());
+        self.buffer.extend_from_slice(&checksums::hash(new).to_le_bytes());
         put_varint(&mut self.buffer, self.runs.len() as u64);
         self.buffer.extend_from_slice(&self.runs);
         if self.buffer.len() < WRITE_BYTES {

@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use memmap2::Mmap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::fence::{self, Fence};
 use super::journal::{self, Folder, Mark, Patch, if_there};
@@ -185,6 +184,7 @@ fn bring_back(
         in_file: &found.checksums,
         latest: &latest.checksums,
         frames: &in_wal[..kept],
+        pages: &frames[..kept].iter().map(|frame| frame.page).collect::<Vec<_>>(),
         len: seal::pages(first),
         commits: seal::commits(first),
     });
@@ -277,7 +277,7 @@ pub(super) fn write_again(main: &Mapped, pages: impl Iterator<Item = u32>) -> io
         let (_writing, at) = (checksums.writing.lock(), (page as usize - 1) * size);
         let Some(bytes) = main.bytes(at, size)? else { continue };
         bytes.clone_into(&mut copy);
-        if !checksums.check_page(page, Some(&copy)) {
+        if !checksums.check_page(page, Some(&copy), None) {
             return Err(io::Error::other(format!("page {page} does not match its checksum")));
         }
         main.file().write_all_at(&copy, at as u64)?;
@@ -340,7 +340,7 @@ fn mended(
         }
     }
     let mut pairs = pages.iter().zip(&copies);
-    let are_right = pairs.all(|(page, copy)| Some(xxh3_64(copy)) == hashes[*page as usize]);
+    let are_right = pairs.all(|(page, copy)| Some(checksums::hash(copy)) == hashes[*page as usize]);
     Ok(are_right.then_some(buffer))
 }
 

@@ -41,8 +41,8 @@ impl State {
         let page = self.mapped.bytes(at - skip, size).map_err(|_| SQLITE_IOERR_READ)?;
         page.inspect(|page| prefetch(page));
         let is_sound = match self.is_wal {
-            true => checksums.check_frame(number, page),
-            false => checksums.check_page(number, page),
+            true => checksums.check_frame(number, page, self.began),
+            false => checksums.check_page(number, page, self.began),
         };
         if is_sound { Ok(page.map(|page| &page[skip..skip + len])) } else { Err(SQLITE_CORRUPT) }
     }

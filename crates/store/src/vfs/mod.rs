@@ -38,6 +38,7 @@ const NAME: &CStr = c"meshrow";
 const UNSHARED_NAME: &CStr = c"meshrow-unshared";
 const WRITE_LOCK: c_int = 0;
 const CHECKPOINT_LOCK: c_int = 1;
+const FIRST_READ_LOCK: c_int = 3;
 
 pub(crate) fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     connect_through(NAME, path, flags)
@@ -94,6 +95,8 @@ struct State {
     /// Where the first page is sealed.
     first_page: Vec<u8>,
     in_checkpoint: bool,
+    /// The last commit when the connection's open read began.
+    began: Option<u32>,
     /// Whether it has borrowed the fence's checkpoint lock.
     has_borrowed: bool,
 }
@@ -158,6 +161,7 @@ unsafe extern "C" fn open(
             pending: Pending::default(),
             first_page: Vec::new(),
             in_checkpoint: false,
+            began: None,
             has_borrowed: false,
         };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();
@@ -231,6 +235,15 @@ unsafe extern "C" fn lock(
             _ => real!(state(file), xShmLock(file, first, count, flags)),
         };
         let (locks, takes) = (state(file).main.locks(), flags & ffi::SQLITE_SHM_LOCK != 0);
+        if first >= FIRST_READ_LOCK && flags & ffi::SQLITE_SHM_SHARED != 0 {
+            let code = real(first, count);
+            let began = takes && code == SQLITE_OK;
+            let began = began.then(|| state(file).main.checksums().last_commit());
+            for file in [file, wal].into_iter().filter(|file| !file.is_null()) {
+                state(file).began = began;
+            }
+            return code;
+        }
         let borrows =
             if takes { locks.holds_checkpoints.load(SeqCst) } else { state(file).has_borrowed };
         if first != CHECKPOINT_LOCK || !borrows {

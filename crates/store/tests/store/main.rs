@@ -14,6 +14,7 @@ mod power_install;
 mod property;
 mod readers;
 mod sandbox;
+mod seal;
 mod seals;
 mod uncomputable;
 mod workspace;

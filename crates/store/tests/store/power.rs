@@ -12,7 +12,7 @@ use crate::node::{Node, fleet, seeds};
 
 pub const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
 pub const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
-const PATCHES: &str = "data.db-patches";
+pub const PATCHES: &str = "data.db-patches";
 pub const FENCE: &str = "data.db-journal";
 const SECTOR: usize = 512;
 
@@ -152,7 +152,7 @@ fn cut_the_power_again_and_again(seed: u64) {
 }
 
 /// A node's files as a crash of the process leaves them, well into a later pass through its log.
-fn crashed(rng: &mut Rng) -> (TempDir, String) {
+pub fn crashed(rng: &mut Rng) -> (TempDir, String) {
     let [mut node] = fleet(T);
     let dir = &node.path().with_file_name("");
     let mut time = 0;

@@ -181,7 +181,10 @@ impl Stage {
     fn crash_or_stop(&self, rng: &mut Rng) {
         let mut node = self.run_a_while(rng);
         if rng.u8(..4) == 0 {
-            assert!(node.terminate().success());
+            // A node that is catching up may stop before any peer has confirmed its writes.
+            let is_clean = node.terminate().success();
+            let log = node.log.take().unwrap().join().unwrap();
+            assert!(is_clean || self.donor.is_some() && log.contains("no peer confirmed"));
         }
         drop(node);
         sleep(Duration::from_millis(rng.u64(..150)));

@@ -157,6 +157,29 @@ The first two kept the other ten promises, and their slowest write on a cut-off 
 and not to waiting on a peer. That is an inference: no change was aimed at them, and the quiet run does not clear them. For the same
 reason the small run in `promises.rs` can fail `local` on an overloaded machine. It did once, at a load average near 140, and its history was lost.
 
+### Why `local` failed
+
+We reproduced it with seed 401460135: 12 nodes and the checker on one core at `nice 19`, beside two busy loops at `nice 15`, at 48 writes and 48 reads
+a second for 200 s, in a debug build that logged each run of the slow statement. Each column is one run, and the two ran side by side on two cores.
+
+| | Before | Ending doomed statements early |
+|---|---|---|
+| Plain writes over 5 s | 1, of 6.0 s | 3, of 5.3 to 5.6 s |
+| The slowest that ran only once | 4.0 s | 3.2 s |
+| Reruns of a quick block, on average; of a slow one | 1.9 to 2.3; 2.8 to 3 | 2.1 to 2.5; 2.6 to 3 |
+| Slow statements that a block ran to their end; all time in them | 22; 12.7 s | 2; 4.1 s |
+
+Every write over the limit was a slow block that ran three or four times. None waited for a peer. A block is checked again at its commit, and a
+peer's write to a row that it locked or changed fails it. The less CPU it gets, the longer it is open and the surer that is. The client then pays
+for three whole tries, each of which may also wait behind another client's slow write, before it falls back to one query string.
+
+We guessed that the slow statement's wasted runs were most of it, and now end such a statement once its transaction cannot commit. That removed two thirds
+of the time in them, and **did not make the check pass**: the tries' round trips and waits remain. Its first version looked after 10 ms by the clock. With
+50 nodes on two cores every statement took that long, and the median block went from 3.4 to 5.2 s. It now goes by the work that a statement has done.
+
+What would remove the cause is for a peer's write not to fail a block at all, as it does not fail a slow write over HTTP. The block would have to be
+checked against its own node's commits alone, and then merged. That is not built.
+
 ## What it does not see
 
 Full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a

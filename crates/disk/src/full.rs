@@ -108,7 +108,7 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
     let Bookmarks { applied, saved } = bookmarks.ok_or_else(no_member)?;
     saved.ledger.member(identity.member).and_then(|me| me.started).ok_or_else(no_member)?;
-    if let Some(why) = identity.mismatch(dir, log_id, &saved.ledger)? {
+    if let Some(why) = identity.mismatch(dir.path(), log_id, &saved.ledger)? {
         return Err(refuse(why));
     }
     if (saved.log_id, applied) != (log_id, log_end) {

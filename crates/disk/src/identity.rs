@@ -21,7 +21,7 @@ use crate::directory::if_there;
 use crate::replica::Replica;
 use crate::{Directory, Error};
 
-const FILE: &str = "identity";
+pub const FILE: &str = "identity";
 const DRAFT: &str = "identity.new";
 /// The format of the directory as a whole.
 const FORMAT: u32 = 2;
@@ -33,7 +33,7 @@ pub struct Identity {
     format: u32,
     pub member: MemberId,
     /// Zero until the member has learned it.
-    fleet: FleetId,
+    pub fleet: FleetId,
     log: u64,
     /// See [`holdings`]. Format 1 does not have it.
     #[serde(default)]
@@ -70,12 +70,16 @@ fn holdings(ledger: &Ledger) -> (u64, u64) {
 impl Identity {
     /// Gives `None` if the file is missing or damaged.
     pub fn load(dir: &Directory) -> Result<Option<Self>, Error> {
+        Self::load_from(dir.path())
+    }
+
+    pub fn load_from(folder: &Path) -> Result<Option<Self>, Error> {
         #[derive(Deserialize)]
         struct Head {
             format: u32,
             crc: Option<u32>,
         }
-        let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
+        let bytes = if_there(fs::read(folder.join(FILE)))?.unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes);
         let Ok(Head { format, crc }) = serde_json::from_str(&text) else { return Ok(None) };
         let computed =
@@ -139,11 +143,11 @@ impl Identity {
     /// is what it holds once the log has been replayed.
     pub fn mismatch(
         &self,
-        dir: &Directory,
+        folder: &Path,
         log_id: u64,
         ledger: &Ledger,
     ) -> io::Result<Option<&'static str>> {
-        let file = FileId::from(fs::metadata(dir.path().join(FILE))?);
+        let file = FileId::from(fs::metadata(folder.join(FILE))?);
         Ok(if file != self.files.identity || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
         } else if holdings(ledger) < self.held {

@@ -43,7 +43,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use meshrow_api::StatementResult;
 use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
+use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::token::{Position, Token};
 use meshrow_core::transfer::Budget;
@@ -116,9 +116,16 @@ pub struct Opened {
     pub vote: Option<Vote>,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
-    /// Why its files were set aside, if their log has yet to be applied. The engine must then
-    /// postpone joining: once it has caught up, the directory is opened again.
-    pub rebuilding: Option<String>,
+    /// If so, the engine must postpone joining. Once it has caught up, the directory is opened again.
+    pub rebuilding: Option<Rebuilding>,
+}
+
+/// Files have been set aside, and their log has yet to be applied.
+#[derive(Debug)]
+pub struct Rebuilding {
+    pub reason: String,
+    /// The fleet that they belong to, if that is known.
+    pub fleet: Option<FleetId>,
 }
 
 /// A client's transaction that is synced and committed.

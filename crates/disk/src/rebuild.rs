@@ -54,7 +54,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
              member {IF_ALONE}"
         ),
         Files::Both => format!(
-            "the files were moved to {place}, and this node starts again as a new member {IF_ALONE}"
+            "the files were moved to {place}, and this node rebuilds them from its peers {IF_ALONE}"
         ),
     };
     Ok(Recovered { warning: Some(format!("{reason}; {outcome}")), ..recovered })
@@ -79,7 +79,7 @@ fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error>
             _ => return Ok(false),
         }
     }
-    Ok(!ledger.is_empty() && identity.mismatch(dir, log.id(), &ledger)?.is_none())
+    Ok(!ledger.is_empty() && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
 }
 
 /// Whether the tables are sound and this directory's, and the ledger in them says all that they hold.

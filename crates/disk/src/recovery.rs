@@ -59,7 +59,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     replica.db.admit_readers()?;
 
     let doubt = match &identity {
-        Some(identity) => identity.mismatch(dir, replica.log.id(), &replica.ledger)?,
+        Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.ledger)?,
         None => (!replica.ledger.is_empty()).then_some("the identity file is missing or damaged"),
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);

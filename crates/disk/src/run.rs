@@ -132,11 +132,11 @@ impl Run {
     }
 }
 
-/// The next engine takes what this brings back for what the disk came with, and hands it to the
-/// fleet before it joins.
+/// Ends the run, so that the next engine starts as from a disk that came with all of this.
 fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
     if set_aside::awaits_replay(writer.dir)?.is_some() {
-        set_aside::replay(writer.dir, &mut writer.replica)?;
+        let former = set_aside::replay(writer.dir, &mut writer.replica)?;
+        writer.member = former.unwrap_or(writer.member);
         writer.restart = true;
     }
     Ok(())

@@ -1,19 +1,21 @@
 //! `set-aside/`: files that could not be believed, and what a node takes back from them.
 //!
 //! A node that lost its tables catches up as an empty one. Before it joins, it applies what only its
-//! old log has, and so comes to the fleet like a copy of its old directory. What cannot be applied
-//! any more, or was left only in the old tables, is stranded.
+//! old log has. If it then holds all that it did, it is the same member again. Otherwise it comes to
+//! the fleet like a copy of its old directory, and what it could not apply is stranded.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
+use crate::identity::{self, Identity};
 use crate::replica::Replica;
-use crate::{Directory, Error, replies, stranded};
+use crate::{Directory, Error, Rebuilding, replies, stranded};
 
 const FOLDER: &str = "set-aside";
 /// Says why the files were set aside.
@@ -47,8 +49,10 @@ pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
     let parent = dir.path().join(FOLDER);
     let folder = parent.join(format!("{:04}", number.unwrap_or(0) + 1));
     fs::create_dir_all(&folder)?;
-    // A full disk costs only the explanation.
+    // A full disk costs only the explanation, and the member's id.
     let _ = fs::write(folder.join(REASON), reason);
+    // The link keeps the inode number, by which a copy is told from the original.
+    let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
     meshrow_log::sync_dir(&parent)?;
     move_files(files, dir.path(), &folder)?;
     Ok(folder)
@@ -86,53 +90,75 @@ fn unreplayed(dir: &Directory) -> io::Result<Vec<PathBuf>> {
     Ok(folders)
 }
 
-/// Why files were set aside, if [`replay`] has yet to look at them.
-pub fn awaits_replay(dir: &Directory) -> io::Result<Option<String>> {
-    let reason = |folder: PathBuf| fs::read_to_string(folder.join(REASON)).unwrap_or_default();
-    Ok(unreplayed(dir)?.pop().map(reason))
+/// Describes the first folder that [`replay`] has yet to look at.
+pub fn awaits_replay(dir: &Directory) -> Result<Option<Rebuilding>, Error> {
+    let Some(folder) = unreplayed(dir)?.into_iter().next() else { return Ok(None) };
+    let fleet = Identity::load_from(&folder)?.filter(Identity::has_fleet).map(|it| it.fleet);
+    let reason = fs::read_to_string(folder.join(REASON)).unwrap_or_default();
+    Ok(Some(Rebuilding { reason, fleet }))
 }
 
 /// Applies, between batches, each transaction of the old logs that the replica can take next. It
 /// also keeps their replies, so that a client's retry is still known.
-pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<(), Error> {
+///
+/// Gives the member that the directory was, if the replica now holds all that this member did.
+pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>, Error> {
+    let mut former = None;
     for folder in unreplayed(dir)? {
-        let count = match Log::open(&folder.join(LOG), Options::default()) {
-            Ok(Some((log, _))) => replay_log(&log, replica)?,
-            Ok(None) | Err(meshrow_log::Error::Damaged(_)) => 0,
+        match Log::open(&folder.join(LOG), Options::default()) {
+            Ok(Some((log, findings))) => {
+                if replay_log(&log, replica)? && findings.damage.is_empty() {
+                    former = former.or(member_of(&folder, &log, &replica.ledger)?);
+                }
+            }
+            Ok(None) | Err(meshrow_log::Error::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
-        };
+        }
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
-        tracing::info!("took {count} transactions that the peers lack from {}", folder.display());
     }
-    Ok(())
+    Ok(former)
 }
 
-fn replay_log(log: &Log, replica: &mut Replica) -> Result<u64, Error> {
-    let (mut count, mut bytes) = (0, 0);
+/// The member whose log this was, if it is one still, and held no more than `ledger`.
+fn member_of(folder: &Path, log: &Log, ledger: &Ledger) -> Result<Option<MemberId>, Error> {
+    let Some(identity) = Identity::load_from(folder)? else { return Ok(None) };
+    let is_same = identity.mismatch(folder, log.id(), ledger)?.is_none();
+    Ok(Some(identity.member).filter(|id| is_same && ledger.member(*id).is_some()))
+}
+
+/// Says whether the replica then holds every record.
+fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
+    let (mut count, mut bytes, mut holds_all) = (0, 0, true);
     replica.begin()?;
-    // What cannot be read stays for `salvage` to report.
-    for record in log.reader().intact().flatten() {
+    for record in log.reader().intact() {
+        holds_all &= record.is_ok();
+        let Ok(record) = record else { continue };
         bytes += record.note.len();
         let txn = Some(record.payload).filter(|_| !replica.ledger.contains(record.id));
         let txn = txn.and_then(|payload| Txn::decode(payload).ok());
         if let Some(txn) = txn.filter(|txn| replica.ledger.check(txn) == Verdict::Ready) {
             match replica.carry_out(&txn) {
-                Err(meshrow_store::Error::Unappliable(_)) => continue,
-                other => other?,
-            };
-            replica.record(&txn, &record.note)?;
-            (count, bytes) = (count + 1, bytes + txn.encoded_len());
+                Err(meshrow_store::Error::Unappliable(_)) => {}
+                Err(error) => return Err(error.into()),
+                Ok(_) => {
+                    replica.record(&txn, &record.note)?;
+                    (count, bytes) = (count + 1, bytes + txn.encoded_len());
+                }
+            }
         }
-        if replica.ledger.contains(record.id) {
-            replies::save(&mut replica.db, &record.note)?;
+        match replica.ledger.contains(record.id) {
+            true => replies::save(&mut replica.db, &record.note)?,
+            false => holds_all = false,
         }
         if bytes > BATCH_BYTES {
             replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;
             bytes = 0;
         }
     }
-    replica.sync().and_then(|()| replica.commit()).map(|()| count)
+    replica.sync().and_then(|()| replica.commit())?;
+    tracing::info!("took {count} transactions from the log that was set aside");
+    Ok(holds_all)
 }
 
 /// Strands what the old files hold and `fleet` lacks, and removes those that were read in full.

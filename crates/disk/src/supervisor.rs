@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::ids::OriginId;
 use meshrow_store::Readers;
+use meshrow_store::budget::STACK_BYTES;
 
 use crate::queue::{Queue, Status};
 use crate::recovery::{self, Recovered};
@@ -118,7 +119,8 @@ fn serve(
 
     thread::scope(|scope| {
         let work = || {
-            let named = |name: &str| thread::Builder::new().name(name.into());
+            let named =
+                |name: &str| thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
             named("log-server").spawn_scoped(scope, || server::run(&context, for_server))?;
             named("snapshots").spawn_scoped(scope, || snapshot::run(&context, for_snapshots))?;
             named("audit").spawn_scoped(scope, || audit::run(&run, for_audit))?;

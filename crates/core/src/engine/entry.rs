@@ -97,7 +97,9 @@ impl Engine {
     }
 
     /// Makes a node that is not a member catch up as far as [`State::Joining`], and never ask to join.
-    pub fn postpone_joining(&mut self) {
+    /// If it knows its `fleet`, it needs no seed to name that.
+    pub fn postpone_joining(&mut self, fleet: Option<FleetId>) {
+        self.seeds.agreed = fleet;
         self.timers.join_at = Micros::MAX;
     }
 

@@ -20,7 +20,7 @@ pub struct Seeds {
     answers: BTreeMap<SocketAddr, (FleetId, Micros)>,
     first_named_at: Option<Micros>,
     /// The fleet that they agreed on.
-    agreed: Option<FleetId>,
+    pub agreed: Option<FleetId>,
 }
 
 impl Seeds {

@@ -79,7 +79,10 @@ fn spawn<'scope>(
     name: &str,
     work: impl FnOnce() -> Result<(), Error> + Send + 'scope,
 ) -> Result<Work<'scope>, Error> {
-    Ok(thread::Builder::new().name(name.into()).spawn_scoped(scope, work)?)
+    Ok(thread::Builder::new()
+        .name(name.into())
+        .stack_size(meshrow_store::budget::STACK_BYTES)
+        .spawn_scoped(scope, work)?)
 }
 
 fn join(work: Work) -> Result<(), Error> {

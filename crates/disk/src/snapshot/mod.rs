@@ -316,8 +316,9 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     }
 
     fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'scope) {
-        if let Err(error) = thread::Builder::new().name(name.into()).spawn_scoped(self.scope, work)
-        {
+        let thread =
+            thread::Builder::new().name(name.into()).stack_size(meshrow_store::budget::STACK_BYTES);
+        if let Err(error) = thread.spawn_scoped(self.scope, work) {
             self.context.run.shared.fail(self.context.run.origin, error.into());
         }
     }

@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually, numbers};
+use crate::process::Process;
 
 fn dir_of(fleet: &TestFleet, name: &str) -> PathBuf {
     fleet.node(name).unwrap().dir
@@ -24,6 +26,15 @@ fn flip_in(path: &Path, bytes: &[u8], offset: usize, mask: u8) {
 fn last_segment(dir: &Path) -> PathBuf {
     let paths = dir.join("log").read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "log")).max().unwrap()
+}
+
+/// Leaves the row with id 0, and a log that cannot rebuild the tables.
+fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
+    for _ in 0..11 {
+        node.write("REPLACE INTO items VALUES (0, randomblob(9000000))").ok();
+    }
+    node.write("UPDATE items SET value = 0 WHERE id = 0").ok();
+    eventually("the log is cut", || !dir.join("log/0000000000000000.log").exists());
 }
 
 fn member(node: &Http) -> Value {
@@ -66,8 +77,30 @@ fn unsent_writes_outlive_a_ruined_file_and_are_there_in_the_first_answer() {
     node.write_keyed("once", "", bump).ok();
     fleet.converge();
     assert_eq!(fleet.n(0).rows(sql), json!([["value-1.+"]]));
-    assert_ne!(member(&node), old);
+    assert_eq!(member(&node), old);
     assert_eq!(node.status()["stranded"], 0);
+}
+
+#[test]
+fn the_only_voter_rebuilds_from_its_one_peer_though_it_has_no_seeds() {
+    let (first, second) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut founder = Process::start(first.path(), &[]);
+    founder.http.await_health();
+    founder.http.migrate(ITEMS).ok();
+    write_until_the_log_is_cut(&founder.http, first.path());
+    let secret = format!("--secret-file={}", first.path().join("secret").display());
+    let peer = Process::start(second.path(), &[&secret, &format!("--seed={}", founder.peer)]);
+    peer.http.await_health();
+    let old = member(&founder.http);
+    founder.terminate();
+    fs::write(first.path().join("data.db"), [7; 9000]).unwrap();
+
+    let mut again = Command::new(BINARY);
+    again.args(["node", "--http=127.0.0.1:0", "--peer", &founder.peer, "--dir"]).arg(first.path());
+    let founder = Process::of(again);
+    founder.http.await_health();
+    assert_eq!((member(&founder.http), founder.http.count()), (old, 1));
+    founder.http.migrate("ALTER TABLE items ADD COLUMN more").ok();
 }
 
 #[test]

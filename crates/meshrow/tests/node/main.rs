@@ -7,6 +7,7 @@ mod catch_up;
 mod clocks;
 mod confined;
 mod damage;
+mod damage_sweep;
 mod deletes;
 mod disks;
 mod file;

@@ -226,7 +226,7 @@ impl Host {
         self.node.use_readers(readers);
         self.node.change_gate(|gate| {
             gate.opened();
-            gate.set_damage(rebuilding.clone());
+            gate.set_damage(rebuilding.as_ref().map(|it| it.reason.clone()));
         });
         let boot = Boot {
             member,
@@ -240,8 +240,8 @@ impl Host {
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
-        if rebuilding.is_some() {
-            engine.postpone_joining();
+        if let Some(rebuilding) = rebuilding {
+            engine.postpone_joining(rebuilding.fleet);
         }
         self.running = Some(Running {
             engine,

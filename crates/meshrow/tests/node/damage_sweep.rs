@@ -32,10 +32,9 @@ enum State {
 
 struct Sweep {
     fleet: TestFleet,
-    /// The two nodes that are never damaged, and their member ids.
-    peers: [(Http, Value); 2],
-    /// The node to damage, and the one that then joins through it. They swap after each seed. Each
-    /// is one of the other's seeds.
+    /// The node that is never damaged.
+    peer: Http,
+    /// The node to damage, and the one that then joins through it. They swap after each seed.
     roles: [usize; 2],
     /// How many pairs have been written, and how many the damaged node has shown.
     written: u64,
@@ -91,7 +90,7 @@ fn damage(dir: &Path, rng: &mut Rng) -> (String, &'static str) {
 
 impl Sweep {
     fn up() -> Self {
-        let fleet = TestFleet::up_with(4, 1, &["--replaced-grace-seconds=1"]);
+        let fleet = TestFleet::up_with(3, 1, &["--replaced-grace-seconds=1"]);
         let node = fleet.n(0);
         node.migrate("CREATE TABLE pairs (name TEXT PRIMARY KEY, amount INT) WITHOUT ROWID").ok();
         node.migrate("CREATE INDEX by_amount ON pairs (amount)").ok();
@@ -102,10 +101,10 @@ impl Sweep {
         node.write("INSERT INTO items VALUES (0, randomblob(4200000))").ok();
         node.write("DELETE FROM items WHERE id = 0").ok();
         fleet.converge();
-        let peers = [2, 3].map(|index| (fleet.n(index), fleet.n(index).status()["member"].clone()));
+        let peer = fleet.n(2);
         Self {
             fleet,
-            peers,
+            peer,
             roles: [0, 1],
             written: 0,
             shown: 0,
@@ -122,7 +121,7 @@ impl Sweep {
         self.written = n;
         let status = node.write_with(params, &sql).status;
         if status != 200 {
-            self.peers[0].0.write(&sql).ok();
+            self.peer.write(&sql).ok();
         }
         status
     }
@@ -149,7 +148,7 @@ impl Sweep {
     fn under_load(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> bool) {
         let (victim, name) = (self.fleet.n(self.roles[0]), format!("n{}", self.roles[0]));
         eventually(what, || {
-            let peer = self.peers[self.written as usize % 2].0.clone();
+            let peer = self.peer.clone();
             assert_eq!(self.write_pair(&peer, ""), 200);
             if self.fleet.node(&name).unwrap().state == NodeState::Stopped {
                 self.exits += 1;
@@ -170,6 +169,7 @@ impl Sweep {
         let (dir, member) =
             (self.fleet.node(&name).unwrap().dir, victim.status()["member"].clone());
         (self.shown, self.may_strand, self.exits) = (0, false, 0);
+        let others = [self.standing("n2"), self.standing(&joiner_name)];
         for _ in 0..rng.u8(1..6) {
             assert_eq!(self.write_pair(&victim, "strict=true&timeout=60"), 200);
         }
@@ -198,11 +198,12 @@ impl Sweep {
                 && victim.get("/v1/health").status == 200
         };
         self.under_load("it takes writes", takes_writes);
+        assert_eq!(self.standing(&joiner_name), others[1]);
         self.fleet.kill(&joiner_name).unwrap();
         self.fleet
             .cut(Cut {
                 from: vec![joiner_name.clone()],
-                to: vec!["n2".into(), "n3".into()],
+                to: vec!["n2".into()],
                 one_way: false,
             })
             .unwrap();
@@ -212,6 +213,7 @@ impl Sweep {
             status.status == 200 && status.json()["counters"]["db_bytes"].as_u64() > Some(1 << 20)
         });
         self.fleet.heal().unwrap();
+        self.under_load("the joiner is a member", |_| joiner.get("/v1/health").status == 200);
         if state == State::Running {
             // Some files are read only at a start.
             self.fleet.kill(&name).unwrap();
@@ -224,9 +226,10 @@ impl Sweep {
                 assert!(this.may_strand);
                 stranded += u32::from(victim.post("/v1/stranded/replay", "").status == 200);
             }
-            this.peers[0].0.rows("SELECT count(*) FROM unsent") == json!([[this.unsent]])
+            this.peer.rows("SELECT count(*) FROM unsent") == json!([[this.unsent]])
         });
         self.check_the_fleet();
+        assert_eq!(self.standing("n2"), others[0]);
         let is_same = victim.status()["member"] == member;
         let (exits, took) = (self.exits, began.elapsed());
         println!(
@@ -236,7 +239,7 @@ impl Sweep {
     }
 
     fn check_the_fleet(&mut self) {
-        let (peer, all) = (self.peers[0].0.clone(), self.fleet.all());
+        let (peer, all) = (self.peer.clone(), self.fleet.all());
         let whole = json!([[
             ROWS,
             ROWS,
@@ -253,11 +256,14 @@ impl Sweep {
             };
             all.iter().all(has_all) && peer.get("/v1/verify").json()["identical"] == true
         });
-        for (index, (peer, member)) in (2..).zip(&self.peers) {
-            let (status, dir) = (peer.status(), self.fleet.node(&format!("n{index}")).unwrap().dir);
-            assert_eq!((&status["member"], &status["stranded"]), (member, &json!(0)));
-            assert!(!dir.join("set-aside").exists() && !dir.join("mended.sql").exists());
-        }
+    }
+
+    /// What a sound node must keep through another's damage: its member id, and its own files.
+    fn standing(&self, name: &str) -> (Value, Value, bool) {
+        let node = self.fleet.node(name).unwrap();
+        let status = Http::new(&node.http).status();
+        let has_repaired = ["set-aside", "mended.sql"].iter().any(|it| node.dir.join(it).exists());
+        (status["member"].clone(), status["stranded"].clone(), has_repaired)
     }
 }
 

@@ -22,6 +22,8 @@ use crate::replica::Replica;
 use crate::{Directory, Error};
 
 pub const FILE: &str = "identity";
+/// A copy, for when the file is there but damaged. It names the inode of the file, not its own.
+pub const SPARE: &str = "identity.spare";
 const DRAFT: &str = "identity.new";
 /// The format of the directory as a whole.
 const FORMAT: u32 = 2;
@@ -68,19 +70,26 @@ fn holdings(ledger: &Ledger) -> (u64, u64) {
 }
 
 impl Identity {
-    /// Gives `None` if the file is missing or damaged.
+    /// Gives `None` if the file is missing, or it and its spare are damaged.
     pub fn load(dir: &Directory) -> Result<Option<Self>, Error> {
         Self::load_from(dir.path())
     }
 
     pub fn load_from(folder: &Path) -> Result<Option<Self>, Error> {
+        let Some(bytes) = if_there(fs::read(folder.join(FILE)))? else { return Ok(None) };
+        match Self::decode(&bytes)? {
+            None => Self::decode(&if_there(fs::read(folder.join(SPARE)))?.unwrap_or_default()),
+            identity => Ok(identity),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Option<Self>, Error> {
         #[derive(Deserialize)]
         struct Head {
             format: u32,
             crc: Option<u32>,
         }
-        let bytes = if_there(fs::read(folder.join(FILE)))?.unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+        let text = String::from_utf8_lossy(bytes);
         let Ok(Head { format, crc }) = serde_json::from_str(&text) else { return Ok(None) };
         let computed =
             text.rsplit_once(CRC_FIELD).map(|(head, _)| crc32fast::hash(head.as_bytes()));
@@ -128,8 +137,10 @@ impl Identity {
         let mut head = serde_json::to_string(&self)?;
         head.pop();
         let crc = crc32fast::hash(head.as_bytes());
-        file.write_all(format!("{head}{CRC_FIELD}{crc}}}\n").as_bytes())?;
+        let text = format!("{head}{CRC_FIELD}{crc}}}\n");
+        file.write_all(text.as_bytes())?;
         file.sync_all()?;
+        fs::write(dir.join(SPARE), text)?;
         fs::rename(draft, dir.join(FILE))?;
         meshrow_log::sync_dir(dir)
     }
@@ -137,6 +148,11 @@ impl Identity {
     /// Whether the directory has held a fleet's data.
     pub fn has_fleet(&self) -> bool {
         self.fleet != FleetId::default()
+    }
+
+    /// Whether the file in `folder` is the one that was written, and no copy of it.
+    pub fn is_original(&self, folder: &Path) -> io::Result<bool> {
+        Ok(FileId::from(fs::metadata(folder.join(FILE))?) == self.files.identity)
     }
 
     /// Why the directory is not the one that this identity was written for, if it is not. `ledger`
@@ -147,8 +163,7 @@ impl Identity {
         log_id: u64,
         ledger: &Ledger,
     ) -> io::Result<Option<&'static str>> {
-        let file = FileId::from(fs::metadata(folder.join(FILE))?);
-        Ok(if file != self.files.identity || log_id != self.log {
+        Ok(if !self.is_original(folder)? || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
         } else if holdings(ledger) < self.held {
             Some("data.db and the log hold less than they did")

@@ -53,6 +53,7 @@ pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
     let _ = fs::write(folder.join(REASON), reason);
     // The link keeps the inode number, by which a copy is told from the original.
     let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
+    let _ = fs::copy(dir.path().join(identity::SPARE), folder.join(identity::SPARE));
     meshrow_log::sync_dir(&parent)?;
     move_files(files, dir.path(), &folder)?;
     Ok(folder)
@@ -101,29 +102,37 @@ pub fn awaits_replay(dir: &Directory) -> Result<Option<Rebuilding>, Error> {
 /// Applies, between batches, each transaction of the old logs that the replica can take next. It
 /// also keeps their replies, so that a client's retry is still known.
 ///
-/// Gives the member that the directory was, if the replica now holds all that this member did.
+/// Gives the member that the directory was, if it may be that member again.
 pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>, Error> {
     let mut former = None;
     for folder in unreplayed(dir)? {
-        match Log::open(&folder.join(LOG), Options::default()) {
+        let whole_log = match Log::open(&folder.join(LOG), Options::default()) {
             Ok(Some((log, findings))) => {
-                if replay_log(&log, replica)? && findings.damage.is_empty() {
-                    former = former.or(member_of(&folder, &log, &replica.ledger)?);
-                }
+                (replay_log(&log, replica)? && findings.damage.is_empty()).then(|| log.id())
             }
-            Ok(None) | Err(meshrow_log::Error::Damaged(_)) => {}
+            Ok(None) | Err(meshrow_log::Error::Damaged(_)) => None,
             Err(error) => return Err(error.into()),
-        }
+        };
+        former = former.or(member_of(&folder, whole_log, &replica.ledger)?);
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
     }
     Ok(former)
 }
 
-/// The member whose log this was, if it is one still, and held no more than `ledger`.
-fn member_of(folder: &Path, log: &Log, ledger: &Ledger) -> Result<Option<MemberId>, Error> {
+/// The member whose files these were, if it is one still, and held no more than `ledger`. The only
+/// voter stays even if it has lost something, since nobody else could admit it as a new member.
+fn member_of(
+    folder: &Path,
+    whole_log: Option<u64>,
+    ledger: &Ledger,
+) -> Result<Option<MemberId>, Error> {
     let Some(identity) = Identity::load_from(folder)? else { return Ok(None) };
-    let is_same = identity.mismatch(folder, log.id(), ledger)?.is_none();
+    let is_same = match whole_log {
+        _ if ledger.voters() == [identity.member] => identity.is_original(folder)?,
+        Some(log_id) => identity.mismatch(folder, log_id, ledger)?.is_none(),
+        None => false,
+    };
     Ok(Some(identity.member).filter(|id| is_same && ledger.member(*id).is_some()))
 }
 

@@ -79,6 +79,8 @@ impl Table {
 pub(crate) struct Checksums {
     /// Zero for a file that is not checked, such as a scratch file.
     page_size: AtomicUsize,
+    /// In its place, for a [staged file](crate::StagedFile), which has no seal and no frames.
+    staged_page_size: AtomicUsize,
     /// By page number, for the bytes in the file itself.
     in_file: Table,
     /// By page number, as of the last commit.
@@ -145,6 +147,14 @@ impl Checksums {
         Some(self.page_size.load(Relaxed)).filter(|size| *size > 0)
     }
 
+    pub fn staged_page_size(&self) -> Option<usize> {
+        Some(self.staged_page_size.load(Relaxed)).filter(|size| *size > 0)
+    }
+
+    pub fn stage(&self, page_size: usize) {
+        self.staged_page_size.store(page_size, Relaxed);
+    }
+
     /// Whether any read has failed its check.
     pub fn met_damage(&self) -> bool {
         self.damaged.load(Relaxed)
@@ -191,6 +201,11 @@ impl Checksums {
         let (len, size) = (self.commits.lock().len, self.page_size.load(Relaxed));
         let of = |page| if is_lock_page(page, size) { 0 } else { self.latest.get(page) };
         (1..=len).map(of).collect()
+    }
+
+    /// Like [`of_last_commit`](Self::of_last_commit), for a staged file of `len` pages.
+    pub fn of_staged(&self, len: u32) -> Option<Box<[Checksum]>> {
+        self.staged_page_size().map(|_| (1..=len).map(|page| self.in_file.get(page)).collect())
     }
 
     pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {

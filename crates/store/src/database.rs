@@ -24,13 +24,14 @@ use crate::capture::Capture;
 use crate::durable::{self, Checkpointer, Pages, Purpose};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
+use crate::mapped::Mapped;
 use crate::prepared::Prepared;
 use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
-use crate::{Error, Limits, Result, copy, file, structure};
+use crate::{Error, Limits, Result, copy, file, seal, structure};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -100,7 +101,14 @@ impl Database {
             drop(file::open(path)?);
             repaired = durable::lock_and_repair(path, Purpose::Write)?;
         }
-        let no_wal = || Error::Storage("data.db cannot have a write-ahead log here".into());
+        // SQLite opens a file whose start is gone, if its write-ahead log has the first page.
+        let no_wal = || match Mapped::open(path)
+            .and_then(|it| Ok(it.bytes(0, 512)?.is_some_and(seal::is_first_page)))
+        {
+            Ok(true) => Error::Storage("data.db cannot have a write-ahead log here".into()),
+            Ok(false) => Error::Damaged("its first page is gone".into()),
+            Err(error) => error.into(),
+        };
         let (repaired, mut conn) = (repaired.ok_or_else(no_wal)?, file::open(path)?);
         let checkpointer = Checkpointer::start(&mut conn, path, repaired)?;
         let database = Self::on(conn, Some(checkpointer), path)?;

@@ -10,11 +10,12 @@ use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 use rusqlite::Connection;
 
+use super::check_room;
 use super::install::Staged;
 use super::moment::Moment;
-use super::{ScratchFile, check_room};
 use crate::writer::Writer;
 use crate::{Error, Run};
+use meshrow_store::StagedFile;
 
 /// How long to wait for the checkpoint that cuts the file. After that a later one does.
 const CUT_TIME: Duration = Duration::from_secs(60);
@@ -33,7 +34,8 @@ impl Run {
         let (log, changes) =
             self.on_writer(|it| Ok((it.replica.log.reader().clone(), unlogged(it))))?;
         let Moment { pages, ledger, position } = Moment::take(self)?;
-        let file = ScratchFile::within(&scratch)?;
+        let file = StagedFile::create(&scratch)?;
+        file.expect_pages_of(pages.page_bytes() as usize);
         pack(&mut meshrow_store::fork(pages, &scratch)?, &scratch, file.path())?;
         // Its pages go through the WAL and the page journal.
         check_room(&scratch, 2 * file.path().metadata()?.len())?;
@@ -61,9 +63,9 @@ fn unlogged(writer: &Writer) -> u64 {
 fn pack(from: &mut Connection, scratch: &Path, to: &Path) -> Result<(), Error> {
     let (dir, least) = (scratch.to_owned(), free_disk(scratch) / 2);
     from.progress_handler(STEPS, Some(move || free_disk(&dir) < least))?;
-    // The fork's own file layer would keep the copy to itself.
+    // The fork's own file layer would keep the copy to itself. This one notes its checksums.
     let escaped: String = to.as_os_str().as_bytes().iter().map(|it| format!("%{it:02x}")).collect();
-    let packed = from.execute("VACUUM INTO ?", [format!("file:{escaped}?vfs=unix")]);
+    let packed = from.execute("VACUUM INTO ?", [format!("file:{escaped}?vfs=meshrow")]);
     packed.map(drop).map_err(|error| match error.sqlite_error_code() {
         Some(rusqlite::ErrorCode::OperationInterrupted) => Error::Storage(format!(
             "the copy needs over {} MiB, half of the free disk",

@@ -106,7 +106,7 @@ impl Snapshots<'_, '_> {
         self.installing = Some(id);
         self.phases.whole = Instant::now();
         let image = match receiving.finish() {
-            (Pages::Staged(staged, _), recent) => Received { staged, recent },
+            (Pages::Staged(staged), recent) => Received { staged, recent },
             (Pages::Grafted(graft), recent) => {
                 return self.spawn("snapshot-merge", move || {
                     let outcome = adopt::finish(context, donor, *graft, recent);

@@ -16,14 +16,14 @@ use meshrow_core::ledger::{Install, Ledger};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
-use meshrow_store::Database;
+use meshrow_store::{Database, StagedFile};
 use rusqlite::Connection;
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
 use super::moment::{self, Moment};
 use super::receive::Received;
-use super::{Context, ScratchFile, memory, shelf};
+use super::{Context, memory, shelf};
 use crate::identity::Identity;
 use crate::replica::carry_out_decree;
 use crate::writer::Writer;
@@ -37,7 +37,7 @@ const MAX_ROUNDS: usize = 8;
 pub(super) struct Staged {
     pub db: Database,
     /// A fork of the live file has none.
-    pub _file: Option<ScratchFile>,
+    pub _file: Option<StagedFile>,
     pub donor: Ledger,
     /// It holds the donor's transactions and this node's log up to here.
     pub position: Position,
@@ -59,6 +59,8 @@ impl Awaited<'_> {
 /// Installs an image in place of an outcast's state.
 pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result<(), Error> {
     let db = Database::open_scratch(image.staged.path())?;
+    // This node's own state is about to go, and it answers nobody meanwhile.
+    meshrow_store::check_structure(db.connection())?;
     let staged = Staged { db, _file: Some(image.staged), donor, position: 0 };
     context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
 }

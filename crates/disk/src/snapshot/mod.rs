@@ -18,13 +18,11 @@ mod spare;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Lane, Site, State};
@@ -41,7 +39,7 @@ use self::progress::Phases;
 use self::receive::{Received, Receiving};
 use self::shelf::Shelf;
 pub(crate) use self::shelf::check_room;
-use crate::{Directory, Error, Run, random_id, stranded};
+use crate::{Directory, Error, Run, stranded};
 
 /// How often progress is logged.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -80,29 +78,6 @@ impl Context<'_> {
     fn send_chunk(&self, to: SocketAddr, image: ImageId, index: u64, data: Bytes) {
         self.run.shared.stats.lock().snapshot_bytes_out += data.len() as u64;
         self.send(to, &Message::Chunk { image, index, data });
-    }
-}
-
-/// A name in the scratch directory. The file goes when this is dropped.
-struct ScratchFile(PathBuf);
-
-impl ScratchFile {
-    fn new(dir: &Directory) -> io::Result<Self> {
-        Self::within(&dir.scratch())
-    }
-
-    fn within(scratch: &Path) -> io::Result<Self> {
-        Ok(Self(scratch.join(format!("{:016x}.db", random_id()?))))
-    }
-
-    fn path(&self) -> &Path {
-        &self.0
-    }
-}
-
-impl Drop for ScratchFile {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
     }
 }
 

@@ -1,15 +1,13 @@
 //! The receiver's side: turns chunks back into a SQLite file and a few transactions.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 
 use bytes::{Buf, Bytes};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
-use meshrow_store::Graft;
+use meshrow_store::{Graft, StagedFile};
 
-use super::ScratchFile;
 use super::shelf::{self, Unpacker};
 use crate::Directory;
 
@@ -25,13 +23,13 @@ pub struct Receiving {
 
 /// Where the SQLite file's pages go.
 pub enum Pages {
-    Staged(ScratchFile, File),
+    Staged(StagedFile),
     Grafted(Box<Graft>),
 }
 
 /// A whole image.
 pub struct Received {
-    pub staged: ScratchFile,
+    pub staged: StagedFile,
     pub recent: Vec<Txn>,
 }
 
@@ -49,11 +47,7 @@ impl Receiving {
         )?;
         let pages = match graft {
             Some(graft) => Pages::Grafted(Box::new(graft)),
-            None => {
-                let staged = ScratchFile::new(dir)?;
-                let file = File::create(staged.path())?;
-                Pages::Staged(staged, file)
-            }
+            None => Pages::Staged(StagedFile::create(&dir.scratch())?),
         };
         Ok(Self { manifest, pages, tail: Vec::new(), unpacker: Unpacker::new()? })
     }
@@ -69,7 +63,7 @@ impl Receiving {
         };
         let (pages, tail) = plain.split_at(db_bytes.saturating_sub(start).min(len) as usize);
         match &mut self.pages {
-            Pages::Staged(_, file) => file.write_all(pages)?,
+            Pages::Staged(file) => file.push(pages)?,
             Pages::Grafted(graft) => graft.push(pages)?,
         }
         self.tail.extend_from_slice(tail);

@@ -18,12 +18,12 @@ use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Reader};
 use meshrow_schema::Catalog;
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::replay::Replay;
 use crate::shared::Shared;
 use crate::snapshot::Context;
-use crate::{Directory, Error, set_aside};
+use crate::{Directory, Error, random_id, set_aside};
 
 const FILE: &str = "stranded.db";
 const SCHEMA: &str = "
@@ -43,7 +43,38 @@ fn path(shared: &Shared) -> PathBuf {
 fn open(path: &Path) -> Result<Connection, Error> {
     let conn = Connection::open(path).map_err(plain)?;
     conn.execute_batch(SCHEMA).map_err(plain)?;
+    if !conn.column_exists(None, "effects", "crc").map_err(plain)? {
+        conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
+    }
     Ok(conn)
+}
+
+fn crc((time, origin): (i64, i64), effect: &[u8]) -> u32 {
+    crc32fast::hash(&[&time.to_le_bytes(), &origin.to_le_bytes(), effect].concat())
+}
+
+/// Whether the file's structure is sound, and each effect matches its checksum. Those that an older
+/// release kept have none.
+fn is_sound(path: &Path) -> Result<bool, Error> {
+    let check = || {
+        let conn = Connection::open(path)?;
+        if conn.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
+            return Ok(false);
+        }
+        if !conn.column_exists(None, "effects", "crc")? {
+            return Ok(true);
+        }
+        let mut select = conn.prepare("SELECT time, origin, effect, crc FROM effects")?;
+        let matches = |row: &Row| {
+            let (time, origin, effect, kept): (_, _, Vec<u8>, Option<u32>) = row.try_into()?;
+            Ok(kept.is_none_or(|kept| kept == crc((time, origin), &effect)))
+        };
+        select.query_map([], matches)?.try_fold(true, |all, one| Ok(all && one?))
+    };
+    check().or_else(|error: rusqlite::Error| match error.sqlite_error_code() {
+        None | Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Ok(false),
+        Some(_) => Err(plain(error)),
+    })
 }
 
 /// A fault of this file must not pass for damage to the node's own.
@@ -76,13 +107,20 @@ fn keep(
     are_whole: bool,
     find: impl FnOnce(Add) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let mut conn = open(&dir.path().join(FILE))?;
+    let path = dir.path().join(FILE);
+    if path.exists() && !is_sound(&path)? {
+        // It must not keep the node from starting again.
+        let kept = dir.path().join(format!("stranded-damaged-{:016x}.db", random_id()?));
+        std::fs::rename(&path, &kept)?;
+        tracing::warn!("{FILE} is damaged, and is kept as {}", kept.display());
+    }
+    let mut conn = open(&path)?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
     let earlier: HashSet<_> = stamps(&txn, -1).map_err(plain)?.into_iter().collect();
     // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
-    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?)").map_err(plain)?;
+    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?)").map_err(plain)?;
     let mut mark = txn.prepare("INSERT OR IGNORE INTO whole VALUES (?, ?)").map_err(plain)?;
     let mut last = None;
     find(&mut |stamp, effect| {
@@ -93,7 +131,9 @@ fn keep(
             mark.execute(columns(stamp)).map_err(plain)?;
         }
         let ((time, origin), sql) = (columns(stamp), describe::effect(catalog, effect));
-        insert.execute((time, origin, sql, rows::encode([effect.clone()]))).map(drop).map_err(plain)
+        let effect = rows::encode([effect.clone()]);
+        let crc = crc((time, origin), &effect);
+        insert.execute((time, origin, sql, effect, crc)).map(drop).map_err(plain)
     })?;
     drop((insert, mark));
     txn.execute_batch(SCHEMA).map_err(plain)?;

@@ -12,7 +12,7 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 
 use super::rivals::Rivals;
-use super::{LISTED, Stranded, columns, plain, stamps};
+use super::{LISTED, Stranded, columns, is_sound, path, plain, stamps};
 use crate::Error;
 use crate::queue::{Terms, Work};
 use crate::replies::Key;
@@ -49,6 +49,11 @@ impl Stranded<'_> {
     /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
+        if !is_sound(&path(self.shared))? {
+            let error = "stranded.db is damaged, so nothing was replayed: read what you can from its \
+                         column `sql`, and then delete it";
+            return Err(ApiError::new(Code::Internal, error));
+        }
         let all = stamps(&self.conn, -1).map_err(plain)?;
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let unit = if self.count_whole().map_err(plain)? < all.len() { all.len() } else { 1 };

@@ -111,6 +111,9 @@ fn no_flipped_bit_in_the_identity_file_gives_another_members_id_or_stops_the_nod
         Directory::lock(dir.path()).unwrap();
     }
     flip(String::from_utf8_lossy(&sound).find("member").unwrap() + 9);
+    assert_eq!(Host::open(dir.path(), Options::default()).opened.member, member);
+    fs::write(dir.path().join("identity.spare"), "").unwrap();
+    flip(String::from_utf8_lossy(&sound).find("member").unwrap() + 9);
     assert_eq!(rows_as_new_member(dir.path(), member), Some(2));
 }
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually, numbers};
-use crate::process::Process;
+use crate::process::{Process, meshrow};
 
 fn dir_of(fleet: &TestFleet, name: &str) -> PathBuf {
     fleet.node(name).unwrap().dir
@@ -104,6 +104,20 @@ fn the_only_voter_rebuilds_from_its_one_peer_though_it_has_no_seeds() {
 }
 
 #[test]
+fn the_only_voter_needs_no_operator_when_the_end_of_its_log_is_damaged() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, old) = (fleet.n(0), member(&fleet.n(0)));
+    let token = node.write("INSERT INTO items VALUES (1, 'the last record')").token();
+    fleet.n(1).rows_after(&token, "SELECT 1");
+    fleet.kill("n0").unwrap();
+    flip_in(&last_segment(&dir_of(&fleet, "n0")), b"the last record", 3, 1);
+    fleet.start("n0").unwrap();
+    node.await_health();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["the last record"]]));
+    assert_eq!(member(&node), old);
+}
+
+#[test]
 fn a_ruined_file_is_rebuilt_with_no_peer_from_a_log_that_has_everything() {
     let fleet = TestFleet::up(1, 1);
     let (node, old) = (fleet.n(0), member(&fleet.n(0)));
@@ -168,4 +182,197 @@ fn a_node_goes_on_when_its_scratch_folder_is_removed() {
         200
     );
     fleet.converge();
+}
+
+fn standings(nodes: &[Http]) -> Vec<(Value, Value)> {
+    nodes.iter().map(|node| (member(node), node.status()["stranded"].clone())).collect()
+}
+
+#[test]
+fn a_flipped_origin_id_in_a_stopped_nodes_ledger_evicts_nobody() {
+    let fleet = fleet_with_rows();
+    let (before, origin) = (standings(&fleet.all()), fleet.n(0).status()["origin"].clone());
+    let origin = u64::from_str_radix(origin.as_str().unwrap(), 16).unwrap();
+    fleet.stop("n2").unwrap();
+    flip_in(&dir_of(&fleet, "n2").join("data.db"), &origin.to_le_bytes(), 2, 1);
+    fleet.start("n2").unwrap();
+    fleet.n(2).await_health();
+    fleet.n(0).write_with("strict=true&timeout=60", "INSERT INTO items VALUES (0, 0)").ok();
+    fleet.converge();
+    assert_eq!(standings(&fleet.all()), before);
+}
+
+#[test]
+fn a_flipped_key_column_in_the_catalog_deletes_no_other_row() {
+    let fleet = fleet_with_rows();
+    fleet.n(0).write("UPDATE items SET value = 1 WHERE id = 3").ok();
+    fleet.converge();
+    fleet.stop("n2").unwrap();
+    let key = br#""key":[{"column":0"#;
+    flip_in(&dir_of(&fleet, "n2").join("data.db"), key, key.len() - 1, 1);
+    fleet.start("n2").unwrap();
+    fleet.n(2).await_health();
+    let token = fleet.n(2).write("DELETE FROM items WHERE id = 3").token();
+    for node in fleet.all() {
+        assert_eq!(node.rows_after(&token, "SELECT id FROM items WHERE id < 4"), json!([[1], [2]]));
+    }
+}
+
+/// Stops and starts the node, so that its rows are in `data.db` and not in its WAL.
+fn restart(fleet: &TestFleet, index: usize) {
+    let name = format!("n{index}");
+    fleet.stop(&name).and_then(|_| fleet.start(&name)).unwrap();
+    fleet.n(index).await_health();
+}
+
+fn stock_read(fleet: &TestFleet, name: &str, sql: &str) -> Option<String> {
+    let conn = rusqlite::Connection::open(dir_of(fleet, name).join("data.db")).ok()?;
+    conn.query_row(sql, [], |row| row.get(0)).ok()
+}
+
+#[test]
+fn a_donor_sends_no_flipped_value_and_makes_no_backup_of_one() {
+    let fleet = fleet_with_rows();
+    fleet.converge();
+    restart(&fleet, 2);
+    let (donor, value) = (fleet.n(2), "SELECT value FROM items WHERE id = 1234");
+    let path = dir_of(&fleet, "n2").join("data.db");
+    flip_in(&path, b"value-1234.", 0, 1);
+    let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
+    let (seed, dir) =
+        (format!("--seed={}", fleet.node("n2").unwrap().peer), tempfile::tempdir().unwrap());
+    let joiner = Process::start(dir.path(), &[&secret, &seed]);
+    if let Ok(mut reply) = donor.agent.get(format!("{}/v1/backup", donor.url)).call()
+        && reply.status() == 200
+    {
+        // The scrub came first, and the node has repaired itself.
+        let backup = reply.body_mut().read_to_vec().unwrap();
+        assert!(backup.windows(11).any(|bytes| bytes == b"value-1234."));
+    }
+    joiner.http.await_health();
+    assert_eq!(joiner.http.rows(value), json!([["value-1234."]]));
+    eventually("the donor has repaired itself", || {
+        let reply = donor.query("", value);
+        reply.status == 200 && reply.rows() == json!([["value-1234."]])
+    });
+    fleet.converge();
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_value_that_only_other_programs_read() {
+    // With no peer there is no audit, which would read it too.
+    let fleet = TestFleet::up(1, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'a sound value')").ok();
+    restart(&fleet, 0);
+    flip_in(&dir_of(&fleet, "n0").join("data.db"), b"a sound value", 0, 2);
+    let read = || stock_read(&fleet, "n0", "SELECT value FROM items");
+    eventually("it is put right", || read().as_deref() == Some("a sound value"));
+    fleet.n(0).await_health();
+}
+
+#[test]
+fn verify_finds_a_wrong_index_and_the_node_builds_it_again() {
+    let fleet = TestFleet::up(2, 1);
+    fleet.n(0).migrate("CREATE INDEX by_value ON items (value + 1)").ok();
+    fleet.n(0).write("INSERT INTO items VALUES (1, 10), (2, 20)").ok();
+    fleet.converge();
+    let redefine = |from, to| {
+        let update = format!("UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}')");
+        format!("PRAGMA writable_schema = ON; {update}; PRAGMA writable_schema = RESET;")
+    };
+    let (away, back) = (redefine("+ 1", "+ 2"), redefine("+ 2", "+ 1"));
+    fleet.tamper("n1", &format!("{away} REINDEX by_value; {back}"));
+    let verify = fleet.n(0).get("/v1/verify").ok();
+    let log = || fs::read_to_string(fleet.node("n1").unwrap().log).unwrap();
+    // The scrub may have come first.
+    assert!(verify["identical"] == false || log().contains("index by_value"), "{verify}");
+    eventually("it says what it did", || log().contains("the indexes were built again"));
+    fleet.converge();
+    assert_eq!(fleet.n(1).rows("SELECT id FROM items WHERE value + 1 = 21"), json!([[2]]));
+    assert!(!dir_of(&fleet, "n1").join("set-aside").exists());
+}
+
+fn run(mut command: Command) -> Result<(), String> {
+    let output = command.output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+fn back_up(node: &Http, file: &Path) {
+    let mut command = Command::new(BINARY);
+    command.args(["backup", "--url", &node.url]).arg(file);
+    run(command).unwrap();
+}
+
+#[test]
+fn restore_refuses_a_backup_with_a_flipped_bit_or_without_its_checksum() {
+    let (fleet, dir) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'a sound value')").ok();
+    let file = dir.path().join("saved.db");
+    back_up(&fleet.n(0), &file);
+    let (sound, mut rng) = (fs::read(&file).unwrap(), fastrand::Rng::with_seed(1));
+    let conn = rusqlite::Connection::open(&file).unwrap();
+    assert_eq!(conn.query_row("SELECT count(*) FROM items", [], |row| row.get(0)), Ok(1));
+    drop(conn);
+    assert!(fs::read(&file).unwrap() == sound, "reading it changes nothing");
+
+    let restore = || run(meshrow("restore", &dir.path().join("node"), &[file.to_str().unwrap()]));
+    flip_in(&file, b"a sound value", 0, 2);
+    assert!(restore().unwrap_err().contains("does not match its checksum"));
+    for at in [20, 63, 68, sound.len() - 20, sound.len() - 1, rng.usize(..sound.len())] {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << rng.u8(..8);
+        fs::write(&file, bytes).unwrap();
+        assert!(restore().unwrap_err().contains("does not match its checksum"), "at {at}");
+    }
+    fs::write(&file, &sound[..sound.len() - 32]).unwrap();
+    assert!(restore().unwrap_err().contains("has no checksum"));
+    fs::write(&file, sound).unwrap();
+    restore().unwrap();
+}
+
+#[test]
+fn a_fleet_of_one_comes_back_from_a_backup_and_its_log_with_every_write() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, file) = (&temp.path().join("node"), temp.path().join("saved.db"));
+    let mut node = Process::start(dir, &[]);
+    node.http.await_health();
+    node.http.migrate(ITEMS).ok();
+    write_until_the_log_is_cut(&node.http, dir);
+    back_up(&node.http, &file);
+    node.http.write("INSERT INTO items VALUES (1, 'after the backup')").ok();
+    node.terminate();
+    flip_in(&dir.join("data.db"), b"after the backup", 0, 1);
+
+    node = Process::start(dir, &[]);
+    eventually("health says why", || node.http.get("/v1/health").body.contains("were damaged"));
+    node.http.query("", "SELECT 1").refused(503, "not_ready", "were damaged");
+    node.terminate();
+    assert!(
+        run(meshrow("init", dir, &["--from-existing"])).unwrap_err().contains("meshrow restore")
+    );
+    run(meshrow("restore", dir, &[file.to_str().unwrap(), "--new-fleet"])).unwrap();
+    node = Process::start(dir, &[]);
+    node.http.await_health();
+    assert_eq!(node.http.rows("SELECT * FROM items"), json!([[0, 0], [1, "after the backup"]]));
+    assert_eq!(node.http.status()["stranded"], 0);
+}
+
+#[test]
+fn a_flipped_value_in_a_stranded_write_is_not_replayed() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 'a stranded value')").ok();
+    eventually("it is retired", || {
+        fleet.n(0).post("/v1/members/n2/retire?force=true", "").status == 200
+    });
+    fleet.n(0).write("INSERT INTO items VALUES (2, 0)").ok();
+    fleet.n(0).write("DELETE FROM items").ok();
+    eventually("the fleet has pruned", || fleet.n(0).status()["markers"] == 0);
+    fleet.heal().unwrap();
+    eventually("it is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    flip_in(&dir_of(&fleet, "n2").join("stranded.db"), b"a stranded value", 2, 1);
+    node.post("/v1/stranded/replay", "").refused(500, "internal", "stranded.db is damaged");
+    assert_eq!(node.count(), 0);
 }

@@ -201,11 +201,7 @@ impl Sweep {
         assert_eq!(self.standing(&joiner_name), others[1]);
         self.fleet.kill(&joiner_name).unwrap();
         self.fleet
-            .cut(Cut {
-                from: vec![joiner_name.clone()],
-                to: vec!["n2".into()],
-                one_way: false,
-            })
+            .cut(Cut { from: vec![joiner_name.clone()], to: vec!["n2".into()], one_way: false })
             .unwrap();
         self.fleet.run(Verb::Wipe { names: joiner_name, wait: Some(Duration::ZERO) }).unwrap();
         self.under_load("the joiner has its rows from it", |_| {

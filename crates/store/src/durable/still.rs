@@ -43,8 +43,9 @@ impl Still {
     fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let main = Mapped::open(path)?;
+        let staged = main.checksums().of_staged(number("page_count")?);
         Ok(Self {
-            checksums: main.checksums().of_last_commit(),
+            checksums: staged.unwrap_or_else(|| main.checksums().of_last_commit()),
             main,
             page_size: number("page_size")? as usize,
             places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),

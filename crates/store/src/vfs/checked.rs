@@ -26,7 +26,9 @@ impl State {
     fn checked(&self, at: usize, len: usize) -> Result<Option<&[u8]>, c_int> {
         let checksums = self.main.checksums();
         // Until it has opened the log a connection holds no read lock, and keeps nothing it reads.
-        let Some(size) = checksums.page_size().filter(|_| !self.twin.is_null()) else {
+        let live = checksums.page_size().filter(|_| !self.twin.is_null());
+        let Some(size) = live.or_else(|| checksums.staged_page_size().filter(|_| !self.is_wal))
+        else {
             return Ok(None);
         };
         let place = match self.is_wal {
@@ -109,7 +111,7 @@ pub(super) unsafe extern "C" fn fetch(
     SQLITE_OK
 }
 
-/// Only checkpoints write to a file that is checked.
+/// Only checkpoints write to a live file.
 pub(super) unsafe extern "C" fn write_page(
     file: *mut sqlite3_file,
     bytes: *const c_void,
@@ -122,7 +124,8 @@ pub(super) unsafe extern "C" fn write_page(
         let checksums = state.main.checksums();
         let _writing = checksums.writing.lock();
         let code = real!(state, xWrite(file, bytes, len, at));
-        if code == SQLITE_OK && checksums.page_size() == Some(len as usize) {
+        let size = checksums.page_size().or(checksums.staged_page_size());
+        if code == SQLITE_OK && size == Some(len as usize) {
             let page = (at / i64::from(len)) as u32 + 1;
             checksums.on_checkpoint(page, slice::from_raw_parts(bytes.cast(), len as usize));
         }

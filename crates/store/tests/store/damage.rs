@@ -1,7 +1,9 @@
-//! Faults that pass every checksum, as those of a bug do.
+//! Faults that pass every checksum, as those of a bug do, and damage to a staged file.
+
+use std::os::unix::fs::FileExt;
 
 use meshrow_core::rows::Value;
-use meshrow_store::{Database, Error, check_structure, check_trees};
+use meshrow_store::{Database, Error, StagedFile, check_structure, check_trees};
 
 use crate::node::{Node, fleet};
 
@@ -94,4 +96,38 @@ fn a_row_that_was_restored_while_updates_came_takes_later_changes() {
     assert_eq!(node.db.markers(), 0);
     node.apply(&[&origin.write(3, &["UPDATE t SET a = 2", "DELETE FROM t WHERE k = 2"])]);
     assert_eq!(node.rows("t"), origin.rows("t"));
+}
+
+#[test]
+fn a_staged_file_that_was_damaged_while_it_waited_is_not_installed() {
+    let [mut donor, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY, a)");
+    donor.write(1, &["INSERT INTO t VALUES (1, 'a value to flip')"]);
+    donor.prune(1);
+    let dir = tempfile::tempdir().unwrap();
+    let still = donor.db.still(dir.path()).unwrap().finish().unwrap();
+    let mut pages = vec![0; still.bytes() as usize];
+    still.read(0, &mut pages).unwrap();
+    let at = pages.windows(7).position(|bytes| bytes == b"to flip").unwrap();
+    for is_damaged in [true, false] {
+        let mut staged = StagedFile::create(dir.path()).unwrap();
+        staged.push(&pages).unwrap();
+        let file = std::fs::File::options().write(true).open(staged.path()).unwrap();
+        file.write_all_at(&[pages[at] ^ u8::from(is_damaged)], at as u64).unwrap();
+        let db = Database::open_scratch(staged.path()).unwrap();
+        let read = db.connection().query_row("SELECT a FROM t", [], |row| row.get::<_, String>(0));
+        assert_eq!((read.is_err(), node.db.replace_with(&db).is_err()), (is_damaged, is_damaged));
+        assert_eq!(node.rows("t").len(), usize::from(!is_damaged));
+        node.reopen();
+    }
+}
+
+#[test]
+fn a_file_that_was_cut_to_a_few_bytes_beside_its_write_ahead_log_is_damaged() {
+    let (node, dir) =
+        (with_rows("CREATE TABLE t (k INTEGER PRIMARY KEY, a)"), tempfile::tempdir().unwrap());
+    let path = dir.path().join("data.db");
+    std::fs::copy(node.path().with_file_name("data.db-wal"), dir.path().join("data.db-wal"))
+        .unwrap();
+    std::fs::write(&path, "SQLite format 3").unwrap();
+    assert_damaged(Database::open(&path), "");
 }

@@ -6,7 +6,8 @@
 //!
 //! The manual adds that no clock loses an edit to one that its node had seen, so a transaction's stamp must
 //! be above those of the cells that it found. And one node's transactions run in series, so a transaction must
-//! not find a cell that an earlier one of its origin had overwritten.
+//! not find a cell that an earlier one of its origin had overwritten, unless that was an insert which the
+//! rule may since have skipped.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -32,7 +33,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     let keys = model.contested();
-    keys.values().for_each(|edits| check_series(model, &edits.known, finding));
+    keys.values().for_each(|edits| check_series(model, edits, finding));
 
     let (mut compared, mut skipped) = (0, 0);
     let (mut open, mut first_shown) = (0, HashMap::new());
@@ -72,11 +73,12 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.note(skipped, "skipped for a write in doubt");
 }
 
-fn check_series(model: &Model, edits: &[Known], finding: &mut Finding) {
+fn check_series(model: &Model, edits: &Edits, finding: &mut Finding) {
     let mut previous = BTreeMap::new();
-    for &Known { txn, effect, .. } in edits {
+    for known @ &Known { txn, .. } in &edits.known {
         let origin = txn.stamp.map(|stamp| stamp.origin);
-        let Some((earlier, effect)) = previous.insert(origin, (txn, effect)) else { continue };
+        let Some(before) = previous.insert(origin, known) else { continue };
+        let Known { txn: earlier, effect, .. } = *before;
         let Some((a, b)) = txn.results.as_ref().and_then(|results| results.found) else { continue };
         let overwritten = match effect {
             Effect::Update { a, b } => [a, b],
@@ -84,7 +86,9 @@ fn check_series(model: &Model, edits: &[Known], finding: &mut Finding) {
         };
         let is_older =
             |id| model.txn(id).and_then(|it| it.stamp).is_some_and(|it| Some(it) < earlier.stamp);
-        if overwritten[0] && is_older(a) || overwritten[1] && is_older(b) {
+        if (overwritten[0] && is_older(a) || overwritten[1] && is_older(b))
+            && !(effect == Effect::Insert && edits.may_give_way(before))
+        {
             let (txn, earlier) = (model.describe(txn.id), model.describe(earlier.id));
             finding.violation(format_args!("{txn} found a cell that {earlier} had overwritten"));
         }

@@ -130,6 +130,18 @@ impl Model {
 }
 
 impl Edits<'_> {
+    /// Whether an insert may have missed a delete that was stamped before it, so that an older
+    /// insert can take its place.
+    pub fn may_give_way(&self, insert: &Known) -> bool {
+        let missed = |it: &&Known| insert.surely < it.txn.stamp && it.txn.stamp < insert.txn.stamp;
+        let deletes = |it: &Known| matches!(it.effect, Effect::Delete | Effect::DeleteAndInsert);
+        let may_delete = |txn: &&Txn| {
+            matches!(txn.edit, Edit::Delete | Edit::DeleteAndInsert)
+                && txn.stamp.is_none_or(|it| insert.surely < Some(it))
+        };
+        self.known.iter().filter(missed).any(deletes) || self.unknown.iter().any(may_delete)
+    }
+
     /// Gives `None` if the holder has an edit that is in doubt.
     pub fn ruling(&self, holder: &dyn Holder) -> Option<Ruling> {
         if self.unknown.iter().any(|txn| holder.holds(txn)) {

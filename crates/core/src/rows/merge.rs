@@ -30,8 +30,8 @@ pub struct Life {
     pub era: Stamp,
     /// The newest delete that was merged, or that an insert named.
     pub deleted: Stamp,
-    /// The latest time of a former `since` that lost to an earlier stamp. These versions outlast
-    /// it, or an older copy of them in storage would show again.
+    /// The latest time of an insert or delete that lost to an earlier stamp. These versions outlast
+    /// it, or an older copy of them in storage would show again, and a repeat of it would win.
     pub displaced: Micros,
     /// Whether `since` is an insert that is no older than `deleted`.
     pub live: bool,
@@ -173,9 +173,10 @@ impl RowVersions {
         let wins = (era, stamp) >= (life.era, life.since);
         if wins {
             (life.era, life.since, life.live) = (era, stamp, inserts);
-            if before.since.time > stamp.time {
-                life.displaced = life.displaced.max(before.since.time);
-            }
+        }
+        let loser = if wins { before.since } else { stamp };
+        if loser.time > life.newest() {
+            life.displaced = loser.time;
         }
         life.live &= life.since >= life.deleted;
         let life = *life;

@@ -13,7 +13,7 @@ impl Database {
     /// Merges a peer's transaction, and gives the number of its row changes.
     ///
     /// Transactions may come in any order. One may come again, unless it is at or below a point
-    /// that has been pruned.
+    /// that has been pruned, or first came in a merge of changes, which leaves out inserts that lost.
     pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
         if rows.len() >= SORTED_BYTES {
             return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());

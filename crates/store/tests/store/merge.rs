@@ -80,6 +80,17 @@ fn a_spilled_insert_that_lost_does_not_show_again_when_the_delete_is_pruned() {
 }
 
 #[test]
+fn an_insert_that_lost_loses_again_if_it_is_repeated_after_the_delete_is_sealed() {
+    let [mut a, mut b] = fleet(T);
+    a.write(1, &["INSERT INTO t VALUES (1, 0, 0)", "DELETE FROM t"]);
+    let unaware = b.write(5, &["INSERT INTO t VALUES (1, 5, 5)"]);
+    a.apply(&[&unaware]);
+    a.prune(3);
+    a.apply(&[&unaware]);
+    assert_eq!(a.rows("t"), [""; 0]);
+}
+
+#[test]
 fn replacing_a_set_keeps_its_members_against_an_earlier_delete() {
     let ddl = "CREATE TABLE t (s, member, PRIMARY KEY (s, member))";
     let ([mut a, mut b], first) = starting_from(ddl, "INSERT INTO t VALUES (1, 'x'), (1, 'y')");

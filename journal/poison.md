@@ -67,5 +67,6 @@ An unknown function does not stop the file from opening, but a known one with an
 ## Rows without a key
 `INSERT OR IGNORE` skips a row whose key is NULL before any `AFTER` trigger runs. Rewriting it as `ON CONFLICT DO NOTHING` would change
 what it does for other constraints, and a `BEFORE` trigger on every table would slow every peer's inserts. So a table gets that trigger
-when a client first uses `OR IGNORE` on it. Such a one-row commit takes 95,000 instructions where a plain insert takes 84,000, and took
+when a client first uses `OR IGNORE` on it. The same trigger covers the `CHECK`s that hold typed columns to their stored form, which had
+made `OR IGNORE` drop a row for a UUID without dashes. Such a one-row commit takes 95,000 instructions where a plain insert takes 84,000, and took
 113,000 before the statement that makes sure of the trigger was cached.

@@ -187,6 +187,15 @@ impl Table {
         held.filter_map(|(column, _)| Some((column, form_of(&column.declared_type)?))).collect()
     }
 
+    /// For each of the [`regular_columns`](Self::regular_columns), its constraint on a trigger's
+    /// `NEW` row.
+    pub fn regular_checks(&self) -> Vec<(&Column, String)> {
+        let check = |(column, kind): (&Column, _)| {
+            Some(entry(kind)?.2.replace('#', &format!("NEW.{}", quote(&column.name))))
+        };
+        self.regular_columns().into_iter().filter_map(|it| Some((it.0, check(it)?))).collect()
+    }
+
     /// For each column that may hold values that are not of its type, the condition that finds them.
     pub fn irregular_conditions(&self) -> Vec<(&Column, String)> {
         let regular = self.regular_columns();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
-use meshrow_schema::{Affinity, all_of, quote};
+use meshrow_schema::{Affinity, quote};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
@@ -23,8 +23,6 @@ use crate::script::Touched;
 use crate::{Error, Limits, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
-/// Is called for a row that is about to be inserted with NULL in its key.
-const KEYLESS: &str = "_meshrow_keyless";
 /// From here on, neighbouring integers are one real.
 const INEXACT: f64 = (1_u64 << 53) as f64;
 /// A function takes fewer arguments than a table has columns, so a wide row takes several calls.
@@ -72,7 +70,9 @@ impl Capture {
         let take = move |call: &mut Context| crate::budget::unconfined(|| shared.lock().take(call));
         conn.create_scalar_function(FUNCTION, -1, flags, take)?;
         let shared = state.clone();
-        conn.create_scalar_function(KEYLESS, 1, flags, move |call| shared.lock().keyless(call))?;
+        let refuse =
+            move |call: &mut Context| crate::budget::unconfined(|| shared.lock().refuse(call));
+        conn.create_scalar_function(crate::pitfalls::REFUSE, 1, flags, refuse)?;
         // Without this, REPLACE removes a row unseen.
         conn.pragma_update(None, "recursive_triggers", true)?;
         Ok(Self(state))
@@ -101,18 +101,17 @@ impl Capture {
         Ok(())
     }
 
-    /// The DDL of a trigger that keeps `INSERT OR IGNORE` from skipping a row that has no key.
-    /// Stock SQLite would have stored that row. A table gets the trigger only once a client needs
-    /// it, since it slows peers' inserts too.
-    pub fn key_guard(&self, table: &str) -> Option<String> {
+    /// The DDL of the trigger that runs a table's [guard](crate::pitfalls::guard) before each
+    /// `INSERT` or `UPDATE`. A table gets it only once a client needs it, since it slows peers'
+    /// writes too.
+    pub fn guard(&self, verb: &str, table: &str) -> Option<String> {
         let state = self.0.lock();
         let layout = state.layouts.values().find(|it| it.name.eq_ignore_ascii_case(table))?;
         let (prefix, id, table) = (&state.trigger_prefix, layout.id, quote(&layout.name));
-        let present = layout.key_columns().map(|it| format!("NEW.{} NOT NULL", quote(&it.name)));
         Some(format!(
-            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_KEY BEFORE INSERT ON main.{table}
-             BEGIN SELECT {KEYLESS}({id}) WHERE NOT ({}); END",
-            all_of(&present.collect::<Vec<_>>())
+            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD_{verb} BEFORE {verb}
+             ON main.{table} BEGIN {} END",
+            layout.guard
         ))
     }
 
@@ -202,16 +201,12 @@ fn stop() -> rusqlite::Error {
 }
 
 impl State {
-    fn keyless(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
-        let table = &self.layouts.get(&call.get(0)?).ok_or_else(stop)?.name;
+    /// Other statements than those with `OR IGNORE` go on to SQLite's own treatment of the row.
+    fn refuse(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
         let Some(recorder) = self.recorder.as_mut().filter(|it| it.facts.ignores) else {
             return Ok(Null);
         };
-        let message = format!(
-            "NOT NULL constraint failed: a row for {table} has no value for its primary key. \
-             Nothing numbers rows, so give each one a key"
-        );
-        recorder.failure = Some(Error::client(Code::Constraint, message));
+        recorder.failure = Some(Error::client(Code::Constraint, call.get::<String>(0)?));
         Err(stop())
     }
 

@@ -6,7 +6,7 @@ use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::Affinity;
 
 use crate::key::{self, Collation};
-use crate::{Error, Result};
+use crate::{Error, Result, pitfalls};
 
 pub(crate) struct Layout {
     pub id: TableId,
@@ -15,6 +15,8 @@ pub(crate) struct Layout {
     pub columns: Vec<Column>,
     pub has_generated: bool,
     pub key: Vec<KeyPart>,
+    /// See [`pitfalls::guard`].
+    pub guard: String,
 }
 
 pub(crate) struct Column {
@@ -48,7 +50,14 @@ impl Layout {
         });
         let (name, columns) = (table.name.clone(), columns.collect());
         let has_generated = table.columns.iter().any(|column| column.generated.is_some());
-        let mut layout = Self { id: table.id, name, columns, has_generated, key: Vec::new() };
+        let mut layout = Self {
+            id: table.id,
+            name,
+            columns,
+            has_generated,
+            key: Vec::new(),
+            guard: pitfalls::guard(table),
+        };
         let part = |part: &meshrow_schema::KeyPart| {
             let collation = Collation::named(&part.collation)?;
             Some(KeyPart { position: layout.position(part.column)?, collation })

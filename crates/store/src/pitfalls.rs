@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use meshrow_api::{Code, Value};
 use meshrow_schema::lexer::{Kind, Token, tokens};
+use meshrow_schema::{Column, Table, all_of, quote};
 
 use crate::{Error, Result};
 
@@ -12,19 +13,42 @@ const PASSING: &[&str] = &["coalesce", "if", "ifnull", "iif", "nullif"];
 /// What may come before a parenthesis that only groups.
 const OPENERS: &[&str] = &["(", ",", "ELSE", "THEN"];
 
-/// The table of an `INSERT OR IGNORE`.
-pub(crate) fn ignoring_insert(sql: &str) -> Option<String> {
+/// The function that a [`guard`] calls with its message.
+pub(crate) const REFUSE: &str = "_meshrow_refuse";
+
+/// The verb and the table of an `INSERT OR IGNORE` or an `UPDATE OR IGNORE`.
+pub(crate) fn ignoring(sql: &str) -> Option<(&'static str, String)> {
+    let verb = |token: Token| ["INSERT", "UPDATE"].into_iter().find(|verb| token.is(verb));
     let mut tokens = tokens(sql).skip_while(|token| token.is(";"));
-    let mut verb = tokens.next()?;
-    if verb.is("WITH") {
-        verb = tokens.find(|token| token.is("INSERT"))?;
-    }
-    let mut next_is = |word: &&str| tokens.next().is_some_and(|token| token.is(word));
-    if !verb.is("INSERT") || !["OR", "IGNORE", "INTO"].iter().all(&mut next_is) {
+    let first = tokens.next()?;
+    let verb = if first.is("WITH") { tokens.find_map(verb) } else { verb(first) }?;
+    if !tokens.next()?.is("OR") || !tokens.next()?.is("IGNORE") {
         return None;
     }
-    let name = tokens.next()?;
-    Some(if tokens.next()?.is(".") { tokens.next()? } else { name }.unquoted())
+    let name = tokens.find(|token| !token.is("INTO"))?;
+    Some((verb, if tokens.next()?.is(".") { tokens.next()? } else { name }.unquoted()))
+}
+
+/// The body of a trigger that refuses a row which breaks a constraint that Meshrow has added to the
+/// table. `OR IGNORE` would skip it in silence, though the user asked for no such constraint.
+pub(crate) fn guard(table: &Table) -> String {
+    let refusal = |message: String, holds: String| {
+        format!("SELECT {REFUSE}('{}') WHERE NOT ({holds});", message.replace('\'', "''"))
+    };
+    let (name, key) = (&table.name, table.key_columns());
+    let mut body = refusal(
+        format!(
+            "NOT NULL constraint failed: a row for {name} has no value for its primary key. \
+             Nothing numbers rows, so give each one a key"
+        ),
+        all_of(&key.map(|it| format!("NEW.{} NOT NULL", quote(&it.name))).collect::<Vec<_>>()),
+    );
+    for (Column { name: column, declared_type: kind, .. }, check) in table.regular_checks() {
+        let message =
+            format!("CHECK constraint failed: {name}.{column} takes a {kind} in its stored form");
+        body += &refusal(message, check);
+    }
+    body
 }
 
 /// The parameters, counted from 0, that are handed to a JSON function or operator as they are.

@@ -103,6 +103,29 @@ fn insert_or_ignore_refuses_a_row_without_a_key() {
 }
 
 #[test]
+fn or_ignore_skips_a_row_only_for_a_constraint_that_the_user_wrote() {
+    let [mut a, mut b] = fleet(
+        "CREATE TABLE \"u's\" (id UUID PRIMARY KEY, at TIMESTAMPTZ, d DATE, ok BOOLEAN, n CHECK (n > 0))",
+    );
+    let insert = |columns, row| format!("INSERT OR IGNORE INTO \"u's\" (id{columns}) SELECT {row}");
+    let id = "'95988287-2436-4587-8564-51e415501559'";
+    let skipped = a.write(1, &[&insert(", n", format!("{id}, 0"))]);
+    let whole = format!("{id}, '2027-01-05 09:00:00.5', '2027-01-05', '1'");
+    b.apply(&[&skipped, &a.write(2, &[&insert(", at, d, ok", whole)])]);
+    for (sql, words) in [
+        (insert("", "'9598828724364587856451e415501550'".into()), "u's.id takes a UUID"),
+        (insert(", ok", format!("replace({id}, '9', '0'), 2")), "u's.ok takes a BOOLEAN"),
+        ("UPDATE OR IGNORE \"u's\" SET at = 'soon'".into(), "u's.at takes a TIMESTAMPTZ"),
+        ("UPDATE OR IGNORE \"u's\" SET id = NULL".into(), "primary key"),
+    ] {
+        let error = refusal(&mut a, &[&sql]);
+        assert!(error.error.contains(words), "{sql}: {error}");
+    }
+    a.apply(&[&b.write(3, &["UPDATE OR IGNORE \"u's\" SET ok = NULL, n = 1"])]);
+    assert_eq!(a.rows("\"u's\""), [format!("{id} '2027-01-05 09:00:00.5' '2027-01-05' NULL 1")]);
+}
+
+#[test]
 fn a_key_that_its_type_would_turn_into_another_value_is_refused() {
     let [mut a] =
         fleet("CREATE TABLE n (id INT PRIMARY KEY); CREATE TABLE r (id REAL PRIMARY KEY)");

@@ -17,6 +17,7 @@ const TYPES: &[&str] = &[
     "UUID",
     "TIMESTAMPTZ",
     "BOOLEAN",
+    "DATE",
 ];
 const KEYS: &[&str] = &["1", "1", "2", "1.0", "'a'", "'A'", "x'61'", "NULL", "-1 << 63"];
 const VALUES: &[&str] = &[

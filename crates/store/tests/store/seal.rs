@@ -143,7 +143,7 @@ fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
 fn a_file_that_is_longer_than_its_database_takes_writes() {
     let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
     let path = node.path();
-    node.db = Database::open(&path.with_file_name("stand-in.db")).unwrap();
+    node.db = Database::open(&path.with_file_name("other.db")).unwrap();
     // As a snapshot that was cut short leaves it.
     fs::write(&path, [fs::read(&path).unwrap(), vec![7; 1 << 20]].concat()).unwrap();
     for time in 1..6 {

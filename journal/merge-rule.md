@@ -1,5 +1,7 @@
 # The merge rule: stamps or causal length
 
+Inserts have since been limited to the deletes that their node knew of: see [deletes](deletes.md).
+
 ## The problem
 
 Two nodes change one row while apart, and every node must settle it the same way. The rule also decides

@@ -103,8 +103,17 @@ pub struct Reply {
     pub tag: Tag,
     /// What it holds of the asker's member.
     pub yours: Vec<(OriginId, u64)>,
+    /// The newest of those origins.
+    pub newest: Option<OriginId>,
     /// How many of the asker's transactions it lacks that could be late, if the asker holds any.
     pub lacks: Option<u64>,
+}
+
+impl Reply {
+    /// Says nothing about the asker.
+    pub fn bare(tag: Tag) -> Self {
+        Self { tag, yours: Vec::new(), newest: None, lacks: None }
+    }
 }
 
 /// What a peer is asked to have synced.

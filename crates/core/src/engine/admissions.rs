@@ -49,7 +49,9 @@ impl Engine {
         if waiting.len() < MAX_WAITING || first_at < now {
             waiting.insert(address, Request { candidate, first_at, latest_at: now });
         }
-        self.propose_admissions(now);
+        if self.voters_ahead() == Some(0) {
+            self.propose_admissions(now);
+        }
     }
 
     pub(super) fn propose_admissions(&mut self, now: Micros) {
@@ -67,14 +69,19 @@ impl Engine {
             batch.insert(request.candidate.member, admission);
             true
         });
-        let voters = self.durable.voters();
-        let Some(seat) = voters.iter().position(|voter| *voter == self.member) else { return };
-        let ahead = voters[..seat].iter().filter(|voter| self.is_up(**voter)).count() as Micros;
-        if !batch.is_empty() && now >= since + ahead * TURN {
+        let turn = self.voters_ahead().map(|ahead| since + ahead as Micros * TURN);
+        if !batch.is_empty() && turn.is_some_and(|at| at <= now) {
             self.admissions.is_proposing = true;
             let decree = Decree::Admit(batch.into_values().take(MAX_BATCH).collect());
             self.council.propose(now, ADMISSION, decree, TIMEOUT);
         }
+    }
+
+    /// How many voters that are up come before this node, if it is one.
+    fn voters_ahead(&self) -> Option<usize> {
+        let voters = self.durable.voters();
+        let seat = voters.iter().position(|voter| *voter == self.member)?;
+        Some(voters[..seat].iter().filter(|voter| self.is_up(**voter)).count())
     }
 
     /// Whether a member seems to be running. An address that answers may be a candidate's by now.
@@ -99,7 +106,7 @@ impl Engine {
                 is_voter || is_small_region && candidate.card.region == self.card.region;
             if is_witness && self.is_ready() && !self.durable.has_started(candidate.member) {
                 let tag = Tag::new(candidate.origin, Purpose::Witness);
-                let reply = Reply { tag, yours: Vec::new(), lacks: None };
+                let reply = Reply::bare(tag);
                 self.send_summary(candidate.card.address, None, Some(reply));
             }
         }

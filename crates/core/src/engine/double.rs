@@ -83,7 +83,8 @@ impl Double {
     ) -> bool {
         if summary.standing != Standing::Outsider && summary.version(self.origin) > 0 {
             (self.cleared, self.doubted_at, self.taken_until) = (true, None, now + TAKEN);
-            return false;
+            // The start that ended this run may be in no log any more.
+            return reply.and_then(|it| it.newest).is_some_and(|newest| newest != self.origin);
         }
         let Some(reply) = reply else { return false };
         self.on_contact(now);

@@ -126,7 +126,7 @@ impl Engine {
             // A bare summary tells the sender which fleet this is, and asks for no answer.
             Message::Summary { ask: Some(tag), .. } => {
                 let summary = Summary::of(&Ledger::default(), Standing::Outsider);
-                let reply = Some(Reply { tag: *tag, yours: Vec::new(), lacks: None });
+                let reply = Some(Reply::bare(*tag));
                 self.out.send(from, Message::Summary { summary, ask: None, reply });
                 false
             }

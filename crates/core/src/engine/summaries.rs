@@ -26,6 +26,7 @@ impl Engine {
             let reply = ask.map(|tag| Reply {
                 tag,
                 yours: self.durable.holdings_of(sender),
+                newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
                 lacks: (!summary.held.is_empty())
                     .then(|| self.durable.lacks_late(sender, &summary.held)),
             });

@@ -51,6 +51,27 @@ fn copies_of_a_directory_that_never_joined_become_as_many_members() {
 }
 
 #[test]
+fn an_original_whose_clone_took_its_place_while_it_was_cut_off_lists_its_writes() {
+    let settings = Settings { log_limit: 3, ..Settings::default() };
+    play_with(4, &settings, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        // A member that is down keeps the fleet from sealing.
+        world.crash(2);
+        let (image, clone) = (world.disk(3).clone(), world.add_host());
+        world.restore(clone, image, Restore::Undetected);
+        let cut = world.isolate(&[3]);
+        let write = world.commit(3, Upsert(1, 7))?;
+        world.start(clone)?;
+        for key in 10..20 {
+            world.commit(clone, Upsert(1, key))?;
+        }
+        world.network.heal(cut);
+        world.until("listed", |world| world.disk(3).stranded.contains(&write))
+    });
+}
+
+#[test]
 fn a_disk_that_moves_to_another_machine_is_the_same_member() {
     play(3, |world| {
         let (disk, moved) = (world.destroy(2).unwrap(), world.add_host());

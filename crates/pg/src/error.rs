@@ -2,6 +2,8 @@
 
 use meshrow_api::{ApiError, Code};
 
+use crate::settings::Dialect;
+
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The SQLSTATE codes that are raised outside this file.
@@ -85,6 +87,17 @@ impl Error {
 
     pub fn unsupported(what: impl std::fmt::Display) -> Self {
         Self::new(state::NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// What SQLite cannot read may well be PostgreSQL's DDL.
+    pub fn of_ddl_in(self, dialect: Dialect) -> Self {
+        if self.state != state::SYNTAX || dialect == Dialect::Sqlite {
+            return self;
+        }
+        Self::new(
+            state::NOT_SUPPORTED,
+            format!("{} (only SQLite's DDL is supported)", self.message),
+        )
     }
 
     /// Whether it blames the words of a statement.

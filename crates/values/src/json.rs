@@ -10,6 +10,10 @@ use crate::{Error, Result, numeric};
 
 /// Each level reads its text again.
 const MAX_DEPTH: usize = 128;
+/// In a document that is taken apart. Each takes about 100 bytes of memory.
+const MAX_VALUES: usize = 500_000;
+/// A number with an exponent may print as a thousand digits, so it counts as this many values.
+const EXPONENT_VALUES: usize = 20;
 
 #[derive(PartialEq)]
 pub(crate) enum Jsonb<'a> {
@@ -31,6 +35,28 @@ pub(crate) fn checked(text: &str) -> Result<&str> {
     serde_json::from_str::<&RawValue>(text).map(RawValue::get).map_err(invalid(text))
 }
 
+/// The same, for a document that is about to be taken apart.
+fn bounded(text: &str) -> Result<&str> {
+    let (mut values, mut in_string, mut previous) = (0, false, 0);
+    for byte in text.bytes() {
+        match (previous, byte) {
+            (b'\\', _) => {
+                previous = 0;
+                continue;
+            }
+            (_, b'"') => in_string = !in_string,
+            (_, b',' | b'[' | b'{') if !in_string => values += 1,
+            (b'0'..=b'9', b'e' | b'E') if !in_string => values += EXPONENT_VALUES,
+            _ => {}
+        }
+        previous = byte;
+    }
+    match values > MAX_VALUES {
+        true => Err(Error::unsupported(format_args!("JSON of more than {MAX_VALUES} values"))),
+        false => checked(text),
+    }
+}
+
 fn elements(array: &str) -> Result<Vec<&RawValue>> {
     serde_json::from_str(array).map_err(invalid(array))
 }
@@ -47,7 +73,7 @@ fn string(quoted: &str) -> Result<String> {
 
 impl<'a> Jsonb<'a> {
     pub fn parse(text: &'a str) -> Result<Self> {
-        Self::read(checked(text)?, 0)
+        Self::read(bounded(text)?, 0)
     }
 
     fn read(text: &'a str, depth: usize) -> Result<Self> {
@@ -111,7 +137,7 @@ impl<'a> Jsonb<'a> {
 
 /// The operator `->`. A `jsonb` that is a bare value counts as an array of one.
 pub(crate) fn get<'a>(text: &'a str, step: &Value, is_jsonb: bool) -> Result<Option<&'a str>> {
-    let text = checked(text)?;
+    let text = bounded(text)?;
     Ok(match (text.as_bytes()[0], step) {
         (b'{', Value::Text(key)) => members(text)?.get(key).map(|raw| raw.get()),
         (b'{', _) => None,
@@ -146,5 +172,5 @@ pub(crate) fn type_name(text: &str) -> Result<&'static str> {
 }
 
 pub(crate) fn array_length(text: &str) -> Result<usize> {
-    elements(text).map(|items| items.len())
+    elements(bounded(text)?).map(|items| items.len())
 }

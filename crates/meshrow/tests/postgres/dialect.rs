@@ -52,6 +52,7 @@ async fn statements_on_which_the_dialects_differ_get_the_answer_of_postgresql() 
         ("SELECT h FROM c WHERE meta ->> 'port' = '80'", "x"),
         ("SELECT 1 + 2 || 'x', CURRENT_DATE - 1 = (now() - interval '1 day')::date", "3x|t"),
         ("SELECT h FROM c ORDER BY t", "x,y"),
+        (r"SELECT relname FROM pg_class WHERE relname LIKE '%y\_t' OR relname LIKE 'C'", "by_t"),
         (r"SELECT E'\u00e9\';', $$;$$ /* /* ; */ */", "é';|;"),
         (
             "SET TIME ZONE INTERVAL '+09:00' HOUR TO MINUTE; SELECT max(t) FROM c",
@@ -70,6 +71,7 @@ async fn statements_on_which_the_dialects_differ_get_the_answer_of_postgresql() 
         .unwrap();
     let types: Vec<_> = row.columns().iter().map(|column| column.type_().clone()).collect();
     assert_eq!(types, [Type::INT4, Type::TIMESTAMPTZ, Type::NUMERIC, Type::UUID]);
+    assert_eq!(client.prepare("SELECT version()").await.unwrap().columns()[0].name(), "version");
     let any = client.query("SELECT h FROM c WHERE h = ANY($1)", &[&vec!["y", "z", "w"]]).await;
     assert_eq!(any.unwrap().len(), 2);
 }
@@ -93,6 +95,9 @@ async fn what_is_outside_the_list_is_refused_by_name_and_bad_values_are_errors()
         ("CREATE TABLE p (id INT PRIMARY KEY, price NUMERIC(10, 2))", "0A000", "cents"),
         ("ALTER TABLE c ADD price decimal", "0A000", "cents"),
         ("ALTER TABLE c ADD e DATE DEFAULT 5", "0A000", "CURRENT_DATE"),
+        ("CREATE SEQUENCE s", "0A000", "SQLite's DDL"),
+        ("SELECT x'41'", "0A000", "bit string"),
+        ("UPDATE c SET meta = '1.50'", "0A000", "bare number"),
         ("SELECT 'abc'::int", "22P02", "abc"),
         ("SELECT h::int FROM c", "22P02", "integer"),
         ("SELECT 1 / 0", "22012", "division"),
@@ -221,6 +226,36 @@ async fn a_schema_file_matches_the_table_that_it_made() {
     assert_eq!(listed.lines().skip(1).collect::<Vec<_>>(), [format!("u,n,'{UUID}',many")]);
 }
 
+/// A generated column has no constraint, like the columns of version 0.1.0.
+#[tokio::test]
+async fn a_column_with_values_in_any_form_is_compared_by_what_they_mean() {
+    let (_cluster, client) = start().await;
+    let ddl = format!(
+        "CREATE TABLE old (k PRIMARY KEY, a TEXT, b TEXT, t TIMESTAMPTZ AS (a), id UUID AS (b));
+         CREATE INDEX old_t ON old (t); CREATE INDEX old_id ON old (id);
+         INSERT INTO old VALUES (x'01', '2027-01-05T01:00:00+09:00', upper('{UUID}')),
+            (2, '2027-01-04 20:00:00', NULL), (3, '2027-01-04T19:00:00.0-05', NULL)"
+    );
+    client.batch_execute(&ddl).await.unwrap();
+    for (condition, expected) in [
+        ("t < '2027-01-04 18:00Z'", r"\x01"),
+        ("t >= '2027-01-04 18:00Z'", "2,3"),
+        ("'2027-01-05' = t", "3"),
+        (&format!("id = '{UUID}'"), r"\x01"),
+        (&format!("id IN ('{UUID}', NULL)"), r"\x01"),
+    ] {
+        let select = format!("SELECT k FROM old WHERE {condition} ORDER BY t");
+        assert_eq!(text(&client, &select).await, expected, "{select}");
+        assert!(text(&client, &format!("EXPLAIN QUERY PLAN {select}")).await.contains("SEARCH"));
+    }
+    client.batch_execute("INSERT INTO old VALUES (4, 'soon', NULL)").await.unwrap();
+    assert_eq!(text(&client, "SELECT t FROM old WHERE k = 4").await, "soon");
+    assert_eq!(
+        state(client.batch_execute("DELETE FROM old WHERE t::date > '2030-01-01'").await),
+        "42804"
+    );
+}
+
 #[tokio::test]
 async fn translated_statements_use_indexes() {
     let (_cluster, client) = start().await;
@@ -261,6 +296,7 @@ async fn long_statements_run_and_monstrous_ones_are_refused() {
         nest("CASE WHEN true THEN ", " END", 1000),
         nest("nullif(", ", 2)", 90),
         nest("1, ", "", 500_000),
+        format!("SELECT '[{}1]'::jsonb", "1e999,".repeat(1_000_000)),
     ] {
         let state = state(client.batch_execute(&sql).await);
         assert!(state.starts_with("54") || state == "0A000", "{state} {sql:.60}");

@@ -139,3 +139,53 @@ async fn node_postgres_works() {
     let (cluster, _client) = Cluster::start(3).await;
     succeed("node", &["with-node-postgres.js", &cluster.url("n0"), &cluster.url("n2")]);
 }
+
+#[tokio::test]
+#[ignore = "needs psycopg, psycopg2 and node-postgres"]
+async fn typed_values_from_every_client_read_back_equal_on_another_node() {
+    let (cluster, client) = Cluster::start(2).await;
+    let ddl = "CREATE TABLE typed (writer TEXT PRIMARY KEY, at TIMESTAMP WITH TIME ZONE,
+        wall TIMESTAMP, day DATE, id UUID, ok BOOLEAN, doc JSONB)";
+    client.batch_execute(ddl).await.unwrap();
+    let scripts = [("python3", "typed_values.py"), ("node", "typed-values.js")];
+    for (program, script) in scripts {
+        succeed(program, &[script, &cluster.url("n0"), "write"]);
+    }
+    let http = |node| meshrow_client::Client::new(&cluster.fleet.node(node).unwrap().http).unwrap();
+    let document = serde_json::json!({"port": 80, "tags": ["é", null, 1.5]});
+    let insert = serde_json::json!([
+        "INSERT INTO typed VALUES ('http', ?, ?, ?, ?, ?, ?)",
+        [
+            "2027-01-05T00:00:00.250Z",
+            "2027-01-05T09:00:00.250",
+            "2027-01-05",
+            "9598828724364587856451E415501559",
+            true,
+            document
+        ]
+    ]);
+    let insert = serde_json::from_str(&insert.to_string()).unwrap();
+    let token = http("n0").execute(&[insert]).await.unwrap().token;
+    cluster
+        .connect("n1")
+        .await
+        .batch_execute(&format!("SET meshrow.after = '{token}'"))
+        .await
+        .unwrap();
+    for (program, script) in scripts {
+        succeed(program, &[script, &cluster.url("n1"), "read"]);
+    }
+    let distinct = "SELECT DISTINCT at, wall, day, id, ok, json(doc) FROM typed";
+    let mut rows =
+        http("n1").query(meshrow_client::api::Statement::new(distinct, [])).await.unwrap();
+    let stored = serde_json::json!([
+        "2027-01-05 00:00:00.25",
+        "2027-01-05 09:00:00.25",
+        "2027-01-05",
+        "95988287-2436-4587-8564-51e415501559",
+        1,
+        document.to_string()
+    ]);
+    assert_eq!(serde_json::json!(rows.next().await.unwrap()), stored);
+    assert!(rows.next().await.unwrap().is_none());
+}

@@ -81,7 +81,38 @@ pub(super) fn install(
         let pattern = call.get_or_create_aux(0, compile)?;
         Ok(call.get_raw(1).as_str().ok().map(|text| pattern.is_match(text)))
     })?;
+    // SQLite calls these for LIKE, and for MATCH, which stands for ILIKE.
+    for (name, count) in [("like", 2), ("like", 3), ("match", 2)] {
+        conn.create_scalar_function(name, count, FunctionFlags::SQLITE_UTF8, move |call| {
+            let text = |at| call.get_raw(at).as_str().ok();
+            let escape = if count > 2 { text(2) } else { Some("\\") };
+            let Some(((pattern, text), escape)) = text(0).zip(text(1)).zip(escape) else {
+                return Ok(None);
+            };
+            let pattern = like_pattern(pattern, escape, name == "match");
+            let pattern =
+                pattern.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+            Ok(Some(pattern.is_match(text)))
+        })?;
+    }
     install_lookups(conn, objects)
+}
+
+fn like_pattern(
+    pattern: &str,
+    escape: &str,
+    ignores_case: bool,
+) -> Result<Regex, regex_lite::Error> {
+    let (mut regex, mut chars) = (String::new(), pattern.chars());
+    while let Some(next) = chars.next() {
+        regex += &match next {
+            _ if escape.starts_with(next) => regex_lite::escape(&String::from_iter(chars.next())),
+            '%' => ".*".to_owned(),
+            '_' => ".".to_owned(),
+            _ => regex_lite::escape(&next.to_string()),
+        };
+    }
+    Regex::new(&format!("(?s{})^{regex}$", if ignores_case { "i" } else { "" }))
 }
 
 fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Puts the PostgreSQL syntax of catalog queries in SQLite's words.
 
-use meshrow_schema::lexer::{Token, closing, outermost, starts_with};
+use meshrow_schema::lexer::{Token, closing, outermost, quote, starts_with};
 
 use crate::sql::{Rewrite, result_list};
 use crate::types::{Type, by_affinity};
@@ -37,6 +37,21 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
     let mut at = 0;
     while at < tokens.len() {
         at += edit(&mut rewrite, at).unwrap_or(1);
+    }
+    for item in result_list(tokens) {
+        let call = if starts_with(item, &["pg_catalog", "."]) { &item[2..] } else { item };
+        let is_call = match call {
+            [name] => name.is_any(NILADIC),
+            [name, open, ..] => {
+                name.is_name() && open.is("(") && closing(call, 1) == Some(call.len() - 1)
+            }
+            [] => false,
+        };
+        // PostgreSQL names the column of a call after the function.
+        if is_call && !call[0].is_any(&["CAST", "DISTINCT", "NOT"]) {
+            let last = tokens.partition_point(|it| it.offset < call[call.len() - 1].offset);
+            rewrite.append(last, &format!(" AS {}", quote(&call[0].unquoted().to_lowercase())));
+        }
     }
     rewrite.render()
 }
@@ -85,7 +100,7 @@ fn edit(rewrite: &mut Rewrite, at: usize) -> Option<usize> {
         }
         _ if is(&["!", "~"]) => (2, " NOT REGEXP ".to_owned()),
         _ if is(&["~"]) => (1, " REGEXP ".to_owned()),
-        _ if is(&["ILIKE"]) => (1, "LIKE".to_owned()),
+        _ if is(&["ILIKE"]) => (1, "MATCH".to_owned()),
         _ if is(&["ARRAY", "("]) => (group(1)?, "NULL".to_owned()),
         [_, _, _, _, list, ..] if is(&["=", "ANY", "(", "ARRAY"]) && list.text.starts_with('[') => {
             (group(2)?, format!(" IN ({})", list.unquoted()))

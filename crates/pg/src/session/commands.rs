@@ -46,7 +46,12 @@ impl Session {
             Command::Empty | Command::Read { .. } | Command::Write(_) => {
                 return Ok(Outcome::default());
             }
-            Command::Ddl(tag) => self.change_schema(&prepared.sql, last).await.map(|()| &**tag)?,
+            Command::Ddl(tag) => {
+                let outcome = self.change_schema(&prepared.sql, last).await;
+                outcome
+                    .map_err(|error| error.of_ddl_in(prepared.reading.dialect))
+                    .map(|()| &**tag)?
+            }
             Command::Catalog => return self.read_catalog(prepared, values, layout).await,
             Command::Copy(copy) => return self.copy(copy, last).await,
             Command::Show { name, column } => {

@@ -186,6 +186,11 @@ impl<'t> Rewrite<'t> {
         self.replaced.insert(range.start, text.into());
     }
 
+    /// Puts `text` after a token, or after what has replaced it.
+    pub fn append(&mut self, at: usize, text: &str) {
+        *self.replaced.entry(at).or_insert_with(|| self.tokens[at].text.to_owned()) += text;
+    }
+
     /// Locks are left out: the commit checks what a locking read saw.
     pub fn remove_locks(&mut self) {
         locking_clauses(self.tokens).for_each(|clause| self.replace(clause, " "));

@@ -5,7 +5,7 @@ use meshrow_schema::lexer::{Kind, Token, closing, starts_with};
 use super::lexer::starts_operand;
 use crate::error::{Error, Result, fail};
 
-/// SQLite's functions that PostgreSQL 14 lacks, in order.
+/// SQLite's functions that PostgreSQL 14 lacks.
 const FUNCTIONS: &str = "changes char datetime glob group_concat hex if ifnull iif instr json_array \
     json_array_insert json_error_position json_extract json_group_array json_group_object json_insert \
     json_patch json_pretty json_quote json_remove json_replace json_set json_tree json_type json_valid \
@@ -66,9 +66,7 @@ fn is_sqlites(tokens: &[Token], at: usize) -> bool {
     match token.kind {
         Kind::Parameter if token.text.starts_with('$') => token.text[1..].parse::<u32>().is_err(),
         // In PostgreSQL, `?` is an operator, `@` takes an absolute value and `:` slices an array.
-        Kind::Parameter if token.text.starts_with('@') => {
-            token.text.len() > 1 && starts_operand() && !is_named_elsewhere(tokens, token)
-        }
+        Kind::Parameter if token.text.starts_with('@') => false,
         Kind::Parameter => {
             let is_sign = |next: &Token| next.offset == token.end() && next.is_any(&["-", "|"]);
             let is_glued = previous.end() == token.offset && previous.is_any(&["@", "["]);
@@ -77,7 +75,9 @@ fn is_sqlites(tokens: &[Token], at: usize) -> bool {
                 && !rest.first().is_some_and(is_sign)
         }
         Kind::Quoted if token.text.starts_with('[') => {
-            starts_operand() || previous.is_any(&[".", "INTO", "UPDATE", "SET", "AS"])
+            let is_name =
+                starts_operand() || previous.is_any(&[".", "INTO", "UPDATE", "SET", "AS"]);
+            is_name && !tokens.iter().any(|it| it.is("ARRAY"))
         }
         Kind::Quoted => token.text.starts_with('`'),
         Kind::Number => token.text.len() > 2 && token.text[..2].eq_ignore_ascii_case("0x"),
@@ -120,12 +120,6 @@ fn starts_operand_at(tokens: &[Token], at: usize) -> bool {
 fn is_column(tokens: &[Token], at: usize) -> bool {
     !starts_operand(Some(&tokens[at]))
         && (starts_operand_at(tokens, at) || tokens[..at].last().is_some_and(|it| it.is(".")))
-}
-
-/// Whether `@name` could be the absolute value of a column.
-fn is_named_elsewhere(tokens: &[Token], parameter: &Token) -> bool {
-    parameter.text[1..].starts_with(|it: char| it.is_ascii_digit())
-        || tokens.iter().any(|token| token.is("FROM"))
 }
 
 /// `rest` starts at the parenthesis.

@@ -37,6 +37,8 @@ fn context_of(from: Type, to: Type) -> Option<Context> {
 pub(super) fn common_kind(kinds: impl IntoIterator<Item = Kind>) -> Result<Kind> {
     kinds.into_iter().try_fold(Kind::Unknown, |common, next| match (common, next) {
         (Kind::Opaque, _) | (_, Kind::Opaque) => opaque(),
+        (Kind::Bits, Kind::Bits | Kind::Unknown) | (Kind::Unknown, Kind::Bits) => Ok(Kind::Bits),
+        (Kind::Bits, _) | (_, Kind::Bits) => blob(),
         (Kind::Unknown, other) | (other, Kind::Unknown) => Ok(other),
         (Kind::Any, _) | (_, Kind::Any) => Ok(Kind::Any),
         (Kind::Known(one), Kind::Known(other)) => match (one.min(other), one.max(other)) {
@@ -48,6 +50,10 @@ pub(super) fn common_kind(kinds: impl IntoIterator<Item = Kind>) -> Result<Kind>
             }
         },
     })
+}
+
+pub(super) fn blob<T>() -> Result<T> {
+    rejected(state::TYPE_MISMATCH, "a bit string does not fit here")
 }
 
 pub(super) fn opaque<T>() -> Result<T> {
@@ -73,6 +79,7 @@ impl Translator<'_> {
         match to {
             Kind::Known(to) => self.coerce(term, to),
             Kind::Unknown => self.settle(term),
+            Kind::Bits => unsupported("a bit string"),
             Kind::Any | Kind::Opaque => Ok(as_sqlite_value(term)),
         }
     }
@@ -87,6 +94,8 @@ impl Translator<'_> {
         let from = match (term.kind, &term.origin) {
             (Kind::Known(from), _) => from,
             (Kind::Opaque, _) => return opaque(),
+            (Kind::Bits, _) if to == Type::Bytes => return blob(),
+            (Kind::Bits, _) => return unsupported("a bit string"),
             (Kind::Unknown, &Origin::Parameter(at)) => match self.parameters[at] {
                 Parameter::Exact(from, _) => from,
                 _ => {

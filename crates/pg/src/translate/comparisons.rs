@@ -25,6 +25,7 @@ pub(super) fn check_comparable(term: &Term) -> Result<()> {
     match term.kind {
         Kind::Known(Type::Json) => rejected("42883", "there is no comparison for type json"),
         Kind::Known(Type::Jsonb) => unsupported("sorting, grouping or listing jsonb values"),
+        Kind::Bits => unsupported("a bit string"),
         Kind::Opaque => super::casts::opaque(),
         _ => Ok(()),
     }
@@ -116,7 +117,10 @@ impl Translator<'_> {
     }
 
     fn is_in_list(&mut self, subject: Term, mut items: Vec<Term>) -> Result<Term> {
-        if subject.kind == Kind::Unknown && common_kind(items.iter().map(|it| it.kind)).is_err()
+        // PostgreSQL may then read the subject as another type for each item.
+        let is_mixed = items.iter().any(|item| item.kind != items[0].kind)
+            && !matches!(common_kind(items.iter().map(|it| it.kind)), Ok(Kind::Known(Type::Text)));
+        if subject.kind == Kind::Unknown && is_mixed
             || items.iter().chain([&subject]).any(|term| term.is(Type::Float4))
         {
             return unsupported("IN with this mix of types");

@@ -86,12 +86,6 @@ impl Translator<'_> {
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
             } => {
-                if let Expr::Value(value) = bare(expr)
-                    && let ast::Value::HexStringLiteral(_) = value.value
-                {
-                    cast_target(data_type)?;
-                    return unsupported("a bit string");
-                }
                 let term = self.term(expr)?;
                 self.cast(term, data_type)
             }
@@ -181,18 +175,15 @@ impl Translator<'_> {
             | ast::Value::EscapedStringLiteral(text)
             | ast::Value::UnicodeStringLiteral(text) => unknown(text),
             ast::Value::DollarQuotedString(quoted) => unknown(&quoted.value),
-            // PostgreSQL reads it as bits, which no column here can hold or be compared with.
             ast::Value::HexStringLiteral(digits) => {
-                self.doubt = Some(crate::error::Error::unsupported("a bit string"));
-                Ok(Term::new(format!("x{}", super::term::string(digits)), Type::Uuid))
+                Ok(Term::new(format!("x{}", super::term::string(digits)), Kind::Bits))
             }
             ast::Value::Placeholder(name) => {
                 let at = self.parameter_index(name)?;
                 let kind = match self.parameters[at] {
                     Parameter::Exact(kind, _) => kind.into(),
                     Parameter::Unknown => Kind::Unknown,
-                    Parameter::List(..) => Kind::Opaque,
-                    _ => Kind::Any,
+                    _ => Kind::Opaque,
                 };
                 Ok(Term {
                     origin: Origin::Parameter(at),

@@ -13,8 +13,8 @@ const FIXED: &[(&str, &[Type], Type, &str)] = &[
     ("lower", &[Text], Text, "pg_lower(#)"),
     ("upper", &[Text], Text, "pg_upper(#)"),
     ("length char_length character_length", &[Text], Int4, "length(#)"),
-    ("length octet_length", &[Type::Bytes], Int4, "octet_length(#)"),
     ("octet_length", &[Text], Int4, "octet_length(#)"),
+    ("length octet_length", &[Type::Bytes], Int4, "octet_length(#)"),
     ("substr substring", &[Text, Int8], Text, "pg_substring(#, #, 4294967296)"),
     ("substr substring", &[Text, Int8, Int8], Text, "pg_substring(#, #, #)"),
     ("left", &[Text, Int8], Text, "pg_left(#, #)"),
@@ -146,7 +146,7 @@ impl Translator<'_> {
             // After `substring`, a string is a regular expression.
             Kind::Unknown => wanted == Text || name != "substring",
             Kind::Any => wanted == Text,
-            Kind::Opaque => false,
+            Kind::Opaque | Kind::Bits => false,
         };
         let mut named = FIXED.iter().filter(|it| it.0.split(' ').any(|known| known == name));
         let is_listed = named.clone().next().is_some();

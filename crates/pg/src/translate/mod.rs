@@ -170,6 +170,7 @@ impl Translator<'_> {
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
             let Reading { prints_times, prints_intervals, .. } = *self.reading;
             refuse_any(&[
+                (term.kind == Kind::Bits, "a bit string"),
                 (kind.is_some_and(Type::is_time) && !prints_times, "a DateStyle other than ISO"),
                 (kind == Some(Type::Interval) && !prints_intervals, "this IntervalStyle"),
             ])?;

@@ -115,6 +115,10 @@ impl Translator<'_> {
         if left.kind == Kind::Opaque || right.kind == Kind::Opaque {
             return opaque();
         }
+        if left.kind == Kind::Bits || right.kind == Kind::Bits {
+            let is_blob = left.is(Type::Bytes) || right.is(Type::Bytes);
+            return if is_blob { super::casts::blob() } else { unsupported("a bit string") };
+        }
         match sign {
             "||" => self.concatenate(left, right),
             "->" | "->>" => self.json_member(left, sign, right),

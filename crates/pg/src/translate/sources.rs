@@ -126,7 +126,9 @@ fn stored(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term 
         |sql: &str, kind: Type| Term::new(format!("pg_regular({sql}, {})", kind.oid()), kind);
     match kind.known() {
         Some(kind) if kind.is_json() => {
-            regular(&format!("iif(typeof({sql}) = 'blob', json({sql}), {sql})"), kind)
+            let stored = format!("iif(typeof({sql}) = 'blob', json({sql}), {sql})");
+            let term = regular(&stored, kind);
+            Term { origin: Origin::Irregular { stored, indexed: false }, ..term }
         }
         Some(Type::Numeric) => rounded(regular(&sql, Type::Numeric), &sizes),
         Some(kind) if !is_regular && kind.has_one_form() => Term {

@@ -13,6 +13,8 @@ pub(super) enum Kind {
     Any,
     /// It has a type of PostgreSQL's that is not supported, so it can only be stored and shown.
     Opaque,
+    /// `x'00'`, which is a blob to SQLite and a bit string to PostgreSQL.
+    Bits,
 }
 
 /// What else is known of a term.

@@ -28,15 +28,13 @@ def values_survive(conn: Connection) -> None:
             assert cursor.fetchall() == [row]
     with psycopg.ClientCursor(conn) as inlining:
         inlining.execute("SELECT %s, %s, %s", (b"\x00\\", "a\\'b", date(2030, 1, 2)))
-        assert inlining.fetchone() == (b"\x00\\", "a\\'b", "2030-01-02")
+        assert inlining.fetchone() == (b"\x00\\", "a\\'b", date(2030, 1, 2))
 
     moment = datetime(2030, 1, 2, 3, 4, 5, 600000, UTC)
     given = (moment, moment.date(), UUID(int=1), Decimal("1.25"), None)
-    expected = ("2030-01-02 03:04:05.6", "2030-01-02", str(UUID(int=1)), 1.25, None)
     for query in ("SELECT %t, %t, %t, %t, %t", "SELECT %b, %b, %b, %b, %b"):
-        got = conn.execute(query, given).fetchone()
-        assert got is not None and str(got[2]).replace("-", "") == UUID(int=1).hex
-        assert got[:2] + got[3:] == expected[:2] + expected[3:], got
+        for binary in (False, True):
+            assert conn.execute(query, given, binary=binary).fetchone() == given
     mixed = conn.execute("SELECT 1, doc ->> '$.a[0]' FROM things UNION SELECT 2.5, 2")
     assert mixed.fetchall() == [(1.0, 1), (2.5, 2)]
     conn.commit()

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 
 use self::grammar::{SCHEMA, Statement, ZONES};
-use self::wire::{Client, Outcome, Postgres};
+use self::wire::{Answer, Client, Outcome, Postgres};
 use crate::Cluster;
 
 const CONFLICT: &str = "40001";
@@ -95,6 +95,10 @@ impl Tally {
             (Ok(_), _) if has_state(&node, UNSUPPORTED) && !statement.is_listed => {
                 "not listed, refused"
             }
+            // The manual leaves this value out of the list, and only the rows can tell that it is one.
+            (Ok(_), Err(it)) if it.message.starts_with("storing the bare number") => {
+                "a bare JSON number"
+            }
             (Ok(_), _) if has_state(&node, CONFLICT) => "a conflict with the other session",
             (Err(_), Err(_)) => "an error on both",
             // These are read as SQLite's.
@@ -144,17 +148,29 @@ fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
         let (real, node) = pair.run(&statement, rng.bool());
         tally.judge(&statement, real, node);
         if statement.writes {
+            let written = statement.sql;
             let sql = "SELECT *, 'a' FROM a UNION ALL SELECT *, 'o' FROM o".to_owned();
             let all =
                 Statement { sql, parameters: None, writes: false, is_ordered: false, ..statement };
-            let (real, node) = pairs[rng.usize(..2)].run(&all, false);
-            let agree = has_state(&node, CONFLICT) || real.as_ref().ok() == node.as_ref().ok();
-            assert!(
-                agree,
-                "{}\nafter {}\n{real:?}\n{node:?}",
-                tally.faults.join("\n"),
-                statement.sql
-            );
+            for pair in &mut pairs {
+                let (real, node) = pair.run(&all, false);
+                if let (Ok(real), Ok(node)) = (&real, &node) {
+                    let stray = |of: &Answer, not: &Answer| {
+                        format!(
+                            "{:?}",
+                            Vec::from_iter(of.rows.iter().filter(|it| !not.rows.contains(it)))
+                        )
+                    };
+                    assert!(
+                        real == node,
+                        "after {written}\n{}\n{}",
+                        stray(real, node),
+                        stray(node, real)
+                    );
+                } else {
+                    assert!(has_state(&node, CONFLICT), "after {written}: {node:?}");
+                }
+            }
         }
     }
     println!("seed {seed}: {:#?}", tally.counts);

@@ -23,7 +23,7 @@ const FORMER_ADDRESS: Micros = SECOND;
 pub struct Double {
     me: MemberId,
     origin: OriginId,
-    /// What this run's start followed of the member's earlier origins, once it has started.
+    /// What this run's start follows of the member's earlier origins, once it has been asked for.
     followed: Option<BTreeMap<OriginId, u64>>,
     /// When a peer first showed transactions of this member that this disk lacks.
     doubted_at: Option<Micros>,
@@ -110,8 +110,8 @@ impl Double {
         now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + REFUSED) && !outranks
     }
 
-    /// This run has begun to write, so doubts from before that are settled.
-    pub fn on_started(&mut self, held: &Ledger) {
+    /// This run's start will follow `held`, so doubts from before that are settled.
+    pub fn on_starting(&mut self, held: &Ledger) {
         self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;
     }

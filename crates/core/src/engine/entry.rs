@@ -89,10 +89,8 @@ impl Engine {
             self.timers.exchange_now();
             self.timers.chores_at = 0;
         }
-        match state {
-            State::Ready => self.double.on_started(&self.durable),
-            State::Outcast => self.double.stop_asking(),
-            _ => {}
+        if state == State::Outcast {
+            self.double.stop_asking();
         }
     }
 
@@ -182,6 +180,7 @@ impl Engine {
             // No other run of this member has been admitted, so none can have voted.
             self.council.mark_new_member();
         }
+        self.double.on_starting(self.inbox.admitted());
         self.set_clock(now);
         let start = Control::Start { member: self.member, card: self.card.clone() };
         self.out.act(Action::Author(start));

@@ -129,7 +129,9 @@ impl Wire {
         }
         if length > BUFFER_BYTES && !body.is_empty() {
             self.room = Reservation::default();
-            self.room = budget::reserve((COPIES - 1) * length).map_err(out_of_memory)?;
+            let texts = body.split(|&byte| byte == 0).take(strings).flat_map(str::from_utf8);
+            let bytes = (COPIES - 1) * length + texts.map(budget::token_bytes).sum::<usize>();
+            self.room = budget::reserve(bytes).map_err(out_of_memory)?;
         } else if strings > 0 || self.input[0] == b'B' {
             // Only these begin new work.
             budget::check(0).map_err(out_of_memory)?;

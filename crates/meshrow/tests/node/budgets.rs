@@ -17,11 +17,11 @@ fn chain(links: usize, step: &str) -> String {
     format!("WITH c0(x) AS (SELECT id FROM items){links_text} SELECT x FROM c{links}")
 }
 
-fn deep(links: usize) -> String {
+pub fn deep(links: usize) -> String {
     chain(links, &format!("x{}", " + 1".repeat(900)))
 }
 
-fn exponential() -> String {
+pub fn exponential() -> String {
     chain(19, "CASE WHEN x > 0 THEN x ELSE x + 1 END")
 }
 
@@ -33,7 +33,7 @@ fn refused_on_every_route(node: &Http, select: &str, words: &str) {
     node.post("/v1/subscriptions", json!(select)).refused(413, "too_large", words);
 }
 
-fn socket(address: &str) -> TcpStream {
+pub fn socket(address: &str) -> TcpStream {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     TcpStream::connect(address.trim_start_matches("http://")).unwrap()
@@ -153,6 +153,25 @@ fn many_statements_that_each_want_much_memory_share_the_budget() {
     node.assert_unharmed();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn long_texts_of_short_tokens_share_the_budget() {
+    let node = Confined::start();
+    let sql = format!(
+        "INSERT INTO items SELECT ?, 1 IN ({}1) FROM items NATURAL JOIN items",
+        "1,".repeat(4_000_000)
+    );
+    let clients = futures_util::future::try_join_all((0..8).map(|_| node.connect())).await.unwrap();
+    let outcomes = futures_util::future::join_all(clients.iter().map(|it| it.batch_execute(&sql)));
+    assert!(
+        outcomes.await.into_iter().all(|outcome| matches!(&*state(outcome), "54000" | "53000"))
+    );
+    at_once(8, |at| {
+        let reply = if at % 2 == 0 { node.write(&sql) } else { node.migrate(&sql) };
+        assert!(matches!(reply.status, 413 | 429), "{}", reply.body);
+    });
+    node.assert_unharmed();
+}
+
 #[test]
 fn a_body_is_refused_before_its_values_outgrow_the_budget() {
     let node = Confined::start();
@@ -189,12 +208,12 @@ async fn what_postgresql_sessions_send_and_keep_shares_the_budget() {
     node.assert_unharmed();
 }
 
-fn table_of_a_megabyte_and_a_half(node: &Http) {
+pub fn table_of_a_megabyte_and_a_half(node: &Http) {
     node.write(&format!("{} INSERT INTO items SELECT i, hex(zeroblob(7500)) FROM n", numbers(100)))
         .ok();
 }
 
-fn subscribe(node: &Http, number: usize) -> (u16, TcpStream) {
+pub fn subscribe(node: &Http, number: usize) -> (u16, TcpStream) {
     begin(node, "/v1/subscriptions", json!(format!("SELECT *, {number} FROM items")))
 }
 
@@ -267,7 +286,7 @@ fn saved_replies_are_limited_by_size_and_their_keys_still_stop_a_second_run() {
 #[test]
 #[ignore = "mounts a small disk"]
 fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
-    let node = Confined::on_disk_of(200);
+    let node = Confined::found_on_disk_of(200, &[]);
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let padded = format!("{endless} SELECT x, hex(zeroblob(500)) || x AS pad FROM n");
     let sorted = format!("{padded} ORDER BY pad LIMIT -1");

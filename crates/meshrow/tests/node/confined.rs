@@ -29,9 +29,18 @@ impl Confined {
         Self::run(Self::command(dir.path()), Box::new(dir))
     }
 
-    pub fn on_disk_of(mebibytes: u64) -> Self {
+    pub fn found_on_disk_of(mebibytes: u64, args: &[&str]) -> Self {
         let disk = SmallDisk::of(mebibytes);
-        Self::run(disk.enter(&Self::command(disk.dir.path())), Box::new(disk))
+        assert!(disk.enter(&meshrow("init", disk.dir.path(), args)).status().unwrap().success());
+        Self::on(disk, args)
+    }
+
+    pub fn join_on_disk_of(mebibytes: u64, args: &[&str]) -> Self {
+        Self::on(SmallDisk::of(mebibytes), args)
+    }
+
+    fn on(disk: SmallDisk, args: &[&str]) -> Self {
+        Self::run(disk.enter(Self::command(disk.dir.path()).args(args)), Box::new(disk))
     }
 
     fn command(dir: &Path) -> Command {
@@ -69,9 +78,20 @@ impl Confined {
     /// Checks that the node still writes and reads, that its storage never failed, and that it
     /// stayed within its memory.
     #[track_caller]
-    pub fn assert_unharmed(mut self) {
+    pub fn assert_unharmed(self) {
+        self.assert_serves();
+        self.assert_was_unharmed();
+    }
+
+    #[track_caller]
+    pub fn assert_serves(&self) {
         self.write("REPLACE INTO items VALUES (-1, 'still')").ok();
         assert_eq!(self.rows("SELECT value FROM items WHERE id = -1")[0][0], "still");
+    }
+
+    /// Stops the node, and checks its log and its memory.
+    #[track_caller]
+    pub fn assert_was_unharmed(mut self) {
         assert!(self.process.terminate().success());
         let log = self.process.log.take().unwrap().join().unwrap();
         assert!(!log.contains("storage") && !log.contains("panicked"), "{log}");

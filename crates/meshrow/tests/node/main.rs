@@ -2,6 +2,7 @@
 
 mod access;
 mod acknowledgements;
+mod beside;
 mod budgets;
 mod catch_up;
 mod clocks;

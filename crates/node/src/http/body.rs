@@ -24,30 +24,38 @@ const STALL_TIME: Duration = Duration::from_secs(30);
 /// How long a refused body is still read, so that its sender sees the reply and not a reset.
 const LINGER_TIME: Duration = Duration::from_secs(5);
 
-pub(super) async fn statement(body: Body) -> Result<Statement, ApiError> {
+/// Also gives room to work on it. Keep that until the request is done.
+pub(super) async fn statement(body: Body) -> Result<(Statement, Reservation), ApiError> {
     read_with(body, MAX_OTHER_BYTES, |json| {
         let mut parser = Deserializer::from_slice(json);
         let statement =
             Statement::deserialize(&mut parser).and_then(|it| parser.end().map(|()| it));
-        statement.map_err(|error| malformed("one statement", error))
+        let statement = statement.map_err(|error| malformed("one statement", error))?;
+        room_for(std::slice::from_ref(&statement)).map(|room| (statement, room))
     })
     .await
 }
 
-/// Also gives room for their results. Keep that until the request is done.
+/// Like [`statement`], for an array of them.
 pub(super) async fn statements(
     body: Body,
     limit: usize,
 ) -> Result<(Vec<Statement>, Reservation), ApiError> {
-    let statements = read_with(body, limit, |json| {
+    read_with(body, limit, |json| {
         let (mut parser, mut shortage) = (Deserializer::from_slice(json), None);
         let statements = parser.deserialize_seq(Statements(&mut shortage));
         let statements = statements.and_then(|it| parser.end().map(|()| it));
-        statements.map_err(|error| shortage.unwrap_or(malformed("an array of statements", error)))
-    });
-    let statements = statements.await?;
-    let results = budget::reserve(RESULT_BYTES * statements.len())?;
-    Ok((statements, results))
+        let statements = statements
+            .map_err(|error| shortage.unwrap_or(malformed("an array of statements", error)))?;
+        room_for(&statements).map(|room| (statements, room))
+    })
+    .await
+}
+
+/// Statements are looked at one by one, and their results are kept together.
+fn room_for(statements: &[Statement]) -> Result<Reservation, ApiError> {
+    let tokens = statements.iter().map(|it| budget::token_bytes(&it.sql)).max();
+    budget::reserve(tokens.unwrap_or(0) + RESULT_BYTES * statements.len())
 }
 
 async fn read_with<T: Send + 'static>(

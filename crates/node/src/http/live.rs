@@ -17,7 +17,7 @@ use crate::ReadOptions;
 
 pub(super) async fn subscribe(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let mut statement = body::statement(body).await?;
+    let (mut statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["from", "skip_rows", "boundaries", "after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;

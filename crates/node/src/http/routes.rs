@@ -92,7 +92,7 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
 
 async fn query(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let mut statement = body::statement(body).await?;
+    let (mut statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout"])?;
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;

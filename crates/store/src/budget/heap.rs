@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 
 use meshrow_api::{ApiError, Code};
+use meshrow_schema::lexer::{Token, tokens};
 use rusqlite::Row;
 
 /// Blocks under this size are counted by sampling.
@@ -110,7 +111,12 @@ pub fn reserve_to_encode(bytes: usize) -> Result<Reservation, ApiError> {
     if bytes <= SMALL_BYTES { Ok(Reservation(0)) } else { reserve(6 * bytes) }
 }
 
-/// The same, for `copies` of a row. Call it [`unconfined`](super::unconfined), since rusqlite
+/// The memory that the node's own looks at `sql` take, which list its tokens.
+pub fn token_bytes(sql: &str) -> usize {
+    if sql.len() <= SMALL_BYTES { 0 } else { 2 * size_of::<Token>() * tokens(sql).count() }
+}
+
+/// Like [`reserve_to_encode`], for `copies` of a row. Call it [`unconfined`](super::unconfined), since rusqlite
 /// panics if SQLite is denied the memory to hand over a cell.
 pub fn reserve_for_row(row: &Row<'_>, copies: usize) -> Result<Reservation, ApiError> {
     let (mut room, mut bytes) = (Reservation::default(), 0);

@@ -15,7 +15,7 @@ pub(crate) use self::disk::Appetite;
 pub use self::disk::{Claim, ScratchFile, free_disk};
 pub use self::heap::{
     Reservation, check, check_rest, check_to_keep, memory, reserve, reserve_for_row,
-    reserve_to_encode, set_memory, used,
+    reserve_to_encode, set_memory, token_bytes, used,
 };
 pub(crate) use self::heap::{count, weight};
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};

@@ -6,7 +6,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
-use meshrow_core::ledger::Verdict;
+use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_store::Limits;
 
@@ -261,6 +261,12 @@ impl<'a> Batch<'a> {
                 for txn in &self.txns {
                     ledger.apply(txn);
                 }
+                let mark = |ledger: &Ledger| (ledger.clock(), ledger.decree_number());
+                assert_eq!(
+                    mark(ledger),
+                    mark(&self.replica.ledger),
+                    "readers' ledger is the file's"
+                );
             });
             self.shared.emit(self.origin, Event::Committed(self.txns));
         }

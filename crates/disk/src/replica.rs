@@ -118,7 +118,9 @@ impl Replica {
 
     /// Adds a transaction that was carried out to the log's batch and to the ledger.
     pub fn record(&mut self, txn: &Txn, note: &[u8]) -> Result<(), Error> {
-        self.log.append(txn.id(), &txn.encoded(), note)?;
+        let id = txn.id();
+        assert_eq!(id.version - 1, self.ledger.version(id.origin), "an origin's order has no gaps");
+        self.log.append(id, &txn.encoded(), note)?;
         // With this, the saved ledger always has the file's own schema and prune point.
         self.save |= self.ledger.apply(txn).is_some();
         Ok(())
@@ -216,6 +218,12 @@ impl Replica {
         }
         self.sync()?;
         self.save_ledger()
+    }
+
+    /// Removes the log's segments that end at or before `position`. Call it after `settle`.
+    pub fn trim(&mut self, position: Position) -> Result<(), Error> {
+        assert!(position <= self.saved, "the log is never cut past the saved ledger");
+        Ok(self.log.trim(position)?)
     }
 
     /// Makes the SQLite file stand without any of the log so far, even after a power cut.

@@ -175,12 +175,12 @@ impl<'a> Writer<'a> {
             // It is all in the last segment, which is otherwise never removed.
             let end = log.seal()?;
             Identity::save(self.dir, self.member, &mut self.replica)?;
-            return Ok(self.replica.log.trim(end)?);
+            return self.replica.trim(end);
         }
         let log = &self.replica.log;
         if let Some(position) = log.excess(bound + bound / 4).and(log.excess(bound)) {
             Identity::save(self.dir, self.member, &mut self.replica)?;
-            self.replica.log.trim(position)?;
+            self.replica.trim(position)?;
         }
         Ok(())
     }

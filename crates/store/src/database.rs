@@ -185,13 +185,21 @@ impl Database {
         self.feed = feed;
     }
 
+    /// A change outside a batch would show at once, before the log has it.
+    #[track_caller]
+    fn assert_in_batch(&self) {
+        assert!(!self.conn.is_autocommit(), "tables change only inside a batch");
+    }
+
     pub fn begin(&mut self) -> Result<()> {
+        assert!(self.batch.is_empty(), "the last batch was neither committed nor rolled back");
         self.tend()?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
 
     /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
     pub fn commit(&mut self) -> Result<()> {
+        self.assert_in_batch();
         self.review.run(&self.conn, &self.catalog).map_err(Error::blame_storage)?;
         self.replica.versions.flush().map_err(Error::blame_storage)?;
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
@@ -250,6 +258,7 @@ impl Database {
         request: Option<&Request>,
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
+        self.assert_in_batch();
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone());
         let cancel = request.and_then(Request::cancel);
@@ -295,6 +304,7 @@ impl Database {
     /// Carries out an encoded [`Change`]. Gives `false`, having done nothing, if the schema is not
     /// the one that the change was planned for.
     pub fn apply_schema(&mut self, change: &[u8]) -> Result<bool> {
+        self.assert_in_batch();
         let change = Change::decode(change)?;
         if change.base != self.catalog.version {
             return Ok(false);
@@ -340,6 +350,7 @@ impl Database {
     /// Sets a row to what `inspect` should have given. Its versions keep their stamps. Any later
     /// failure loses the whole batch.
     pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
+        self.assert_in_batch();
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row)
     }

@@ -139,6 +139,14 @@ impl RowVersions {
         Self { life: Life { live, ..Life::default() }, ..Self::default() }
     }
 
+    /// Whether they are such as merging can make, from any effects at all.
+    pub fn is_well_formed(&self) -> bool {
+        self.life.era <= self.life.since
+            && self.assigned.is_sorted_by(|a, b| a.0 < b.0)
+            && self.hidden.is_sorted_by(|a, b| a.0 < b.0)
+            && self.hidden.iter().all(|cell| find(&self.assigned, cell.0).is_some())
+    }
+
     pub fn is_marker(&self) -> bool {
         !self.life.live
     }

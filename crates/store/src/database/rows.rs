@@ -15,6 +15,7 @@ impl Database {
     /// Transactions may come in any order. One may come again, unless it is at or below a point
     /// that has been pruned, or first came in a merge of changes, which leaves out inserts that lost.
     pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
+        self.assert_in_batch();
         if rows.len() >= SORTED_BYTES {
             return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
         }
@@ -26,6 +27,7 @@ impl Database {
 
     /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
     pub fn apply_together(&mut self, txns: &[(Stamp, &Bytes)]) -> Result<Vec<u64>> {
+        self.assert_in_batch();
         let each = txns.iter().map(|(stamp, rows)| (*stamp, &rows[..]));
         let applied = self.replica.apply_in_key_order(&self.conn, each);
         let counts = applied.map_err(|error| self.undo(error.blame_peer()))?;
@@ -36,7 +38,8 @@ impl Database {
     /// Takes back the last `count` transactions of the call just before. This does the rest of
     /// the batch again.
     pub fn retract(&mut self, count: usize) -> Result<()> {
-        self.batch.truncate(self.batch.len().saturating_sub(count));
+        assert!(count <= self.batch.len(), "only this batch's work can be taken back");
+        self.batch.truncate(self.batch.len() - count);
         self.redo().map_err(Error::blame_storage)
     }
 }

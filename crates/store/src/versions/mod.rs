@@ -83,6 +83,7 @@ impl Versions {
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
+        assert!(versions.is_well_formed(), "a merge went wrong: {:?}", versions.life);
         self.open.put(key, &versions);
         if self.open.bytes() >= OPEN_BYTES {
             self.flush()?;

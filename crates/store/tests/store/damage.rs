@@ -2,10 +2,11 @@
 
 use std::os::unix::fs::FileExt;
 
+use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::rows::Value;
 use meshrow_store::{Database, Error, StagedFile, check_structure, check_trees};
 
-use crate::node::{Node, fleet};
+use crate::node::{Node, fleet, seeds};
 
 fn with_rows(ddl: &str) -> Node {
     let [mut node] = fleet(ddl);
@@ -130,4 +131,38 @@ fn a_file_that_was_cut_to_a_few_bytes_beside_its_write_ahead_log_is_damaged() {
         .unwrap();
     std::fs::write(&path, "SQLite format 3").unwrap();
     assert_damaged(Database::open(&path), "");
+}
+
+#[test]
+#[should_panic(expected = "only inside a batch")]
+fn a_change_that_would_show_before_it_is_logged_stops_the_writer() {
+    let [mut origin, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY, a)");
+    let txn = origin.write(1, &["INSERT INTO t VALUES (1, 0)"]);
+    let _ = node.db.apply_rows(txn.stamp, &txn.rows);
+}
+
+#[test]
+fn no_mangled_transaction_of_a_peer_trips_an_assertion_or_passes_for_damage() {
+    for seed in seeds(0..4) {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let [mut origin, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY, a, b TEXT)");
+        node.migrate("CREATE INDEX by_a ON t (a)");
+        node.db.set_recent_versions_limit(2000);
+        for time in 1..500 {
+            let [k, other] = [(); 2].map(|()| rng.u8(..6));
+            let replace = format!("REPLACE INTO t VALUES ({k}, {time}, 'text')");
+            let update = format!("UPDATE t SET a = -{time}, b = x'00' WHERE k <= {other}");
+            let delete = format!("DELETE FROM t WHERE k = {other}");
+            let sql = [(); 2].map(|()| rng.choice([&replace, &update, &delete]).unwrap().as_str());
+            let mut rows = origin.write(time, &sql).rows.to_vec();
+            for _ in 0..rng.usize(..3).min(rows.len()) {
+                let at = rng.usize(..rows.len());
+                rows[at] = if rng.bool() { rng.u8(..) } else { rows[at] ^ 1 << rng.u8(..8) };
+            }
+            let stamp = Stamp { time: rng.u64(1..500), origin: OriginId(rng.u64(..3)) };
+            let applied = node.batch(|db| db.apply_rows(stamp, &rows.into()));
+            assert!(matches!(applied, Ok(_) | Err(Error::Unappliable(_))), "{applied:?}");
+        }
+        check_structure(node.db.connection()).unwrap();
+    }
 }

@@ -159,7 +159,11 @@ impl Sweep {
     }
 
     fn start(&self, name: &str) {
-        self.fleet.run(Verb::Start { names: name.into(), wait: Duration::ZERO }).unwrap();
+        // A running node whose mapped file was cut short may be ending at this very moment.
+        if let Err(error) = self.fleet.run(Verb::Start { names: name.into(), wait: Duration::ZERO })
+        {
+            assert!(error.to_string().contains("exit status: 74"), "{error}");
+        }
     }
 
     fn run(&mut self, seed: u64) {

@@ -11,6 +11,9 @@ use crate::seal;
 /// A scan of a smaller file is not worth a thread.
 const PAGES_PER_THREAD: usize = 16_384;
 const MAX_THREADS: usize = 4;
+/// The most that the kernel is sure to read for one request.
+const READ_BYTES: usize = 128 << 10;
+const READ_AHEAD: usize = 4 << 20;
 
 #[derive(Clone)]
 pub(super) struct State {
@@ -38,10 +41,20 @@ impl State {
         let each = pages.div_ceil(cores.min(MAX_THREADS)).max(PAGES_PER_THREAD);
         let mut checksums = vec![0; pages + 1];
         std::thread::scope(|scope| {
-            for (sums, part) in checksums[1..].chunks_mut(each).zip(bytes.chunks(each * page_size))
+            for (sums, start) in
+                checksums[1..].chunks_mut(each).zip((0..).step_by(each * page_size))
             {
-                let pairs = sums.iter_mut().zip(part.chunks(page_size));
-                let work = || pairs.for_each(|(sum, page)| *sum = checksum(page));
+                let part = &bytes[start..][..sums.len() * page_size];
+                let work = move || {
+                    let mut asked = 0;
+                    for (at, sum) in (0..).step_by(page_size).zip(sums) {
+                        while asked < part.len().min(at + READ_AHEAD) {
+                            ask_for(main, start + asked);
+                            asked += READ_BYTES;
+                        }
+                        *sum = checksum(&part[at..][..page_size]);
+                    }
+                };
                 std::thread::Builder::new().name("scan".into()).spawn_scoped(scope, work)?;
             }
             io::Result::Ok(())
@@ -77,3 +90,18 @@ impl State {
         }
     }
 }
+
+/// Starts to read a part of the file. Left to read ahead by itself, the kernel would cache the file in
+/// large units, count a whole unit as dirty when one page changes, and so write it back too often.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn ask_for(main: &Mapped, offset: usize) {
+    use std::os::fd::AsRawFd;
+
+    let (fd, advice) = (main.file().as_raw_fd(), libc::POSIX_FADV_WILLNEED);
+    // SAFETY: the call takes no pointers, and is only advice.
+    unsafe { libc::posix_fadvise(fd, offset as i64, READ_BYTES as i64, advice) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn ask_for(_: &Mapped, _: usize) {}

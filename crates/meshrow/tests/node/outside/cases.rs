@@ -12,7 +12,7 @@ use tempfile::tempdir;
 use super::Program;
 use super::volume::{Volume, run, unmount};
 use crate::harness::{ITEMS, StopOnDrop, TestFleet, eventually, numbers};
-use crate::process::Process;
+use crate::process::{Process, meshrow};
 
 const STATE: &str = "SELECT count(*), count(DISTINCT id), total(value) FROM items";
 
@@ -183,7 +183,7 @@ fn statistics_in_a_file_that_had_no_seal_are_dropped() {
 }
 
 #[test]
-fn the_manuals_way_to_copy_the_file_ends_under_writes_and_gives_an_ordinary_file() {
+fn the_manuals_way_to_copy_the_file_ends_under_writes_and_can_found_a_fleet() {
     let (dir, copy, stop) = (tempdir().unwrap(), tempdir().unwrap(), AtomicBool::new(false));
     let node = filled(dir.path());
     std::thread::scope(|scope| {
@@ -199,6 +199,8 @@ fn the_manuals_way_to_copy_the_file_ends_under_writes_and_gives_an_ordinary_file
     let answer =
         Program::open(copy.path()).ask(&format!("DELETE FROM items WHERE id = 9; {STATE}"));
     assert_eq!(answer, "49999|49999|0.0");
+    run(&mut meshrow("init", copy.path(), &["--from-existing"]));
+    assert_whole(copy.path(), &start(copy.path()), "49999|49999|0.0");
 }
 
 #[test]

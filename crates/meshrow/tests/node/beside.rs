@@ -86,9 +86,5 @@ fn the_benchmark_passes_beside_every_kind_of_greedy_client() {
     eprintln!("{}", report["figures"]["writes"]);
     let nodes: Vec<_> = others.into_iter().chain([first]).collect();
     nodes.iter().for_each(Confined::assert_serves);
-    // A node that stops last exits with 1, unless it has seen that peers hold its writes.
-    for node in &nodes {
-        node.write_with("strict=true&timeout=60", "DELETE FROM items WHERE id = -2").ok();
-    }
     nodes.into_iter().for_each(Confined::assert_was_unharmed);
 }

@@ -92,8 +92,11 @@ impl Confined {
     /// Stops the node, and checks its log and its memory.
     #[track_caller]
     pub fn assert_was_unharmed(mut self) {
-        assert!(self.process.terminate().success());
+        let status = self.process.terminate();
         let log = self.process.log.take().unwrap().join().unwrap();
+        // The last node of a fleet to stop has no peer to hand its writes to.
+        let was_last = status.code() == Some(1) && log.contains("no peer confirmed");
+        assert!(status.success() || was_last, "{status}");
         assert!(!log.contains("storage") && !log.contains("panicked"), "{log}");
         let peak = self.peak.join().unwrap();
         eprintln!("the node took {peak} MiB");

@@ -48,6 +48,7 @@ The times are from one run on a busy machine, with the file in memory.
 |---|---|
 | Under the rules | `ADD COLUMN … DATETIME DEFAULT '-9223372036854775809'` reads as a real in old rows, and becomes an integer when an update writes the row again. Nodes that took an update before and after the change differed for good. The trial of a default now includes an update |
 | Without them | We looked for the row to blame with a `SELECT` of the index's expressions. But `date('now')` raises only in an index, so no row was found and the index never came back. Rows are now tried on a copy of the table |
+| Without them | A `BEFORE UPDATE` trigger of ours, against `UPDATE OR IGNORE`, made a peer's update fail. For such a trigger SQLite computes generated columns with NULL in the columns that it does not read. The trigger is gone |
 
 ## What still waits
 A transaction that fails for any other reason is not applied. Health names it, other origins go on, and it is tried each time that it

@@ -102,14 +102,16 @@ impl Capture {
     }
 
     /// The DDL of the trigger that runs a table's [guard](crate::pitfalls::guard) before each
-    /// `INSERT` or `UPDATE`. A table gets it only once a client needs it, since it slows peers'
-    /// writes too.
-    pub fn guard(&self, verb: &str, table: &str) -> Option<String> {
+    /// insert. A table gets it only once a client needs it, since it slows peers' inserts too.
+    ///
+    /// Updates must have no such trigger. For it, SQLite would compute generated columns with NULL
+    /// in place of the columns that it does not read, and that can make a peer's update fail.
+    pub fn guard(&self, table: &str) -> Option<String> {
         let state = self.0.lock();
         let layout = state.layouts.values().find(|it| it.name.eq_ignore_ascii_case(table))?;
         let (prefix, id, table) = (&state.trigger_prefix, layout.id, quote(&layout.name));
         Some(format!(
-            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD_{verb} BEFORE {verb}
+            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD BEFORE INSERT
              ON main.{table} BEGIN {} END",
             layout.guard
         ))

@@ -16,17 +16,19 @@ const OPENERS: &[&str] = &["(", ",", "ELSE", "THEN"];
 /// The function that a [`guard`] calls with its message.
 pub(crate) const REFUSE: &str = "_meshrow_refuse";
 
-/// The verb and the table of an `INSERT OR IGNORE` or an `UPDATE OR IGNORE`.
-pub(crate) fn ignoring(sql: &str) -> Option<(&'static str, String)> {
-    let verb = |token: Token| ["INSERT", "UPDATE"].into_iter().find(|verb| token.is(verb));
+/// The table of an `INSERT OR IGNORE`.
+pub(crate) fn ignoring_insert(sql: &str) -> Option<String> {
     let mut tokens = tokens(sql).skip_while(|token| token.is(";"));
-    let first = tokens.next()?;
-    let verb = if first.is("WITH") { tokens.find_map(verb) } else { verb(first) }?;
-    if !tokens.next()?.is("OR") || !tokens.next()?.is("IGNORE") {
+    let mut verb = tokens.next()?;
+    if verb.is("WITH") {
+        verb = tokens.find(|token| token.is("INSERT"))?;
+    }
+    let mut next_is = |word: &&str| tokens.next().is_some_and(|token| token.is(word));
+    if !verb.is("INSERT") || !["OR", "IGNORE", "INTO"].iter().all(&mut next_is) {
         return None;
     }
-    let name = tokens.find(|token| !token.is("INTO"))?;
-    Some((verb, if tokens.next()?.is(".") { tokens.next()? } else { name }.unquoted()))
+    let name = tokens.next()?;
+    Some(if tokens.next()?.is(".") { tokens.next()? } else { name }.unquoted())
 }
 
 /// The body of a trigger that refuses a row which breaks a constraint that Meshrow has added to the

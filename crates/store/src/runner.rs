@@ -175,8 +175,8 @@ impl<'a> Runner<'a> {
 
     fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {
         let capture = self.capture;
-        let ignoring = pitfalls::ignoring(&statement.sql);
-        if let Some(guard) = ignoring.and_then(|(verb, table)| capture.guard(verb, &table)) {
+        let ignoring = pitfalls::ignoring_insert(&statement.sql);
+        if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
             self.visit.step_out(&guard)?;
         }
         let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);

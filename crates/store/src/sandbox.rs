@@ -45,7 +45,7 @@ pub(crate) type Interrupt = Box<dyn FnMut() -> Option<ApiError> + Send>;
 pub(crate) struct Facts {
     /// It is an `INSERT`, so it deletes a row only to replace it.
     pub inserts: bool,
-    /// It says `OR IGNORE`.
+    /// It is an `INSERT OR IGNORE`.
     pub ignores: bool,
     /// The columns in its `SET` list.
     pub assigns: Vec<String>,
@@ -276,7 +276,7 @@ impl Visit<'_> {
             return Err(Error::client(Code::BadSql, message));
         }
         let mut facts = std::mem::take(&mut self.sandbox.watch.lock().facts);
-        facts.ignores = pitfalls::ignoring(sql).is_some();
+        facts.ignores = facts.inserts && pitfalls::ignoring_insert(sql).is_some();
         if prepared.parameter_count() > 0 {
             facts.json_parameters = pitfalls::json_parameters(sql);
         }

@@ -115,14 +115,23 @@ fn or_ignore_skips_a_row_only_for_a_constraint_that_the_user_wrote() {
     for (sql, words) in [
         (insert("", "'9598828724364587856451e415501550'".into()), "u's.id takes a UUID"),
         (insert(", ok", format!("replace({id}, '9', '0'), 2")), "u's.ok takes a BOOLEAN"),
-        ("UPDATE OR IGNORE \"u's\" SET at = 'soon'".into(), "u's.at takes a TIMESTAMPTZ"),
-        ("UPDATE OR IGNORE \"u's\" SET id = NULL".into(), "primary key"),
+        (insert(", at", format!("{id}, 'soon'")), "u's.at takes a TIMESTAMPTZ"),
     ] {
         let error = refusal(&mut a, &[&sql]);
         assert!(error.error.contains(words), "{sql}: {error}");
     }
     a.apply(&[&b.write(3, &["UPDATE OR IGNORE \"u's\" SET ok = NULL, n = 1"])]);
     assert_eq!(a.rows("\"u's\""), [format!("{id} '2027-01-05 09:00:00.5' '2027-01-05' NULL 1")]);
+}
+
+#[test]
+fn a_clients_or_ignore_never_makes_a_peers_update_fail() {
+    let [mut a, mut b] =
+        fleet("CREATE TABLE t (k PRIMARY KEY, n, doc, g AS (json(ifnull(doc, ''))))");
+    let insert = a.write(1, &["INSERT INTO t VALUES (1, 0, '{}')"]);
+    b.write(2, &["INSERT OR IGNORE INTO t VALUES (2, 0, '{}')", "UPDATE OR IGNORE t SET doc = 1"]);
+    b.apply(&[&insert, &a.write(3, &["UPDATE t SET n = 1"])]);
+    assert_eq!(b.rows("t WHERE k = 1"), a.rows("t"));
 }
 
 #[test]

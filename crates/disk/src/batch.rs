@@ -15,7 +15,7 @@ use crate::queue::{BRIEF_ROWS, Job, Reply, Terms, Work, Write};
 use crate::replica::Replica;
 use crate::replies;
 use crate::shared::Shared;
-use crate::{Error, Written};
+use crate::{Error, Written, fence};
 
 /// A batch stops taking jobs after a quarter of the time for which the writer has been behind,
 /// within these bounds. Longer batches are cheaper for each row, but nothing in them is visible or
@@ -117,6 +117,15 @@ impl<'a> Batch<'a> {
     }
 
     fn answer(&mut self, write: Write, is_trial: bool) -> Result<(), Error> {
+        let fences = self.shared.queue.lock().fences.clone();
+        if fence::stops(&fences, self.replica.db.catalog(), &write.work) {
+            let mut queue = self.shared.queue.lock();
+            queue.hold(write);
+            if queue.fences != fences {
+                queue.release();
+            }
+            return Ok(());
+        }
         let Write { work, terms, reply, since } = write;
         match self.write(work, &terms, is_trial) {
             Ok(Done::Replied(outcome)) => self.replies.push((reply, outcome)),

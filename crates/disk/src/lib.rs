@@ -13,6 +13,7 @@ mod batch;
 mod blind;
 mod directory;
 mod error;
+mod fence;
 mod founding;
 mod full;
 mod handle;

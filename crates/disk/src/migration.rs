@@ -1,6 +1,6 @@
 //! Making the rows that travel with a schema change, in one decree.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_schema::Change;
 use meshrow_store::{Limits, Request, Workspace};
 
+use crate::fence::Fence;
 use crate::queue::Status;
 use crate::shared::Shared;
 use crate::writer::Writer;
@@ -20,17 +21,20 @@ pub struct Draft {
     pub results: Vec<StatementResult>,
     /// `None` if they change no row.
     pub rows: Option<MigrationRows>,
+    /// Keep it until the vote is over, so that the results stay true.
+    pub fence: Fence,
 }
 
 /// Runs the change and then the request on a private view of the latest commit.
 pub fn draft(
-    shared: &Shared,
-    change: &Change,
+    shared: &Arc<Shared>,
+    (ddl, change): (&[String], &Change),
     request: &Request,
     run_time: Duration,
 ) -> Result<Draft, ApiError> {
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
+    let fence = Fence::raise(shared, ddl, request)?;
     let local = Workspace::open(&shared.db_path)?.run_after(change, request, &limits)?;
     if local.rows.len() > MAX_MIGRATION_ROWS_BYTES {
         let error = format!(
@@ -42,10 +46,10 @@ pub fn draft(
         return Err(ApiError::new(Code::TooLarge, error));
     }
     if local.rows.is_empty() {
-        return Ok(Draft { results: local.results, rows: None });
+        return Ok(Draft { results: local.results, rows: None, fence });
     }
     let rows = shared.on_writer(move |writer| stamp(writer, &local.rows))??;
-    Ok(Draft { results: local.results, rows: Some(rows) })
+    Ok(Draft { results: local.results, rows: Some(rows), fence })
 }
 
 /// Gives the effects a stamp, and says what this node knew. The outer error is the disk's.

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 pub use self::brief::BRIEF_ROWS;
 use crate::aside::Aside;
+use crate::fence::Tables;
 use crate::replies::Key;
 use crate::stranded::Replay;
 use crate::writer::Writer;
@@ -51,6 +52,15 @@ pub enum Work {
     Heavy(Arc<Request>, Duration),
     Aside(Aside),
     Replay(Replay),
+}
+
+impl Work {
+    fn size(&self) -> usize {
+        match self {
+            Self::Client(request, _) | Self::Heavy(request, _) => request.size(),
+            Self::Aside(_) | Self::Replay(_) => 0,
+        }
+    }
 }
 
 /// What a client asks of its transaction, besides its statements.
@@ -123,6 +133,10 @@ pub struct Queue {
     suspended: Option<ApiError>,
     writes: VecDeque<(Write, usize)>,
     write_bytes: usize,
+    /// The tables of each [`Fence`](crate::fence::Fence) that is up.
+    pub fences: Vec<Arc<Tables>>,
+    /// The writes that wait for those, oldest first.
+    fenced: Vec<(Write, usize)>,
     /// The engine bounds these.
     replication: VecDeque<Job>,
     /// How much more of the writer's time, in seconds, clients have had than replication while
@@ -171,6 +185,21 @@ impl Queue {
         }
     }
 
+    /// Keeps a write until a fence is lifted.
+    pub fn hold(&mut self, write: Write) {
+        let bytes = write.work.size();
+        self.write_bytes += bytes;
+        self.fenced.push((write, bytes));
+    }
+
+    /// Gives the writes that were held the next turns.
+    pub fn release(&mut self) {
+        let at = usize::from(self.aside().is_some());
+        for write in self.fenced.drain(..).rev() {
+            self.writes.insert(at, write);
+        }
+    }
+
     /// How long clients still wait if no replication comes.
     pub fn grace(&self) -> Option<Duration> {
         Some(self.grace).filter(|grace| !grace.is_zero() && self.client_lead > 0.0)
@@ -194,14 +223,12 @@ impl Queue {
             return Err(self.refusal());
         }
         self.suspended.clone().map_or(Ok(()), Err)?;
-        let bytes = match &write.work {
-            Work::Client(request, _) | Work::Heavy(request, _) => request.size(),
-            Work::Aside(_) | Work::Replay(_) => 0,
-        };
-        let full = self.writes.front().is_some_and(|(oldest, _)| {
-            self.writes.len() >= MAX_WRITES
+        let bytes = write.work.size();
+        let full = self.writes.front().or(self.fenced.first()).is_some_and(|(oldest, _)| {
+            self.writes.len() + self.fenced.len() >= MAX_WRITES
                 || self.write_bytes + bytes > MAX_WRITE_BYTES
-                || write.since.saturating_duration_since(oldest.since) > MAX_WAIT
+                || !self.writes.is_empty()
+                    && write.since.saturating_duration_since(oldest.since) > MAX_WAIT
         });
         if full {
             let error = "too many writes are waiting on this node; nothing was written";
@@ -215,6 +242,7 @@ impl Queue {
     /// Refuses waiting and new writes with `refusal`, or takes them again. Says whether that is a change.
     pub fn suspend(&mut self, refusal: Option<ApiError>) -> bool {
         if let Some(refusal) = &refusal {
+            self.release();
             self.writes
                 .drain(..)
                 .for_each(|(write, _)| drop(write.reply.send(Err(refusal.clone()))));
@@ -294,6 +322,7 @@ impl Queue {
             self.status = status;
         }
         let refusal = self.refusal();
+        self.release();
         for (write, ..) in self.writes.drain(..) {
             let _ = write.reply.send(Err(refusal.clone()));
         }

@@ -44,6 +44,8 @@ pub struct Local {
     pub deps: Vec<Stamp>,
     /// What [`Script::alone_since`](crate::Script::alone_since) asks, if that is yet to be checked.
     pub alone_since: Option<Micros>,
+    /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
+    pub locks: Vec<String>,
 }
 
 /// Work that the open batch has done.
@@ -248,7 +250,15 @@ impl Database {
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
+        self.note_locks(&local.locks, stamp);
         Ok(Local { rows, row_count, deps, ..local })
+    }
+
+    fn note_locks(&mut self, names: &[String], stamp: Stamp) {
+        for name in names {
+            let id = self.catalog().table(name).map(|table| table.id);
+            self.replica.locked.extend(id.map(|id| (id, stamp.time)));
+        }
     }
 
     fn run_client(
@@ -293,7 +303,8 @@ impl Database {
             error => self.undo(error),
         })?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(Local { results, rows, row_count, deps, alone_since: None })
+        self.note_locks(request.map_or(&[], Request::locks), stamp);
+        Ok(Local { results, rows, row_count, deps, ..Local::default() })
     }
 
     fn take_back(&mut self) -> Result<()> {

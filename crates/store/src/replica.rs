@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
 use rusqlite::Connection;
 
@@ -24,13 +24,22 @@ pub(crate) struct Replica {
     pub has_causal_deletes: bool,
     /// Hashes of the keys and stamps of the inserts that have lost to a delete in the open batch.
     pub lost_inserts: HashSet<u64>,
+    /// When a transaction that had locked rows of each table last committed.
+    pub locked: HashMap<TableId, Micros>,
     key: Vec<u8>,
 }
 
 impl Replica {
     pub fn new(versions: Versions) -> Self {
         let (tables, lost_inserts, key) = Default::default();
-        Self { tables, versions, has_causal_deletes: true, lost_inserts, key }
+        Self {
+            tables,
+            versions,
+            has_causal_deletes: true,
+            lost_inserts,
+            locked: HashMap::default(),
+            key,
+        }
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {

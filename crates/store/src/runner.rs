@@ -30,11 +30,33 @@ impl Request {
         }
     }
 
+    /// The text of each of its statements.
+    pub fn sql(&self) -> Box<dyn Iterator<Item = &str> + '_> {
+        match self {
+            Self::Statements(statements) => Box::new(statements.iter().map(|it| it.sql.as_str())),
+            Self::Script(script) => {
+                let lines = script.steps.iter().filter_map(|step| match step {
+                    Step::Line(line, _) => Some(line),
+                    Step::Mark | Step::Undo => None,
+                });
+                Box::new(lines.chain(&script.new).map(|line| line.statement.sql.as_str()))
+            }
+        }
+    }
+
     /// See [`Script::alone_since`].
     pub(crate) fn alone_since(&self) -> Option<Micros> {
         match self {
             Self::Statements(_) => None,
             Self::Script(script) => script.alone_since,
+        }
+    }
+
+    /// See [`Script::locks`].
+    pub(crate) fn locks(&self) -> &[String] {
+        match self {
+            Self::Statements(_) => &[],
+            Self::Script(script) => &script.locks,
         }
     }
 

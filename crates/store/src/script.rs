@@ -69,8 +69,10 @@ pub struct Script {
     /// Once set, it stops the statement that is running.
     pub cancel: Arc<AtomicBool>,
     /// The script also fails with [`Code::Conflict`] if another transaction has written, after this
-    /// time, a row that it updates or deletes.
+    /// time, a row that it updates or deletes, or has locked rows of that row's table.
     pub alone_since: Option<Micros>,
+    /// The names of the tables in which it locks rows without writing them.
+    pub locks: Vec<String>,
 }
 
 impl Step {

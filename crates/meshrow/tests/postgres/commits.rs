@@ -79,6 +79,23 @@ async fn a_quota_that_is_checked_under_a_lock_on_the_parent_holds() {
 }
 
 #[tokio::test]
+async fn a_quota_holds_between_a_client_that_locks_by_reading_and_one_that_locks_by_updating() {
+    let (_cluster, updater, reader) = start().await;
+    let (lock, insert) =
+        ("SELECT id FROM teams WHERE id = 1 FOR UPDATE", "INSERT INTO seats VALUES (1, 1)");
+    let at_once = format!("BEGIN; {lock}; {insert}; COMMIT");
+    let nested = format!("INSERT INTO seats VALUES (1, ({lock}))");
+    for rival in [&["BEGIN", lock, insert, "COMMIT"][..], &[&at_once], &[&nested]] {
+        run(&updater, &["BEGIN", "UPDATE teams SET touched = touched + 1 WHERE id = 1"]).await;
+        assert_eq!(text(&updater, "SELECT count(*) FROM seats WHERE team = 1").await, "0");
+        run(&updater, &["INSERT INTO seats VALUES (2, 1)"]).await;
+        run(&reader, rival).await;
+        assert_eq!(state(updater.batch_execute("COMMIT").await), "40001", "{rival:?}");
+        run(&reader, &["DELETE FROM seats"]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_read_after_an_update_fails_the_commit_only_if_it_changed_and_the_row_was_contended() {
     let (_cluster, client, other) = start().await;
     let update = "UPDATE teams SET touched = touched + 1 WHERE id = 1";

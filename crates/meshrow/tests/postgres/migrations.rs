@@ -79,3 +79,59 @@ async fn the_largest_rows_reach_a_node_that_was_away_and_can_recreate_a_deleted_
     let sql = "SELECT balance, length(photo) FROM accounts WHERE id = 2";
     assert_eq!(text(&reader, sql).await, "7|2000000");
 }
+
+/// Each form raises one balance by one. `{n}` is the number of the step.
+const RAISES: [&str; 3] = [
+    "CREATE TABLE step_{n} (id INTEGER PRIMARY KEY); UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+    "CREATE VIEW step_{n} AS SELECT * FROM accounts; INSERT INTO things (n) SELECT balance FROM step_{n} WHERE id = 1;
+     UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+    "ALTER TABLE accounts ADD COLUMN step_{n} INTEGER; UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migrations_rows_are_in_series_with_the_other_writes_of_its_node() {
+    let (cluster, migrator) = Cluster::start(3).await;
+    let done = Arc::new(AtomicBool::new(false));
+    let slow = "(WITH RECURSIVE c (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 300000) SELECT min(x) FROM c)";
+    let mut writers = Vec::new();
+    // The last outlasts its turn on the writer, and so runs beside it.
+    for one in ["1", "1", slow] {
+        let (writer, done) = (cluster.connect("n0").await, done.clone());
+        writers.push(tokio::spawn(async move {
+            let sql = format!("UPDATE accounts SET balance = balance + {one} WHERE id = 1");
+            let mut count = 0;
+            while !done.load(Relaxed) {
+                writer.batch_execute(&sql).await.unwrap();
+                count += 1;
+            }
+            count
+        }));
+    }
+    let mut expected = 100;
+    for (step, raise) in RAISES.iter().cycle().take(12).enumerate() {
+        let block = format!("BEGIN; {}; COMMIT", raise.replace("{n}", &step.to_string()));
+        migrator.batch_execute(&block).await.unwrap();
+        expected += 1;
+    }
+    done.store(true, Relaxed);
+    for writer in writers {
+        expected += writer.await.unwrap();
+    }
+    let balance = text(&migrator, "SELECT balance FROM accounts WHERE id = 1").await;
+    assert_eq!(balance, expected.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_on_a_node_that_is_cut_off_holds_up_no_write() {
+    let (cluster, client) = Cluster::start(3).await;
+    let (migrator, writer) = (cluster.connect("n2").await, cluster.connect("n2").await);
+    catch_up(&writer, &client).await;
+    cluster.fleet.partition("n2").unwrap();
+    let block = format!("BEGIN; {}; COMMIT", RAISES[0].replace("{n}", "0"));
+    let migration = tokio::spawn(async move { migrator.batch_execute(&block).await });
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    writer.batch_execute("UPDATE accounts SET balance = 7").await.unwrap();
+    cluster.fleet.heal().unwrap();
+    migration.await.unwrap().unwrap();
+    assert_eq!(text(&writer, "SELECT balance FROM accounts WHERE id = 1").await, "8");
+}

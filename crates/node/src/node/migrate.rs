@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::council::Refusal;
+use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
@@ -110,6 +111,8 @@ impl Node {
         let mut order = Order::new(ddl, options.timeout)?;
         let slot = self.strict_slot(options)?;
         let turn = self.turn_to_propose(order.deadline).await?;
+        // Other writes will wait for the vote, so there must be voters to hold one.
+        self.catch_up_on_decrees(order.deadline).await?;
         let (results, notes) = loop {
             let Plan::Change { base, change } = self.plan(&order).await? else {
                 return Err(internal("a migration with no key was taken for a repeat"));
@@ -121,21 +124,19 @@ impl Node {
                     ..self.commit(script, options).await?
                 });
             }
-            let again = script.clone();
+            let (again, ddl) = (script.clone(), order.ddl.clone());
             let (disk, planned) = (self.0.disk.clone(), change.clone());
             let (began, run_time) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
-            let drafted = unblock(move || disk.draft(&planned, again, run_time)).await;
+            let drafted = unblock(move || disk.draft(&ddl, &planned, again, run_time)).await;
             if drafted.is_err() && self.schema_number() != base {
                 order.check_time()?;
                 continue;
             }
-            let Draft { results, rows } = drafted?;
-            if rows.is_some() {
-                // No node can apply the decree before the writes that its rows follow. If those were
-                // lost with this node, no later decree could pass either.
-                self.spread(order.deadline + began.elapsed()).await;
-            }
+            let Draft { results, rows, fence: _fence } = drafted?;
             order.deadline += began.elapsed();
+            if rows.is_some() {
+                self.spread_causes(order.deadline).await?;
+            }
             if self.enact(&order, base, &change, rows).await?.is_some() {
                 break (results, change.notes);
             }
@@ -147,6 +148,23 @@ impl Node {
         }
         let (time, token) = (started.elapsed().as_secs_f64(), token.to_string());
         Ok(WriteReply { results, time, token, notes, ..WriteReply::default() })
+    }
+
+    /// No node can apply a decree before the writes that its rows follow. If those were lost with
+    /// this node, no later decree could pass either. So they get the copies of a strict write first.
+    async fn spread_causes(&self, deadline: Instant) -> Result<(), ApiError> {
+        loop {
+            let holders = self.spread(deadline).await;
+            let live = self.0.engine.inspect(|running| running.engine.live_members()).await;
+            if holders >= live.ok_or_else(|| self.not_ready())?.min(STRICT_COPIES) {
+                return Ok(());
+            }
+            if deadline <= Instant::now() {
+                let error = "nothing changed: too few peers hold the writes that this transaction \
+                             follows; try again once they have caught up";
+                return Err(ApiError::new(Code::Overloaded, error));
+            }
+        }
     }
 
     /// Voters refuse a change that was planned on an old schema. An outcome that needs no vote, a

@@ -79,6 +79,9 @@ impl Session {
             })
         })?;
         self.check_may(Role::Write)?;
+        for read in prepared.iter().filter(|it| it.locking) {
+            self.begin().locks.on_locking_read(read);
+        }
         let results = self.commit(lines).await.inspect_err(|error| {
             // As if a statement had failed, and so the COMMIT had been skipped.
             if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {

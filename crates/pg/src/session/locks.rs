@@ -3,6 +3,7 @@
 //! In PostgreSQL, clients that lock one row take turns, and so each can trust whatever it reads
 //! afterwards, such as the number of that row's children. Here those reads are checked at the commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshrow_api::StatementResult;
@@ -18,7 +19,7 @@ use crate::sql::Command;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Check {
     Always,
-    /// Only if another transaction has written a row that this one locked by writing it. Most
+    /// Only if another transaction has written, or may have locked, a row that this one locked by writing it. Most
     /// updates are not meant as locks, and PostgreSQL's clients do not expect them to fail.
     IfContended,
 }
@@ -27,6 +28,8 @@ pub(super) enum Check {
 pub(super) struct Locks {
     /// The transaction has made a locking read.
     pub is_explicit: bool,
+    /// The tables of those reads.
+    pub tables: BTreeSet<String>,
     /// When it first wrote a row that may have existed.
     since: Option<Micros>,
     /// The reads that are checked if it is contended, each with the number of steps before it.
@@ -39,6 +42,11 @@ impl Locks {
         if write.computes || write.command == Command::Write("DELETE") {
             self.since.get_or_insert(before);
         }
+    }
+
+    pub fn on_locking_read(&mut self, read: &Prepared) {
+        self.is_explicit = true;
+        self.tables.extend(read.reads.iter().cloned());
     }
 
     /// The check for a read that is made now.

@@ -133,6 +133,9 @@ impl Session {
         line: Arc<Line>,
         last: bool,
     ) -> Result<StatementResult> {
+        if prepared.locking {
+            self.begin().locks.on_locking_read(prepared);
+        }
         if self.commits(last) {
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
@@ -274,7 +277,8 @@ impl Session {
         }
         let steps = self.transaction.as_deref_mut().map(Transaction::finish).unwrap_or_default();
         let alone_since = self.transaction.as_deref().and_then(|it| it.locks.alone_since());
-        let script = Script { steps, new: last, alone_since, ..Script::default() };
+        let locks = self.transaction.iter().flat_map(|it| it.locks.tables.clone()).collect();
+        let script = Script { steps, new: last, alone_since, locks, ..Script::default() };
         let Settings { strict, other_region, timeout, .. } = self.settings;
         let after = self.settings.after.clone();
         let options = WriteOptions {

@@ -135,7 +135,9 @@ impl Transaction {
     /// When a read's result must still hold at the commit. In PostgreSQL an updated row stays
     /// locked, so clients rely on what they read back from it.
     pub fn check_for(&mut self, read: &Prepared, locking: bool) -> Option<Check> {
-        self.locks.is_explicit |= locking;
+        if locking {
+            self.locks.on_locking_read(read);
+        }
         let always = self.isolation == Isolation::Serializable
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
         if always { Some(Check::Always) } else { self.locks.check() }

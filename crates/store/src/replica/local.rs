@@ -27,7 +27,7 @@ pub(crate) struct Recorded {
 
 impl Replica {
     /// Fails with a conflict if a row that these effects update or delete may have been written
-    /// after `since`.
+    /// or locked after `since`.
     pub fn check_alone(&mut self, rows: &[u8], since: Option<Micros>) -> Result<()> {
         let Some(since) = since else { return Ok(()) };
         let (mut effects, mut is_alone) =
@@ -35,7 +35,8 @@ impl Replica {
         while is_alone && let Some(effect) = effects.read()? {
             if effect.op != Op::Insert && self.encode_key(effect)? {
                 let known = self.versions.get(&self.key, Stamp::default(), Op::Update)?;
-                is_alone = known.is_none_or(|versions| versions.newest() <= since);
+                is_alone = known.is_none_or(|versions| versions.newest() <= since)
+                    && self.locked.get(&effect.table).is_none_or(|time| *time <= since);
             }
         }
         if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }

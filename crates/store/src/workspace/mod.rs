@@ -66,7 +66,7 @@ impl Workspace {
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
         let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
-        Ok(Local { alone_since: request.alone_since(), ..local })
+        Ok(Local { alone_since: request.alone_since(), locks: request.locks().to_vec(), ..local })
     }
 
     /// Makes a schema change, and then runs a client's transaction.

@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use harness::{BINARY, Http, ITEMS, StopOnDrop, eventually};
-use meshrow_fleet::{Fleet, Options};
+use meshrow_fleet::{Fleet, Options, Verb};
+use serde_json::json;
 
 const NODES: usize = 7;
 
@@ -39,6 +40,16 @@ fn write_until(stop: &AtomicBool, node: &Http, client: u64) -> Expected {
         std::thread::sleep(Duration::from_millis(2));
     }
     expected
+}
+
+fn assert_holds(node: &Http, expected: &Expected) {
+    let rows = node.rows("SELECT id, value FROM items WHERE id >= 0");
+    let cell = |row: &serde_json::Value, at: usize| row[at].as_u64().unwrap();
+    let rows: BTreeMap<_, _> =
+        rows.as_array().unwrap().iter().map(|row| (cell(row, 0), cell(row, 1))).collect();
+    for (id, value) in expected {
+        assert_eq!(rows.get(id), value.as_ref(), "key {id} on {}", node.url);
+    }
 }
 
 fn point(link: &Path, program: &Path) {
@@ -91,15 +102,121 @@ fn a_fleet_that_is_upgraded_one_node_at_a_time_loses_no_write_and_converges() {
     println!("{} keys; identical {took:.1?} after the last restart", expected.len());
     assert!(took < Duration::from_secs(30));
     for node in &nodes {
-        let rows = node.rows("SELECT id, value FROM items");
-        let cell = |row: &serde_json::Value, at: usize| row[at].as_u64().unwrap();
-        let rows: BTreeMap<_, _> =
-            rows.as_array().unwrap().iter().map(|row| (cell(row, 0), cell(row, 1))).collect();
-        for (id, value) in &expected {
-            assert_eq!(rows.get(id), value.as_ref(), "key {id} on {}", node.url);
-        }
+        assert_holds(node, &expected);
         assert_eq!(node.members().len(), NODES);
         eventually("the fleet writes the new format", || node.status()["format"] == 2);
     }
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
+}
+
+fn await_seven_voters(node: &Http) {
+    eventually("seven vote", || {
+        node.members().iter().filter(|it| it["voter"] == true).count() == 7
+    });
+}
+
+/// Creates a table with one row, if the node's side of the fleet can agree on it.
+fn try_table(node: &Http, name: &'static str) -> Option<&'static str> {
+    let ddl = format!("CREATE TABLE {name} (id INTEGER PRIMARY KEY)");
+    let created = node.post("/v1/migrations?timeout=5", json!([ddl])).status == 200;
+    println!("{name}: {created}");
+    created.then(|| node.write(&format!("INSERT INTO {name} VALUES (1)")).ok()).map(|_| name)
+}
+
+#[test]
+#[ignore = "needs the previous release's program"]
+fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
+    let released = std::env::var_os("MESHROW_RELEASED").expect("MESHROW_RELEASED is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, released.as_ref());
+    let options = Options::new(&program, dir.path().join("fleet")).size(9, 3);
+    let fleet = Fleet::up(options).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    let token = nodes[0].migrate(ITEMS).token();
+    nodes.iter().for_each(|node| drop(node.rows_after(&token, "SELECT * FROM items")));
+    let upgrade = |indices: &[usize]| {
+        point(&program, BINARY.as_ref());
+        for index in indices {
+            let names = format!("n{index}");
+            fleet
+                .kill(&names)
+                .and_then(|_| fleet.run(Verb::Start { names, wait: Duration::ZERO }))
+                .unwrap();
+        }
+    };
+    let wipe = |index: usize, binary: &Path| {
+        point(&program, binary);
+        fleet.run(Verb::Wipe { names: format!("n{index}"), wait: Some(Duration::ZERO) }).unwrap();
+    };
+    let keyed = || nodes[3].write_keyed("once", "", "INSERT INTO items VALUES (-1, 0)").token();
+
+    let (stop, mut tables) = (&AtomicBool::new(false), Vec::new());
+    let expected: Expected = std::thread::scope(|scope| {
+        let stopper = StopOnDrop(stop);
+        // These keep their disks.
+        let clients = [0, 2, 3, 4, 5].map(|at| {
+            let node = &nodes[at];
+            scope.spawn(move || write_until(stop, node, at as u64))
+        });
+        let first = keyed();
+        await_seven_voters(&nodes[0]);
+
+        // The old side has the majority.
+        upgrade(&[0, 1]);
+        nodes[..2].iter().for_each(Http::await_health);
+        assert_eq!(try_table(&nodes[0], "new_minority"), None);
+        tables.push(try_table(&nodes[2], "old_majority").unwrap());
+        nodes[2].write("DELETE FROM old_majority").ok();
+        nodes[2].write("INSERT INTO old_majority VALUES (1)").ok();
+        fleet.stop("n8").unwrap();
+        nodes[2].post("/v1/members/n8/retire", "").ok();
+        wipe(7, released.as_ref());
+        nodes[7].await_health();
+        eventually("the old side has retired the old disk", || nodes[7].members().len() == 8);
+        await_seven_voters(&nodes[2]);
+        wipe(1, BINARY.as_ref());
+
+        // The new side has most nodes. The old side takes a member that no voter agrees to.
+        upgrade(&[2, 3, 4]);
+        nodes[2..5].iter().for_each(Http::await_health);
+        wipe(6, released.as_ref());
+        nodes[6].await_health();
+        nodes[6].write("INSERT INTO items VALUES (-2, 0)").ok();
+        tables.extend(try_table(&nodes[3], "new_half"));
+        tables.extend(try_table(&nodes[5], "old_half"));
+        assert_eq!(keyed(), first);
+
+        upgrade(&[6, 5, 7]);
+        nodes[..8].iter().for_each(Http::await_health);
+        drop(stopper);
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+
+    eventually("all nodes are identical", || {
+        nodes[0].get("/v1/verify").json()["identical"] == true
+    });
+    for node in &nodes[..8] {
+        assert_eq!(node.rows("SELECT id FROM items WHERE id < 0"), json!([[-2], [-1]]));
+        assert_holds(node, &expected);
+        for table in &tables {
+            assert_eq!(node.rows(&format!("SELECT id FROM {table}")), json!([[1]]));
+        }
+        eventually("the old members are replaced", || node.members().len() == 8);
+    }
+    // As status advises.
+    let warnings = nodes[0].status()["warnings"].to_string();
+    println!("{warnings}");
+    for id in warnings
+        .split([' ', '`'])
+        .filter(|word| word.len() == 16 && u64::from_str_radix(word, 16).is_ok())
+    {
+        nodes[0].post(&format!("/v1/members/{id}/retire?force=true"), "").ok();
+    }
+    for node in &nodes[..8] {
+        eventually("the fleet writes the new format", || node.status()["format"] == 2);
+        eventually("the markers go", || node.status()["markers"] == 0);
+        assert_holds(node, &expected);
+    }
+    try_table(&nodes[6], "upgraded").unwrap();
 }

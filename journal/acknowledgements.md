@@ -45,7 +45,17 @@ Several nodes may publish one decree, so its rows cannot take the publisher's st
 closed when the decree applies. Snapshots, tokens and pruning then need no special case. The decree is stale if a seal has passed what its
 author had settled, which is what the rule for deletes needs. It also waits for the writes that its author had applied, so the author first spreads those.
 
-The price is that these rows are not in series with their own node's writes during the vote. Holding those back would make them wait on other nodes.
+At first these rows were not in series with their own node's writes during the vote, since holding those back makes them wait on other nodes.
+That lost acknowledged updates: a backfill overwrote whatever came between its draft and its stamp, and was overwritten by whatever came after.
+
+| Option | Outcome |
+|---|---|
+| Let the write win, and draft again | Rejected on reasoning. A decree cannot be withdrawn once a voter has it |
+| Hold every write of the node | Rejected on reasoning. `CREATE TABLE` with a first row would stop unrelated writes for a round of votes |
+| Hold writes whose effects meet the migration's rows | Rejected on reasoning. It misses rows that the migration only read, and each held write must be undone |
+| **Hold writes that name a table which its statements name** | Chosen. It needs only the lexer, and only while a fence is up. PostgreSQL's migrations lock as much |
+
+The node first asks the voters for their latest decree, so one that is cut off raises no fence.
 
 ## Schema replies that change nothing
 Sending an empty change through Paxos would have been the least code. But 900 programs that each run `CREATE TABLE IF NOT EXISTS` at their start
@@ -53,9 +63,19 @@ would pass 900 decrees. A read barrier asks the voters once, syncs nothing, and 
 it is empty, since its retry might otherwise do something.
 
 ## Retiring and stopping
-A seal needs every remaining member's report, so it proves that the fleet has whatever any of them held. A strict write has three holders, and is
-therefore lost only if three members go between two seals. That is the rule for `--force`. Counting silent members instead would demand force
-always in a fleet of 900. We first checked the count on the asking node; three nodes asked at once all passed. It is now checked for each slot.
+A strict write has three holders, so it is stranded only if all three are retired before the fleet has it. Counting silent members would demand
+force always in a fleet of 900. We first checked on the asking node; three nodes asked at once all passed. It is now checked for each slot.
+
+The first rule allowed two retirements between seals. It had two faults. Retirements at the end of a grace skipped it, and stranded a strict write
+whose three holders had started on empty mount points. And one absent member stops all seals, so a large fleet would have needed force for
+nearly every retirement, which teaches operators to ignore it.
+
+The rule now asks who could have been running together. A report after another member left proves that the fleet has any strict write which the
+two shared (`ledger/retirement.rs` has the argument), and members report soon after each departure. That costs one report from each member.
+
+Three disks that are wiped at once still need force before pruning goes on. No rule can avoid that. To the rest of the fleet they look exactly
+like three nodes that were cut off, acknowledged a strict write, and came back on empty mount points. Markers cost disk space and the write cannot be
+made again, so the write wins. The other way out, a majority for every strict write, would stop strict writes in a region that is cut off.
 
 ## Replaying stranded writes
 By the time that a retired node returns, the fleet has usually pruned the versions that would show a conflict. Skipping everything older than the prune

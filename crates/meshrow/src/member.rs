@@ -24,8 +24,9 @@ enum Verb {
     List,
     /// Remove a member that is gone for good, so that delete markers can be pruned
     Retire {
-        /// Its name or id
-        member: String,
+        /// Its name or id. Several are retired in turn, up to the first that is refused
+        #[arg(required = true, value_name = "MEMBER")]
+        members: Vec<String>,
         /// Go ahead even if that may lose writes: it is running, it may hold the last copy of a
         /// strict write, or most voters are gone for good
         #[arg(long)]
@@ -44,12 +45,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let printer = Printer::stdout(Format::Table, &header)?;
             Ok(printer.finish(list.members.into_iter().map(row))?)
         }
-        Verb::Retire { member, force } => {
-            let retired = client.retire(&member, force).await?;
-            if args.json {
-                return print_json(&retired);
+        Verb::Retire { members, force } => {
+            for member in members {
+                let retired = client.retire(&member, force).await?;
+                match args.json {
+                    true => print_json(&retired)?,
+                    false => println!("retired {} ({})", retired.name, retired.id),
+                }
             }
-            println!("retired {} ({})", retired.name, retired.id);
             Ok(())
         }
     })

@@ -48,14 +48,14 @@ impl World {
     }
 
     /// A member, as some node knows it, whose disk is in no machine. The operator leaves a replaced
-    /// one alone if its grace is short.
+    /// one alone if its grace is short, unless status asks for force.
     fn absent_member(&self) -> Option<MemberId> {
         let (living, waits) = (self.living(), self.settings.replaced_grace < CONVERGE_WITHIN);
         let mut ledgers = self.answering().into_iter().map(|host| &self.disk(host).ledger);
         ledgers.find_map(|ledger| {
             let mut members = ledger.unretired().map(|(id, _)| id);
             members.find(|id| {
-                !(waits && ledger.is_replaced(*id))
+                !(waits && ledger.is_replaced(*id) && ledger.can_spare(*id))
                     && living.iter().all(|host| self.disk(*host).member != *id)
             })
         })

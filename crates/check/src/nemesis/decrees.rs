@@ -66,6 +66,7 @@ impl Nemesis<'_> {
             ensure!(began.elapsed() < limit, "a healed fleet did not {what} in {limit:?}");
             if began.elapsed() > STALLED {
                 self.force_if_documented()?;
+                self.force_if_status_asks()?;
             }
             sleep(Duration::from_millis(200));
         }
@@ -103,6 +104,19 @@ impl Nemesis<'_> {
             self.note(FaultKind::Force, &[], began, lost.into());
         }
         Ok(())
+    }
+
+    /// The manual: three members that were replaced together are retired only by force, and status names them.
+    fn force_if_status_asks(&mut self) -> Result<()> {
+        let Some(url) = self.bystander()? else { return Ok(()) };
+        let status = self.runtime.block_on(self.recorder.http.get(&url, "/v1/status"));
+        let warnings = status.map(|status| status["warnings"].to_string()).unwrap_or_default();
+        let advice = warnings.split_once("replaced together").and_then(|it| it.1.split('`').nth(1));
+        let ids = advice
+            .and_then(|it| it.strip_prefix("meshrow member retire ")?.strip_suffix(" --force"));
+        ids.into_iter()
+            .flat_map(str::split_whitespace)
+            .try_for_each(|id| self.ask_to_retire(id, true).map(drop))
     }
 
     /// True once the member is certainly gone.

@@ -91,7 +91,7 @@ struct Request {
     expires: Micros,
     forced: bool,
     /// It is stale in any slot before which this is false of the ledger.
-    condition: fn(&Ledger) -> bool,
+    condition: fn(&Ledger, &Decree) -> bool,
     /// The decree went out for acceptance in the current slot.
     offered: bool,
     /// A forced request has seen that there is no majority. If one comes back, it uses that.
@@ -179,7 +179,7 @@ impl Council {
         request: u64,
         decree: Decree,
         timeout: Micros,
-        condition: fn(&Ledger) -> bool,
+        condition: fn(&Ledger, &Decree) -> bool,
     ) {
         self.propose(now, request, decree, timeout);
         self.requests
@@ -267,7 +267,7 @@ impl Council {
             began,
             expires,
             forced,
-            condition: |_| true,
+            condition: |_, _| true,
             offered: false,
             justified: false,
         };
@@ -324,7 +324,9 @@ impl Council {
             let expired = now >= request.expires;
             if request.offered {
                 expired.then_some(Err(Refusal::Undecided))
-            } else if !ledger.allows(&request.decree) || !(request.condition)(ledger) {
+            } else if !ledger.allows(&request.decree)
+                || !(request.condition)(ledger, &request.decree)
+            {
                 Some(Err(Refusal::Stale))
             } else {
                 expired.then(|| Err(timed_out(request.began)))

@@ -67,7 +67,7 @@ impl Engine {
                 }
             }
             Message::Join(candidate) => self.on_join(steady, member, candidate),
-            Message::Hold(hold) => self.on_hold(steady, from, hold),
+            Message::Hold(hold) => self.on_hold(steady, from, member, hold),
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.
             Message::Council { to: voter, message }

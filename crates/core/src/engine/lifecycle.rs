@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use super::strict::strands_none;
 use super::{Action, CHORE, Engine, Now};
 use crate::control::Control;
 use crate::council::{Refusal, majority};
@@ -135,7 +136,7 @@ impl Engine {
             && self.has_voice()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
         {
-            self.council.propose(now, CHORE, decree, CHORE_TIMEOUT);
+            self.council.propose_if(now, CHORE, decree, CHORE_TIMEOUT, strands_none);
         }
     }
 

@@ -43,7 +43,7 @@ use self::serve::Server;
 use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
-use self::strict::{Strict, can_spare_a_member};
+use self::strict::{Strict, strands_none};
 pub(crate) use self::upkeep::Upkeep;
 pub use self::upkeep::{REPLACED_GRACE, report_period};
 use crate::control::{Candidate, Card, Control, Decree};
@@ -256,7 +256,7 @@ impl Engine {
             }
             Event::Retire { request, member, timeout } => {
                 let decree = Decree::Retire { member, heir: self.member };
-                self.council.propose_if(steady, request, decree, timeout, can_spare_a_member);
+                self.council.propose_if(steady, request, decree, timeout, strands_none);
             }
             Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
             Event::Force { request, decree, timeout } => {

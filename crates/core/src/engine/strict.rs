@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use super::outbox::Outbox;
 use super::{Action, Engine};
+use crate::control::Decree;
 use crate::ids::{MILLI, MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Awaited, Ledger};
 use crate::token::Token;
@@ -24,11 +25,9 @@ const MAX_WATCHED: usize = 4096;
 /// An asker that still cares has asked again by then.
 const WATCH_LIFE: Micros = 5 * SECOND;
 
-/// Whether one more member can be retired without stranding a strict write. A seal shows that the
-/// members have such a write from whichever of its holders are left, so it is in danger only if
-/// they all go between two seals.
-pub fn can_spare_a_member(ledger: &Ledger) -> bool {
-    ledger.unsealed_retirements() < STRICT_COPIES
+/// Whether a decree is sure to strand no strict write.
+pub fn strands_none(ledger: &Ledger, decree: &Decree) -> bool {
+    !matches!(decree, Decree::Retire { member, .. } if !ledger.can_spare(*member))
 }
 
 /// Live members, nearest first, and whether each is in another region.
@@ -76,8 +75,8 @@ impl Watch {
 }
 
 impl Engine {
-    pub(super) fn on_hold(&mut self, now: Micros, from: SocketAddr, hold: Hold) {
-        if !self.is_ready() {
+    pub(super) fn on_hold(&mut self, now: Micros, from: SocketAddr, asker: MemberId, hold: Hold) {
+        if !self.is_ready() || self.durable.has_left(asker) {
             return;
         }
         let Hold { ticket, txn, found } = hold;
@@ -101,16 +100,17 @@ impl Engine {
     }
 
     pub(super) fn on_holding(&mut self, from: SocketAddr, member: MemberId, ticket: u64) {
-        let Some(record) = self.durable.member(member).filter(|_| member != self.member) else {
+        let counts = member != self.member && !self.durable.has_left(member);
+        let Some(record) = self.durable.member(member).filter(|_| counts) else {
             return;
         };
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
         // A member that has moved, or a machine that has come back as a new member, is one copy.
-        // A member that has been retired since it answered is none.
+        // A member that has been retired or replaced since it answered is none.
         waiting.holders.retain(|earlier| {
             earlier.member != member
                 && earlier.address != from
-                && self.durable.member(earlier.member).is_some()
+                && !self.durable.has_left(earlier.member)
         });
         let elsewhere = self.card.is_in_other_region(&record.card);
         waiting.holders.push(Holder { member, address: from, elsewhere });

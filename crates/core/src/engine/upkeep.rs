@@ -69,7 +69,8 @@ impl Upkeep {
         behind: impl FnOnce() -> u64,
     ) -> Option<Report> {
         let period = report_period(ledger);
-        if !ledger.awaits_seal() {
+        let is_awaited = ledger.awaits_word_from(self.me);
+        if !ledger.awaits_seal() && !is_awaited {
             self.report_at = Micros::MAX;
             return None;
         }
@@ -81,7 +82,7 @@ impl Upkeep {
         let unclaimed = ledger.has_ended_origins()
             && ledger.origins().keys().any(|origin| ledger.is_unclaimed(*origin));
         let soon = || now + self.rng.u64(..CLAIM_WITHIN + period / 8);
-        self.claim_at = unclaimed.then(|| self.claim_at.unwrap_or_else(soon));
+        self.claim_at = (unclaimed || is_awaited).then(|| self.claim_at.unwrap_or_else(soon));
         if now < self.report_at && self.claim_at.is_none_or(|at| now < at) {
             return None;
         }
@@ -142,8 +143,14 @@ impl Upkeep {
     }
 
     fn overdue_retirement(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
-        let (member, _) = self.graces(now).find(|(_, left)| *left == 0 && now >= self.retire_at)?;
-        self.retire_at = now + RETIREMENT_GAP;
+        if now < self.retire_at {
+            return None;
+        }
+        let overdue = self.graces(now).filter(|(_, left)| *left == 0).map(|(member, _)| member);
+        let overdue: Vec<_> = overdue.collect();
+        self.retire_at = now + if overdue.is_empty() { 0 } else { RETIREMENT_GAP };
+        let is_safe = |it: &MemberId| ledger.is_outlived_by_all(*it) && ledger.can_spare(*it);
+        let member = overdue.into_iter().find(is_safe)?;
         ledger.retirement(member, self.me)
     }
 

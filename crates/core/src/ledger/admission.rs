@@ -31,11 +31,12 @@ impl Ledger {
     /// The members whose place another has taken, each with the number of that decree. Pruning
     /// waits for them until they are retired, so their disks can return with nothing lost.
     pub fn replaced(&self) -> impl Iterator<Item = (MemberId, u64)> {
-        self.decreed.replaced.iter().map(|(member, number)| (*member, *number))
+        let replaced = self.decreed.replaced.iter().map(|(member, number)| (*member, *number));
+        replaced.filter(|(member, _)| !self.is_retired(*member))
     }
 
     pub fn is_replaced(&self, member: MemberId) -> bool {
-        self.decreed.replaced.contains_key(&member)
+        self.decreed.replaced.contains_key(&member) && !self.is_retired(member)
     }
 
     /// What a decree must say to give a node its place, unless it has that or is retired.

@@ -165,6 +165,7 @@ impl Ledger {
             }
         }
         self.members.retain(|id, _| !decreed.retired.contains_key(id));
+        decreed.replaced.retain(|id, _| !decreed.retired.contains_key(id));
 
         if let Some(cut) = oldest_beyond_memory(decreed.closed.values().map(|end| end.time)) {
             decreed.forgotten = decreed.forgotten.max(cut.min(decreed.prune_point));

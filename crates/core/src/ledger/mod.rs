@@ -12,6 +12,7 @@ mod migration;
 mod position;
 mod prunable;
 mod released;
+mod retirement;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -90,7 +91,8 @@ struct Decreed {
     /// The latest retirements, with their decrees' numbers.
     retired: BTreeMap<MemberId, u64>,
     admitted: BTreeMap<MemberId, Admitted>,
-    /// The members whose place another has taken, with those decrees' numbers.
+    /// The members whose place another has taken, with those decrees' numbers, until a seal has
+    /// followed their retirement.
     replaced: BTreeMap<MemberId, u64>,
     prune_point: Micros,
     /// The number of the latest seal.
@@ -228,11 +230,6 @@ impl Ledger {
 
     pub fn is_retired(&self, id: MemberId) -> bool {
         self.decreed.retired.contains_key(&id)
-    }
-
-    /// How many members have been retired since the last seal.
-    pub fn unsealed_retirements(&self) -> usize {
-        self.decreed.retired.values().filter(|number| **number > self.decreed.seal_number).count()
     }
 
     /// Whether this node holds transactions that a seal left out of the fleet's history.
@@ -438,7 +435,6 @@ impl Ledger {
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
-                decreed.replaced.remove(member);
                 decreed.hand_seat(*member, *heir);
             }
             Decree::Seal(seal) => self.seal(seal),

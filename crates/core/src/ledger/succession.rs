@@ -57,13 +57,16 @@ impl Ledger {
         donor.holdings_of(me).iter().any(is_lacked) && donor.lacks_late(me, &held) > 0
     }
 
-    /// What a report must depend on: where each ended origin stops, and the start of each member
-    /// that others may know by another run.
+    /// What a report must depend on: where each ended origin or replaced member stops, and the
+    /// start of each member that others may know by another run.
     pub fn vouched(&self) -> Vec<Stamp> {
         let admitted_again = self.decreed.admitted.iter().filter(|(_, it)| it.again);
         let mut restarted: BTreeSet<_> = admitted_again.map(|(member, _)| *member).collect();
         let mut deps = Vec::new();
-        for (&origin, held) in self.origins.iter().filter(|(origin, _)| self.is_ended(**origin)) {
+        for (&origin, held) in &self.origins {
+            if !self.is_ended(origin) && !self.is_replaced(held.member) {
+                continue;
+            }
             deps.push(Stamp { time: held.time, origin });
             restarted.insert(held.member);
         }

@@ -25,6 +25,7 @@ mod poison;
 mod process;
 mod proxy;
 mod restarts;
+mod retiring;
 mod schema_files;
 mod shapes;
 mod space;

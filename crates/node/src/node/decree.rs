@@ -67,27 +67,19 @@ impl Node {
         self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
     }
 
-    /// It waits a while for a seal, if the member might be a strict write's last holder until then.
     async fn retire_with_care(&self, member: MemberId, name: &str) -> Result<(), ApiError> {
-        let deadline = Instant::now() + DECREE_TIME;
-        loop {
-            let turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
-            let outcome = self.0.engine.retire(member, DECREE_TIME).await;
-            drop(turn);
-            let is_gone = self.0.disk.with_ledger(|ledger| ledger.is_retired(member));
-            if outcome != Err(Refusal::Stale) || is_gone {
-                return self.decided(outcome).map(drop);
-            }
-            if deadline <= Instant::now() {
-                let message = format!(
-                    "nothing changed: {name} and the members retired just before it may be the \
-                     only holders of an acknowledged strict write. Start {name} again, or try \
-                     again once pruning has moved on. If its disk is gone for good, use --force"
-                );
-                return Err(ApiError::new(Code::Conflict, message));
-            }
-            tokio::time::sleep(DECREE_TIME / 20).await;
+        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        let outcome = self.0.engine.retire(member, DECREE_TIME).await;
+        let is_gone = self.0.disk.with_ledger(|ledger| ledger.is_retired(member));
+        if outcome != Err(Refusal::Stale) || is_gone {
+            return self.decided(outcome).map(drop);
         }
+        let message = format!(
+            "nothing changed: {name} and two retired or replaced members fell silent together, and may be the \
+             only holders of an acknowledged strict write. Start {name} again from its directory. \
+             If that is gone for good, use --force"
+        );
+        Err(ApiError::new(Code::Conflict, message))
     }
 
     /// Waits until this node holds every decree that has been agreed by now.

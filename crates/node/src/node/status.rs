@@ -126,7 +126,18 @@ fn fleet_status(running: &Running, region: String) -> Status {
 
 fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
     let name = |id: &MemberId| ledger.member(*id).map_or("a member", |it| it.card.name.as_str());
-    let replaced = status.replaced.iter().map(|(id, left)| {
+    let (kept, replaced): (Vec<_>, Vec<_>) =
+        status.replaced.iter().partition(|(id, _)| !ledger.can_spare(*id));
+    let kept = (!kept.is_empty()).then(|| {
+        let names: Vec<_> = kept.iter().map(|(id, _)| name(id)).collect();
+        let ids: Vec<_> = kept.iter().map(|(id, _)| id.to_string()).collect();
+        format!(
+            "pruning waits for the old directories of {}, which were replaced together and may be the only holders of a strict write; start the nodes from them or, if they are gone for good, run `meshrow member retire {} --force`",
+            names.join(", "),
+            ids.join(" ")
+        )
+    });
+    let replaced = replaced.iter().map(|(id, left)| {
         format!(
             "{} started with another directory, so pruning waits {} s more for its old one; after that, writes that only the old one holds are stranded; if it is gone for good, run `meshrow member retire {id}`",
             name(id),
@@ -141,7 +152,7 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
             missing[0]
         )
     });
-    stuck.into_iter().chain(replaced).collect()
+    stuck.into_iter().chain(kept).chain(replaced).collect()
 }
 
 fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {

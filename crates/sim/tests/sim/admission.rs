@@ -116,9 +116,27 @@ fn decrees_and_pruning_resume_when_a_minority_is_wiped_while_another_voter_reboo
             world.until("all answering", |world| world.divergence().is_none())?;
             world.commit(0, Upsert(1, 7))?;
             world.must_change_schema(0)?;
+            // Three that were wiped together might have made a strict write together.
+            world.run(2 * brief_grace().replaced_grace)?;
+            let kept: Vec<_> = world.disk(0).ledger.replaced().map(|it| it.0).collect();
+            assert_eq!(kept.len(), if wiped == 3 { 3 } else { 0 });
+            kept.into_iter().try_for_each(|member| world.must_retire(0, member))?;
             world.prune(0)
         });
     }
+}
+
+#[test]
+fn pruning_resumes_by_itself_after_every_disk_is_wiped_in_turn() {
+    play_with(7, &brief_grace(), |world| {
+        for host in 0..7 {
+            world.wipe(host);
+            world.start(host)?;
+            world.run(2 * SECOND)?;
+        }
+        world.commit(0, Upsert(1, 7))?;
+        world.prune(0)
+    });
 }
 
 #[test]

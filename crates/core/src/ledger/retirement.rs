@@ -1,0 +1,66 @@
+//! Whether retiring a member might strand a strict write.
+//!
+//! Such a write is on its author and two others, who were all running when it was acknowledged.
+//! A member *leaves* when it is replaced or retired. If the author has reported since a holder left,
+//! the fleet has the write, which came before that report. If a holder has reported since the author
+//! left, the fleet has it too, since the report depends on all that it held of the author's.
+//! So a write is in danger only if three members left without word from them in between.
+
+use std::collections::BTreeSet;
+
+use super::{Ledger, Member};
+use crate::engine::STRICT_COPIES;
+use crate::ids::MemberId;
+
+impl Ledger {
+    /// Whether `member` can be retired, even if the disks of all who have left survive.
+    pub fn can_spare(&self, member: MemberId) -> bool {
+        let Some((id, record)) = self.members.get_key_value(&member) else { return true };
+        let is_gone = |(other, _): &(&MemberId, &Member)| *other == id || self.has_left(**other);
+        let gone: Vec<_> = self.members.iter().filter(is_gone).collect();
+        let may_be_author = |(author, its): (&MemberId, &Member)| {
+            let together = gone.iter().filter(|(other, _)| self.left_together(*author, **other));
+            // The directories of one node are one copy.
+            let cards = together.map(|(_, it)| &it.card).chain([&its.card]);
+            cards.map(|card| (&card.name, card.address)).collect::<BTreeSet<_>>().len()
+                > STRICT_COPIES
+        };
+        let others = gone.iter().copied().filter(|(other, _)| self.left_together(member, **other));
+        !others.chain([(id, record)]).any(may_be_author)
+    }
+
+    /// Whether every remaining member has reported since `member` left. Until then, those that are
+    /// silent may yet prove to have left with it, and they hold pruning back anyway.
+    pub fn is_outlived_by_all(&self, member: MemberId) -> bool {
+        self.members().all(|(other, _)| self.outlived(other, member))
+    }
+
+    pub fn has_left(&self, member: MemberId) -> bool {
+        self.left_at(member).is_some()
+    }
+
+    /// Whether a member has yet to report since the last one left.
+    pub fn awaits_word_from(&self, member: MemberId) -> bool {
+        let unsealed = self.members.keys().filter_map(|id| self.left_at(*id));
+        unsealed.max().is_some_and(|left| self.last_word(member) < left)
+    }
+
+    fn left_together(&self, one: MemberId, other: MemberId) -> bool {
+        !self.outlived(one, other) && !self.outlived(other, one)
+    }
+
+    fn outlived(&self, survivor: MemberId, other: MemberId) -> bool {
+        self.left_at(other).is_some_and(|left| self.last_word(survivor) >= left)
+    }
+
+    /// The number of the decree by which a member left.
+    fn left_at(&self, member: MemberId) -> Option<u64> {
+        self.decreed.replaced.get(&member).or(self.decreed.retired.get(&member)).copied()
+    }
+
+    /// The latest decree that a member knew when it last reported, or when it began.
+    fn last_word(&self, member: MemberId) -> u64 {
+        let began = self.admitted(member).filter(|it| !it.again).map_or(0, |it| it.number);
+        self.members.get(&member).map_or(0, |it| it.report().decree).max(began)
+    }
+}

@@ -172,6 +172,20 @@ async fn long_texts_of_short_tokens_share_the_budget() {
     node.assert_unharmed();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn translations_that_repeat_their_operands_share_the_budget() {
+    let node = Confined::start();
+    let nested = (0..40).fold("id".to_owned(), |inner, _| format!("greatest({inner}, id)"));
+    let sql = format!("SELECT {nested} FROM items");
+    let clients =
+        futures_util::future::try_join_all((0..12).map(|_| node.connect())).await.unwrap();
+    let outcomes = futures_util::future::join_all(clients.iter().map(|it| it.batch_execute(&sql)));
+    for state in outcomes.await.into_iter().map(state) {
+        assert!(state.starts_with("54") || state == "53000", "{state}");
+    }
+    node.assert_unharmed();
+}
+
 #[test]
 fn a_body_is_refused_before_its_values_outgrow_the_budget() {
     let node = Confined::start();

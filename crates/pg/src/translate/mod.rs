@@ -17,6 +17,7 @@ mod term;
 mod writes;
 
 use meshrow_schema::lexer::Token;
+use meshrow_store::budget::{self, Reservation};
 use sqlparser::ast::{Ident, ObjectName, Statement};
 
 use self::sources::{Scope, WithQuery};
@@ -33,6 +34,10 @@ use crate::types::{Field, Type};
 const MAX_COLUMNS: usize = 2000;
 /// Some constructs repeat their operands, so a short statement could stand for a huge one.
 const MAX_WORK_BYTES: usize = 96 << 20;
+/// Past this much, a translation must fit the node's memory budget too.
+const FREE_WORK_BYTES: usize = 256 << 10;
+/// How often one step may repeat an operand before it is charged for that.
+const COPIES: usize = 6;
 
 pub(crate) struct Translation {
     pub sql: String,
@@ -94,6 +99,8 @@ struct Translator<'a> {
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     counts: Counts,
+    /// For the copies that the next step makes of the latest long text.
+    room: Reservation,
 }
 
 /// How many of each there have been so far.
@@ -129,6 +136,7 @@ pub(crate) fn translate(
         doubt: None,
         subquery_label: String::new(),
         counts: Counts::default(),
+        room: Reservation::default(),
     };
     let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
         translator.more_rows = more_rows;
@@ -192,7 +200,14 @@ impl Translator<'_> {
             true => {
                 too_large("the statement is too long to translate: pass its data as parameters")
             }
-            false => Ok(()),
+            false if self.counts.bytes <= FREE_WORK_BYTES => Ok(()),
+            false => {
+                self.room = Reservation::default();
+                let room = budget::check_rest(self.counts.bytes, self.counts.bytes)
+                    .and_then(|()| budget::reserve(COPIES * bytes));
+                self.room = room.map_err(|error| Stop::Refused(error.into()))?;
+                Ok(())
+            }
         }
     }
 }

@@ -189,10 +189,12 @@ impl Clocks {
             let error = offset.saturating_sub(self.timeline.offset);
             (error.unsigned_abs() > WORTH_A_WARNING).then_some(error)
         };
-        let own = error_of(self.own).map(|error| match self.sorted.is_empty() {
-            true if self.error.is_none() => ClockWarning::Unconfirmed(error),
-            _ => ClockWarning::Overruled(error),
-        });
+        let is_judged = self.error.is_some() || now >= self.quarantine_until;
+        let own =
+            error_of(self.own).filter(|_| is_judged).map(|error| match self.sorted.is_empty() {
+                true if self.error.is_none() => ClockWarning::Unconfirmed(error),
+                _ => ClockWarning::Overruled(error),
+            });
         let peers = self.peers.iter().filter(|(_, (_, read))| *read + QUARANTINE > now);
         let peers = peers.filter_map(|(peer, it)| Some(ClockWarning::Peer(*peer, error_of(it.0)?)));
         let lead = Some(self.timeline.lead(now))

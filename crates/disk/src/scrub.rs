@@ -75,10 +75,13 @@ impl Run {
     /// it finds also makes the node repair itself.
     pub fn check_structure(&self) -> Result<(), Error> {
         let check = || {
-            let mut conn = meshrow_store::fork(Moment::take(self)?.pages, &self.shared.scratch())?;
+            let pages = Moment::take(self)?.pages;
+            let mut conn = meshrow_store::fork(pages.clone(), &self.shared.scratch())?;
             let run = self.clone();
             conn.progress_handler(100_000, Some(move || !run.is_current()))?;
-            Ok(meshrow_store::check_structure(&conn)?)
+            // SQLite also counts a page that it cannot get as a fault, as when the disk is full.
+            let outcome = meshrow_store::check_structure(&conn);
+            Ok(outcome.or_else(|fault| pages.verify(|| self.is_current()).and(Err(fault)))?)
         };
         self.fail_if_damaged(check())
     }

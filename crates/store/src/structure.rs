@@ -66,9 +66,11 @@ fn is_of_values(finding: &str) -> bool {
 }
 
 pub(crate) fn load_catalog(conn: &Connection) -> Result<Catalog> {
-    Catalog::load(conn).map_err(|error| match error.into() {
-        Error::Unappliable(why) => Error::Damaged(format!("the catalog cannot be read: {why}")),
-        other => other,
+    Catalog::load(conn).map_err(|error| match error {
+        meshrow_schema::Error::Format(why) => {
+            Error::Damaged(format!("the catalog cannot be read: {why}"))
+        }
+        other => Error::from(other).blame_storage(),
     })
 }
 
@@ -95,8 +97,7 @@ impl Database {
             Err(Error::Damaged(fault)) => fault,
             other => return other.map(|()| None),
         };
-        let damaged = |_| Error::Damaged(fault.clone());
-        check_trees(self.connection()).map_err(damaged)?;
+        check_trees(self.connection())?;
         self.begin()?;
         if let Err(error) = self.connection().execute_batch("REINDEX") {
             let is_duplicate =

@@ -93,6 +93,8 @@ pub(crate) struct Checksums {
     page_in: Table,
     /// The number of the last commit that was sealed.
     count: AtomicU32,
+    /// The number of the last commit that the log's index is known to have.
+    shown: AtomicU32,
     commits: Mutex<Commits>,
     damaged: AtomicBool,
     /// Held while the file is written or cut.
@@ -138,6 +140,7 @@ impl Checksums {
         let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
         *self.commits.lock() = Commits { total, len, frames, ..Commits::default() };
         self.count.store(commits, Release);
+        self.on_shown();
         self.page_size.store(page_size, Relaxed);
         self.damaged.store(false, Relaxed);
     }
@@ -160,15 +163,21 @@ impl Checksums {
         self.damaged.load(Relaxed)
     }
 
-    /// Call it as a read takes its lock. The read then sees at least every commit before this one.
-    pub fn last_commit(&self) -> u32 {
-        self.count.load(Acquire)
+    /// The commit that was sealed last has reached the log's index.
+    pub fn on_shown(&self) {
+        self.shown.store(self.count.load(Acquire), Release);
+    }
+
+    /// Call it as a read takes its lock. The read then sees at least this commit.
+    pub fn last_shown(&self) -> u32 {
+        self.shown.load(Acquire)
     }
 
     /// Checks a page of the file itself, which is `None` if the file ends before it. `began` is the
-    /// [`last_commit`](Self::last_commit) of the read that wants it, if there is one.
+    /// [`last_shown`](Self::last_shown) of the read that wants it, if there is one.
     pub fn check_page(&self, page: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
-        let found = bytes.map(checksum);
+        // A staged file has no commits, and only one version of each page.
+        let (found, began) = (bytes.map(checksum), began.filter(|_| self.page_size().is_some()));
         let is_older = || {
             let expected = self.in_file.get(page);
             (expected == 0 || found == Some(expected)) && self.may_be_older(page, began)
@@ -185,7 +194,7 @@ impl Checksums {
 
     /// Otherwise it is damage to the log's index that has led the read to an older version.
     fn may_be_older(&self, page: u32, began: Option<u32>) -> bool {
-        began.is_none_or(|began| self.changed_in.get(page).wrapping_sub(began).cast_signed() >= 0)
+        began.is_none_or(|began| self.changed_in.get(page).wrapping_sub(began).cast_signed() > 0)
     }
 
     fn judge(&self, is_sound: bool) -> bool {
@@ -264,7 +273,7 @@ impl Checksums {
         commits.in_doubt = true;
         let changed = changed.and_then(|count| commits.uncommitted.get(..count as usize));
         let share = |page| share(page, self.latest.get(page), size);
-        let (mut total, count) = (commits.total, self.last_commit().wrapping_add(1));
+        let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
         let commit = |frame, page| {
             // In this order, for the sake of reads that are under way.
             self.changed_in.set(page, count);

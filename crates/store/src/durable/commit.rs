@@ -95,6 +95,7 @@ impl<'a> RawCommit<'a> {
         let checksums = self.hold.main.checksums();
         checksums.seal(self.frames(), &mut first)?;
         self.publish(&first, len).inspect_err(|_| checksums.on_failed_commit())?;
+        checksums.on_shown();
         Ok(self.frames())
     }
 

@@ -107,10 +107,11 @@ impl Checkpointer {
             fence.raise()?;
         }
         let frames = Arc::new(AtomicU32::new(0));
-        let shared = frames.clone();
+        let (shared, main) = (frames.clone(), Mapped::open(path)?);
         // This takes the place of SQLite's own checkpoints.
         writer.wal_hook(Some(move |_: &mut rusqlite::hooks::Wal, count: i32| {
             shared.store(count.cast_unsigned(), Ordering::Relaxed);
+            main.checksums().on_shown();
             Ok(())
         }))?;
         let page_size: u32 = writer.pragma_query_value(None, "page_size", |row| row.get(0))?;

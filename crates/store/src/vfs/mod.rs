@@ -95,7 +95,7 @@ struct State {
     /// Where the first page is sealed.
     first_page: Vec<u8>,
     in_checkpoint: bool,
-    /// The last commit when the connection's open read began.
+    /// The last commit that was shown when the connection's open read began.
     began: Option<u32>,
     /// Whether it has borrowed the fence's checkpoint lock.
     has_borrowed: bool,
@@ -238,7 +238,7 @@ unsafe extern "C" fn lock(
         if first >= FIRST_READ_LOCK && flags & ffi::SQLITE_SHM_SHARED != 0 {
             let code = real(first, count);
             let began = takes && code == SQLITE_OK;
-            let began = began.then(|| state(file).main.checksums().last_commit());
+            let began = began.then(|| state(file).main.checksums().last_shown());
             for file in [file, wal].into_iter().filter(|file| !file.is_null()) {
                 state(file).began = began;
             }

@@ -110,14 +110,16 @@ fn a_copy_by_sqlites_backup_call_opens() {
 
 #[test]
 fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
-    for in_file in [false, true] {
+    for (in_file, is_last) in [(false, false), (true, false), (false, true), (true, true)] {
         let [mut node] = fleet(T);
         node.write(1, &["INSERT INTO t VALUES (1, 1, 'old')"]);
         if in_file {
             node.reopen();
         }
         node.write(2, &["UPDATE t SET b = 'new'"]);
-        node.batch(|db| db.put_meta("later", &[])).unwrap();
+        if !is_last {
+            node.batch(|db| db.put_meta("later", &[])).unwrap();
+        }
         let root = "SELECT rootpage FROM sqlite_schema WHERE name = 't'";
         let root: u32 = node.db.connection().query_row(root, [], |row| row.get(0)).unwrap();
         // Other processes do this, since closing the index here would drop SQLite's locks.

@@ -143,6 +143,7 @@ impl Translator<'_> {
         let guess = |other: Type| match sign {
             "+" if other.is_time() && other != Date => Interval,
             "*" | "/" if other == Interval => Float8,
+            "^" if other != Type::Numeric => Float8,
             _ => other,
         };
         let (one, other) = match (left.kind, right.kind) {

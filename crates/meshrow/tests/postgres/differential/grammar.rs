@@ -223,7 +223,7 @@ const READS: &str = "SELECT <!>, <!>
     SELECT id, s FROM #a WHERE [id = 3|s = 'abc'|b = 'true'|i > -1 AND f < 2.5|z >= '2027-01-05'|n = 7 - 0]
     SELECT id, <!> FROM #a ORDER BY <*> [ASC|DESC|NULLS FIRST|DESC NULLS LAST|], id [LIMIT 3|OFFSET 2|LIMIT ALL|LIMIT NULL OFFSET 1|FETCH FIRST 2 ROWS ONLY|]
     SELECT <*> AS w, id FROM #a ORDER BY [1|w] [DESC|], 2
-    SELECT id FROM #a WHERE id % 2 = $ AND <b> ORDER BY id FOR [UPDATE|SHARE|NO KEY UPDATE] [SKIP LOCKED|NOWAIT|] LIMIT 1
+    SELECT id FROM #a WHERE id % 2 = $ AND (<b>) ORDER BY id FOR [UPDATE|SHARE|NO KEY UPDATE] [SKIP LOCKED|NOWAIT|] LIMIT 1
     SELECT DISTINCT <=> FROM #a
     SELECT count(*), count([DISTINCT |]<*>), [sum|avg]([<i>|<n>]), [min|max]([<i>|<s>|<d>|<z>|round(<n>, 1)]) FROM #a [WHERE <b>|]
     SELECT <=> AS w, count(*) FILTER (WHERE <b>), [bool_and|bool_or](<b>), string_agg(<s>, ',' ORDER BY id DESC), sum(n / 4::float8) FROM #a GROUP BY [1|w] [HAVING count(*) > 1|]
@@ -246,7 +246,7 @@ const WRITES: &str = "INSERT INTO [a|o] VALUES (^, <i> % 50, <f> + 0, left(<s>, 
     INSERT INTO [a|o] (id, i, f, s, b, d, t, z, u, j, k, y, n) VALUES (^, ?i, ?f, ?s, ?b, ?d, ?t, ?z, ?u, ?j, ?k, ?y, DEFAULT) ON CONFLICT (id) DO UPDATE SET s = excluded.s, z = excluded.z, j = excluded.j, d = excluded.d, t = excluded.t, f = excluded.f, y = excluded.y RETURNING *
     INSERT INTO public.a AS x (id, i, s) VALUES (^, 2.5, <I> % 100) ON CONFLICT (id) DO UPDATE SET i = (x.i + excluded.i) % 50 WHERE x.b RETURNING id, x.i / 2
     INSERT INTO o (id, z, d) VALUES (^, ?d, <z>), (^, <t>, NULL)
-    INSERT INTO o (id, i, z, b) SELECT id, <n> % 50, ?z, <b> FROM #a WHERE id % 2 = $ AND <b> ON CONFLICT DO NOTHING
+    INSERT INTO o (id, i, z, b) SELECT id, <n> % 50, ?z, <b> FROM #a WHERE id % 2 = $ AND (<b>) ON CONFLICT DO NOTHING
     UPDATE #w SET i = <i> % 50, s = left(<s>, 9), b = <b> WHERE id % 2 = $ AND <B> [RETURNING id, <!>|]
     UPDATE #w SET [u = ?u|z = ?z|(d, n) = (?d, DEFAULT)|k = j|t = z|f = i / 4.0] WHERE id = ^
     UPDATE a x SET i = (SELECT sum(q.i) % 50 FROM a q WHERE q.id <= x.id) WHERE id % 2 = $

@@ -71,6 +71,7 @@ impl Pair {
             self.real.simple("BEGIN").unwrap();
         }
         let real = send(&mut self.real, statement, binary);
+        assert!(!has_state(&real, "55P03"), "the sessions share a row: {}", statement.sql);
         let is_trial = !self.in_transaction && real.is_err() && statement.writes;
         if is_trial {
             self.node.simple("BEGIN").unwrap();
@@ -104,7 +105,10 @@ impl Tally {
             // These are read as SQLite's.
             (Err(_), Ok(_)) if has_state(&real, "42") => "rejected by PostgreSQL",
             // PostgreSQL also computes constants that no row needs.
-            (Err(_), Ok(_)) if !has_state(&real, "23") => "an error only on PostgreSQL",
+            (Err(_), Ok(_)) if !has_state(&real, "23") => {
+                println!("only PostgreSQL fails: {}: {real:?}", statement.sql);
+                "an error only on PostgreSQL"
+            }
             _ => {
                 let show = |outcome: &Outcome| match outcome {
                     Ok(answer) => format!("{:?} {:?}", answer.columns, answer.rows),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_api::Statement;
-use meshrow_schema::lexer::{Token, starts_with};
+use meshrow_schema::lexer::{Token, outermost, starts_with};
 use meshrow_store::Description;
 
 use crate::catalog;
@@ -35,6 +35,8 @@ pub(crate) struct Prepared {
     pub writes: Option<String>,
     /// It may store values that depend on stored rows.
     pub computes: bool,
+    /// It may store values from other rows than those that it writes.
+    pub copies: bool,
     /// It says `FOR UPDATE` or the like, perhaps in a subquery.
     pub locking: bool,
     /// It says `OR ROLLBACK`, so its failure takes earlier statements with it.
@@ -70,6 +72,7 @@ impl Prepared {
             reads: Vec::new(),
             writes: None,
             computes: false,
+            copies: false,
             locking: false,
             rolls_back: false,
             schema: schema.id,
@@ -83,6 +86,7 @@ impl Prepared {
                 prepared.reads = tables.iter().map(|table| table.name.clone()).collect();
                 prepared.computes = prepared.command != Command::Write("DELETE")
                     && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
+                prepared.copies = copies(tokens);
                 prepared.locking = sql::locking_clauses(tokens).next().is_some();
                 prepared.rolls_back = has(&["ROLLBACK"]);
             }
@@ -184,4 +188,16 @@ impl Prepared {
         self.parameters = (0..declared.len().max(inferred.len())).map(parameter).collect();
         self.bound = inferred.len();
     }
+}
+
+/// Whether this is an `INSERT` with a query, or an `UPDATE` with a `FROM` or a subquery in its `SET`.
+fn copies(tokens: &[Token]) -> bool {
+    let Some((at, word)) = outermost(tokens).find(|(_, it)| it.is_any(&["INTO", "SET"])) else {
+        return false;
+    };
+    let rest = &tokens[at..];
+    let end = outermost(rest).find(|(_, it)| it.is("WHERE") && word.is("SET"));
+    let values = &rest[..end.map_or(rest.len(), |(at, _)| at)];
+    values.iter().any(|token| token.is("SELECT"))
+        || outermost(values).any(|(at, it)| it.is("FROM") && !values[at - 1].is("DISTINCT"))
 }

@@ -20,7 +20,7 @@ use crate::budget::Appetite;
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
-use crate::{Error, Limits, Result, Spool, owned};
+use crate::{Error, Limits, Line, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
 /// From here on, neighbouring integers are one real.
@@ -153,13 +153,13 @@ impl Capture {
         }
     }
 
-    /// Runs `work`, and tells which rows it changed.
-    pub fn watching<T>(&self, work: impl FnOnce() -> T) -> (T, Touched) {
+    /// Does the `work` of running `line`, and tells which rows it changed.
+    pub fn watching<T>(&self, line: &Line, work: impl FnOnce() -> T) -> (T, Touched) {
         let swap = |new| {
             let recorder = &mut self.0.lock().recorder;
             recorder.as_mut().and_then(|recorder| std::mem::replace(&mut recorder.touched, new))
         };
-        swap(Some(Touched::default()));
+        swap(Some(Touched::by(line)));
         (work(), swap(None).unwrap_or_default())
     }
 
@@ -299,7 +299,7 @@ impl Recorder {
     }
 
     fn emit(&mut self, layout: &Layout, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Result<()> {
-        self.touched.iter_mut().for_each(|touched| touched.add(layout, op, &key));
+        self.touched.iter_mut().for_each(|touched| touched.add(layout, op, &key, &cells));
         if self.paused {
             return Ok(());
         }

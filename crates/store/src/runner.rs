@@ -114,8 +114,9 @@ impl<'a> Runner<'a> {
     }
 
     pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
-        let (results, touched) = (self.capture)
-            .watching(|| self.each(&[line], |runner, line, sink| runner.run_line(line, sink)));
+        let (results, touched) = (self.capture).watching(line, || {
+            self.each(&[line], |runner, line, sink| runner.run_line(line, sink))
+        });
         let result = results?.pop().unwrap_or_default();
         let seen = Seen::of(&result).with(touched);
         Ok((result, seen))
@@ -143,7 +144,7 @@ impl<'a> Runner<'a> {
 
     fn confirm(&mut self, line: &Line, seen: Seen, undone: bool) -> Result<()> {
         let mut witness = Witness::new(None);
-        let (outcome, touched) = self.capture.watching(|| self.run_line(line, &mut witness));
+        let (outcome, touched) = self.capture.watching(line, || self.run_line(line, &mut witness));
         match outcome {
             Ok(changed) if witness.finish(changed).with(touched) == seen => Ok(()),
             Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => {

@@ -21,6 +21,8 @@ pub struct Line {
     pub pin: Pin,
     /// With this, the statement runs once for each record, which gives its parameters.
     pub input: Option<Box<dyn Input>>,
+    /// It stores values from other rows than those that it writes, so it must store the same again.
+    pub copies: bool,
 }
 
 /// Parameters, after the number of the line that they were read from.
@@ -45,17 +47,38 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seen(u128);
 
-/// A hash of the keys that a statement deleted, and of those that it wrote. It leaves out the values,
-/// so that concurrent increments do not conflict.
+/// A hash of the keys that a statement deleted, and of those that it wrote. Unless the statement
+/// [copies](Line::copies), it leaves out the values, so that concurrent increments do not conflict.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Touched(u128);
+pub(crate) struct Touched {
+    hash: u128,
+    with_values: bool,
+}
 
 impl Touched {
-    pub fn add(&mut self, layout: &Layout, op: Op, key: &[rows::Value]) {
+    pub fn by(line: &Line) -> Self {
+        Self { hash: 0, with_values: line.copies }
+    }
+
+    pub fn add(&mut self, layout: &Layout, op: Op, key: &[rows::Value], cells: &[rows::Cell]) {
         let mut bytes = Vec::new();
         layout.encode_key(key, &mut bytes);
         bytes.extend(layout.id.to_le_bytes().into_iter().chain([u8::from(op == Op::Delete)]));
-        self.0 = self.0.wrapping_add(xxh3_128(&bytes));
+        let mut hash = xxh3_128(&bytes);
+        if self.with_values {
+            let mut witness = Witness::new(None);
+            witness.hasher.update(&bytes);
+            for (_, value) in cells {
+                witness.add(match value {
+                    rows::Value::Null => ValueRef::Null,
+                    rows::Value::Integer(number) => ValueRef::Integer(*number),
+                    rows::Value::Real(number) => ValueRef::Real(*number),
+                    rows::Value::Text(bytes) | rows::Value::Blob(bytes) => ValueRef::Blob(bytes),
+                });
+            }
+            hash = witness.hasher.digest128();
+        }
+        self.hash = self.hash.wrapping_add(hash);
     }
 }
 
@@ -95,7 +118,7 @@ impl Seen {
     }
 
     pub(crate) fn with(self, touched: Touched) -> Self {
-        Self(self.0.wrapping_add(touched.0))
+        Self(self.0.wrapping_add(touched.hash))
     }
 
     /// A broken constraint tells a client about the rows too.

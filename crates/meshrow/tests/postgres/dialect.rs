@@ -257,6 +257,37 @@ async fn a_column_with_values_in_any_form_is_compared_by_what_they_mean() {
 }
 
 #[tokio::test]
+async fn a_commit_never_takes_other_values_from_other_rows_than_its_statement_did() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    for (write, conflicts) in [
+        (
+            "UPDATE accounts SET balance = (SELECT balance FROM accounts WHERE id = 2) WHERE id = 1",
+            true,
+        ),
+        (
+            "UPDATE accounts a SET balance = b.balance FROM accounts b WHERE a.id = 1 AND b.id = 2",
+            true,
+        ),
+        ("INSERT INTO things (id, n) SELECT 'copy', total FROM total", true),
+        ("UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT 2)", false),
+    ] {
+        client.batch_execute(&format!("BEGIN; {write}")).await.unwrap();
+        other
+            .batch_execute("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
+            .await
+            .unwrap();
+        let outcome = client.batch_execute("COMMIT").await;
+        assert_eq!(
+            outcome.is_err().then(|| state(outcome)).as_deref(),
+            conflicts.then_some("40001"),
+            "{write}"
+        );
+    }
+    assert_eq!(text(&client, "SELECT balance FROM accounts").await, "100,105");
+}
+
+#[tokio::test]
 async fn translated_statements_use_indexes() {
     let (_cluster, client) = start().await;
     for sql in [

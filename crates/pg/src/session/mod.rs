@@ -47,6 +47,8 @@ pub(crate) struct Session {
     /// Of the last write that this session committed.
     token: String,
     has_committed: Committed,
+    /// The query string that is running also ends the transaction, so the client waits for all of it.
+    commit_follows: bool,
     transaction: Option<Box<Transaction>>,
     /// The live schema when last looked at, with its decree's number.
     live: Option<(u64, Arc<Schema>)>,
@@ -155,6 +157,7 @@ impl Session {
             settings,
             token: String::new(),
             has_committed: Committed::Nothing,
+            commit_follows: false,
             transaction: None,
             live: None,
             extended: Extended::default(),
@@ -176,6 +179,7 @@ impl Session {
         loop {
             let request = self.receive().await?;
             self.begin_statement();
+            self.commit_follows = false;
             let ends_exchange = matches!(request, Request::Sync(_) | Request::Query(_));
             let outcome = match request {
                 Request::Terminate(_) => return Ok(()),
@@ -267,10 +271,14 @@ impl Session {
         if statements.is_empty() {
             return self.link.answer(Outcome::default()).await;
         }
+        let last_of = |verbs: &[&str]| statements.iter().rposition(|it| it[0].is_any(verbs));
+        let (last_begin, last_commit) = (last_of(&["BEGIN", "START"]), last_of(&["COMMIT", "END"]));
         let (mut at, mut searched) = (0, 0);
         while let Some(&statement) = statements.get(at) {
             self.begin_statement();
             let schema = self.schema().await?;
+            let explicit = self.transaction.as_deref().is_some_and(|it| it.explicit);
+            self.commit_follows = last_commit > Some(at) || !explicit && last_begin < Some(at);
             let command = Command::parse(statement, &schema.catalog)?;
             if matches!(command, Command::Write(_) | Command::Read { locking: true })
                 && at >= searched

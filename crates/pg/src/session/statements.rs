@@ -306,7 +306,12 @@ impl Session {
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
-        Line { statement: self.statement(prepared, values), pin: Pin::at(self.time()), input: None }
+        Line {
+            statement: self.statement(prepared, values),
+            pin: Pin::at(self.time()),
+            input: None,
+            copies: prepared.copies && !self.commit_follows,
+        }
     }
 
     pub(super) fn outcome(

@@ -17,7 +17,12 @@ fn refusal(node: &mut Node, sql: &[&str]) -> ApiError {
 }
 
 pub fn line(sql: &str) -> Arc<Line> {
-    Arc::new(Line { statement: sql.into(), pin: Pin::at(SystemTime::now()), input: None })
+    Arc::new(Line {
+        statement: sql.into(),
+        pin: Pin::at(SystemTime::now()),
+        input: None,
+        copies: false,
+    })
 }
 
 fn run_script(node: &mut Node, steps: Vec<Step>, last: &str) -> Result<Txn, ApiError> {

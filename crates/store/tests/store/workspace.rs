@@ -30,7 +30,8 @@ fn far() -> Instant {
 }
 
 fn rehearse(rehearsal: &mut Rehearsal, sql: &str) -> Result<String, Error> {
-    let line = Line { statement: sql.into(), pin: Pin::at(SystemTime::now()), input: None };
+    let line =
+        Line { statement: sql.into(), pin: Pin::at(SystemTime::now()), input: None, copies: false };
     let rows = rehearsal.run(&line, far(), &Arc::default())?.0.rows.unwrap_or_default();
     Ok(rows.iter().flatten().map(Value::to_string).collect::<Vec<_>>().join(" "))
 }

@@ -1,8 +1,9 @@
-//! Random statements, from the listed grammar and from outside it.
+//! Templates of statements, from the listed grammar and from outside it.
 //!
 //! In a template, `<x>` stands for an expression of the type with the letter x, and `[a|b]` for a choice.
-
-use fastrand::Rng;
+//! A capital letter asks for one that can be an operand. `<!>` has any type, `<?>` is a string or a
+//! parameter without one, and `<*>`, `<=>` and `<~>` have one type throughout their template. `#a` is a
+//! table or view, and `^` a key. The characters 1 to 4 stand for `|`, `[`, `]` and a line end.
 
 pub const SCHEMA: &str = "
     CREATE TABLE a (id BIGINT PRIMARY KEY, i BIGINT, f DOUBLE PRECISION, s TEXT, b BOOLEAN, d DATE,
@@ -14,16 +15,16 @@ pub const SCHEMA: &str = "
 pub const ZONES: &[&str] =
     &["'UTC'", "'America/New_York'", "'Asia/Kolkata'", "'Europe/London'", "-7"];
 
-struct Type {
-    letter: char,
-    name: &'static str,
-    oid: u32,
-    constants: &'static str,
-    forms: &'static str,
+pub struct Type {
+    pub letter: char,
+    pub name: &'static str,
+    pub oid: u32,
+    pub constants: &'static str,
+    pub forms: &'static str,
 }
 
 /// Constants are divided by `;`, and forms by line ends.
-const TYPES: &[Type] = &[
+pub const TYPES: &[Type] = &[
     Type {
         letter: 'i',
         name: "bigint",
@@ -203,18 +204,18 @@ const TYPES: &[Type] = &[
     Type { letter: 'k', name: "json", oid: 114, constants: DOCUMENTS, forms: "<K> -> ['a'|'port'|0|-1]\n<J>::json" },
     Type { letter: 'y', name: "bytea", oid: 17, constants: "\\x00ff;abc;\\x;a\\\\b\\001", forms: "<Y> \u{1}\u{1} <Y>" },
 ];
-const DOCUMENTS: &str = r#"{"port": 80, "a": [1, 2.5, {"x": null}]};{"port":"80","s":"é\n\"","a":{"b":true}};[1,"a",[2]];"x";null;7;{};{"bb":1,"a":[1.50,1e2],"bb":false};{"a": [1]};[1];true"#;
+pub const DOCUMENTS: &str = r#"{"port": 80, "a": [1, 2.5, {"x": null}]};{"port":"80","s":"é\n\"","a":{"b":true}};[1,"a",[2]];"x";null;7;{};{"bb":1,"a":[1.50,1e2],"bb":false};{"a": [1]};[1];true"#;
 /// The types that can be sorted.
-const ORDERED: &str = "iiissnfbdtzzvuy";
+pub const ORDERED: &str = "iiissnfbdtzzvuy";
 /// Those in which equal values are also spelt alike, so that no answer depends on which row came first.
-const PLAIN: &str = "iissbdtzuy";
+pub const PLAIN: &str = "iissbdtzuy";
 
 /// Forms that every type has. `@` is the type's letter.
-const SHARED: &str = "coalesce(<@>, <@>)
+pub const SHARED: &str = "coalesce(<@>, <@>)
     CASE WHEN <b> THEN <@> [ELSE <@> |]END
     CASE <i> WHEN 1 THEN <@> WHEN <i> THEN <@> END";
 
-const READS: &str = "SELECT <!>, <!>
+pub const READS: &str = "SELECT <!>, <!>
     SELECT <!>, <!> AS \"Named\" FROM #a WHERE <b>
     SELECT <!> FROM #a
     SELECT <!> FROM #a
@@ -242,7 +243,7 @@ const READS: &str = "SELECT <!>, <!>
     SELECT /* a /* nested; */ comment */ [1 / <I>|<S>::int|<S>::date|<S>::uuid|<S>::boolean|2147483647 + <I>::int]";
 
 /// Each session writes its own half of the keys, `$`, so that PostgreSQL never makes one wait.
-const WRITES: &str = "INSERT INTO [a|o] VALUES (^, <i> % 50, <f> + 0, left(<s>, 9), <b>, <d>, <t>, <z>, <u>, <j>, <k>, <y>) ON CONFLICT DO NOTHING
+pub const WRITES: &str = "INSERT INTO [a|o] VALUES (^, <i> % 50, <f> + 0, left(<s>, 9), <b>, <d>, <t>, <z>, <u>, <j>, <k>, <y>) ON CONFLICT DO NOTHING
     INSERT INTO [a|o] (id, i, f, s, b, d, t, z, u, j, k, y, n) VALUES (^, ?i, ?f, ?s, ?b, ?d, ?t, ?z, ?u, ?j, ?k, ?y, DEFAULT) ON CONFLICT (id) DO UPDATE SET s = excluded.s, z = excluded.z, j = excluded.j, d = excluded.d, t = excluded.t, f = excluded.f, y = excluded.y RETURNING *
     INSERT INTO public.a AS x (id, i, s) VALUES (^, 2.5, <I> % 100) ON CONFLICT (id) DO UPDATE SET i = (x.i + excluded.i) % 50 WHERE x.b RETURNING id, x.i / 2
     INSERT INTO o (id, z, d) VALUES (^, ?d, <z>), (^, <t>, NULL)
@@ -255,7 +256,7 @@ const WRITES: &str = "INSERT INTO [a|o] VALUES (^, <i> % 50, <f> + 0, left(<s>, 
     WITH w AS (SELECT min(id) AS m FROM o WHERE id % 2 = $) DELETE FROM a USING w WHERE a.id = w.m + 4";
 
 /// Expressions that are not listed, or that mix types as PostgreSQL may not allow.
-const OUTSIDE: &str = "<!> [+|-|*|/|%|^|&|<<|#|=|<|\u{1}\u{1}|->|->>|@>|?|~|LIKE|AND|IS DISTINCT FROM] [<!>|<?>]
+pub const OUTSIDE: &str = "<!> [+|-|*|/|%|^|&|<<|#|=|<|\u{1}\u{1}|->|->>|@>|?|~|LIKE|AND|IS DISTINCT FROM] [<!>|<?>]
     [<?>|NULL] [+|-|*|=|\u{1}\u{1}|->>|@>] <!>
     <!> [+|*|=|LIKE|IS NULL =|IS DISTINCT FROM|\u{1}\u{1}|AND NOT] <!> [-|<|IS NULL OR|\u{1}\u{1}|= NOT|^|BETWEEN 1 AND] <!>
     [-|+|~|@ |@|NOT ]<!>
@@ -271,7 +272,7 @@ const OUTSIDE: &str = "<!> [+|-|*|/|%|^|&|<<|#|=|<|\u{1}\u{1}|->|->>|@>|?|~|LIKE
     <J> [- 'a'|#> '{a,0}'|#>> '{a}'|->> '$.port'|?\u{1} '{a}'|@? '$.a']
     <I> [BETWEEN SYMMETRIC 5 AND 1|> ANY (SELECT i FROM o)|< ALL (ARRAY\u{2}1, 2\u{3})]";
 
-const OUTSIDE_READS: &str = "SELECT DISTINCT ON (b) b, id FROM a ORDER BY b, id
+pub const OUTSIDE_READS: &str = "SELECT DISTINCT ON (b) b, id FROM a ORDER BY b, id
     SELECT b, count(*) FROM a GROUP BY [ROLLUP (b)|GROUPING SETS ((b), ())|DISTINCT b|(b, i)]
     SELECT count(*) FROM [generate_series(1, 3)|unnest(ARRAY\u{2}1\u{3})|ONLY a|a NATURAL JOIN v|a, LATERAL (SELECT a.i) w|a TABLESAMPLE SYSTEM (100)|(a JOIN o USING (id)) w|a total(x)|a JOIN o JOIN v ON o.id = v.id ON a.id = o.id]
     SELECT * FROM [json_each|jsonb_each|json_each_text]('{\"a\": \"x\"}')
@@ -290,181 +291,3 @@ const OUTSIDE_READS: &str = "SELECT DISTINCT ON (b) b, id FROM a ORDER BY b, id
     SELECT <+>
     SELECT <+>
     SELECT <+>";
-
-pub struct Statement {
-    pub sql: String,
-    /// Absent for the simple protocol.
-    pub parameters: Option<Vec<(u32, String)>>,
-    pub is_listed: bool,
-    pub writes: bool,
-    pub is_ordered: bool,
-}
-
-struct Builder<'r> {
-    rng: &'r mut Rng,
-    session: usize,
-    parameters: Option<Vec<(u32, String)>>,
-    /// What may come before a column's name.
-    tables: Vec<&'static str>,
-    returns: bool,
-}
-
-pub fn statement(rng: &mut Rng, session: usize, only_fill: bool) -> Statement {
-    let (list, is_listed) = match rng.u8(..10) {
-        _ if only_fill => (WRITES, true),
-        0..2 => (WRITES, true),
-        2..5 => (OUTSIDE_READS, false),
-        _ => (READS, true),
-    };
-    let parameters = rng.bool().then(Vec::new);
-    let mut builder = Builder { rng, session, parameters, tables: Vec::new(), returns: false };
-    let template =
-        if only_fill { WRITES.lines().nth(1).unwrap().trim() } else { builder.line(list) };
-    builder.tables = match () {
-        () if template.contains("%x") => vec!["x.", "p."],
-        () if template.contains('#') => vec!["x."],
-        () => Vec::new(),
-    };
-    let sql = builder.expand(template, 3, 'i');
-    let special =
-        |it| ['|', '[', ']', '\n'].get((it as usize).wrapping_sub(1)).copied().unwrap_or(it);
-    let last_clause = &template[template.rfind(')').unwrap_or(0)..];
-    Statement {
-        sql: sql.chars().map(special).collect(),
-        parameters: builder.parameters,
-        is_listed,
-        writes: list == WRITES,
-        is_ordered: is_listed && last_clause.contains("ORDER BY"),
-    }
-}
-
-fn type_of(letter: char) -> &'static Type {
-    TYPES.iter().find(|it| it.letter == letter.to_ascii_lowercase()).unwrap()
-}
-
-impl Builder<'_> {
-    fn line(&mut self, list: &'static str) -> &'static str {
-        self.rng.choice(list.lines().collect::<Vec<_>>()).unwrap().trim()
-    }
-
-    fn letter(&mut self, letters: &str) -> char {
-        self.rng.choice(letters.as_bytes()).map(|&it| char::from(it)).unwrap()
-    }
-
-    /// `own` is the letter for `<@>`.
-    fn expand(&mut self, template: &str, depth: u8, own: char) -> String {
-        let mut chosen = template.to_owned();
-        while let Some(close) = chosen.find(']') {
-            let open = chosen[..close].rfind('[').unwrap();
-            let choice = self.rng.choice(chosen[open + 1..close].split('|').collect::<Vec<_>>());
-            chosen = [&chosen[..open], choice.unwrap(), &chosen[close + 1..]].concat();
-        }
-        let (ordered, plain) = (self.letter(ORDERED), self.letter(PLAIN));
-        let (mut sql, mut rest) = (String::new(), chosen.as_str());
-        while let Some(first) = rest.chars().next() {
-            let is_top = depth == 3;
-            self.returns |= is_top && rest.starts_with("RETURNING");
-            let (text, length) = match rest.as_bytes() {
-                [b'<', b'?', b'>', ..] => (self.untyped(ordered), 3),
-                [b'<', b'{', b'>', ..] => {
-                    (self.given(["{1,2,80}", "{}", "{3,NULL}"][depth as usize % 3], 0), 3)
-                }
-                [b'<', b'+', b'>', ..] => {
-                    let template = self.line(OUTSIDE);
-                    let depth = self.rng.u8(..2);
-                    (self.expand(template, depth, own), 3)
-                }
-                [b'<', mark, b'>', ..] if mark.is_ascii_alphabetic() || b"@*=~!".contains(mark) => {
-                    let letter = match mark {
-                        b'@' => own,
-                        b'*' => ordered.to_ascii_uppercase(),
-                        b'=' | b'~' => plain,
-                        b'!' => self.letter("iinnffssbbdtzvujky"),
-                        _ => char::from(*mark),
-                    };
-                    (self.expression(letter, depth), 3)
-                }
-                [b'?', letter @ b'a'..=b'z', ..] if is_top => {
-                    (self.untyped(char::from(*letter)), 2)
-                }
-                [b'#', b'a', ..] if is_top => {
-                    let locks = chosen.contains(" FOR ");
-                    (format!("{} x", ["a", "o", "v"][self.rng.usize(..3 - usize::from(locks))]), 2)
-                }
-                [b'#', b'w', ..] if is_top => (format!("{} AS x", self.letter("ao")), 2),
-                [b'%', alias @ (b'x' | b'p'), ..] if is_top => {
-                    (format!("{} {}", self.letter("aov"), char::from(*alias)), 2)
-                }
-                [b'$', ..] if is_top => (self.session.to_string(), 1),
-                [b'^', ..] if is_top => ((2 * self.rng.usize(..8) + self.session).to_string(), 1),
-                _ => (first.to_string(), first.len_utf8()),
-            };
-            sql += &text;
-            rest = &rest[length..];
-        }
-        sql
-    }
-
-    /// A capital letter asks for one that can be an operand as it is.
-    fn expression(&mut self, letter: char, depth: u8) -> String {
-        let kind = type_of(letter);
-        if depth == 0 || self.rng.u8(..3) == 0 {
-            return self.leaf(kind);
-        }
-        let template = match self.rng.u8(..10) {
-            0 => self.line(SHARED),
-            1 if PLAIN.contains(kind.letter) => "[nullif|greatest|least](<@>, <@>)",
-            _ => self.line(kind.forms),
-        };
-        if self.returns && template.contains("SELECT") {
-            return self.leaf(kind);
-        }
-        let sql = self.expand(template, depth - 1, kind.letter);
-        if letter.is_uppercase()
-            || self.rng.bool() && kind.letter != 'b'
-            || !"inb".contains(kind.letter) && depth < 3
-        {
-            format!("({sql})")
-        } else {
-            sql
-        }
-    }
-
-    fn leaf(&mut self, kind: &Type) -> String {
-        let table = self.rng.choice(&self.tables).copied().filter(|_| !"nv".contains(kind.letter));
-        let text = self.constant(kind);
-        match (table, self.rng.u8(..20)) {
-            (Some(table), ..12) => format!("{table}{}", kind.letter),
-            (_, 12) => format!("NULL::{}", kind.name),
-            (_, 13..15) if self.parameters.is_some() => self.given(text, kind.oid),
-            _ if "in".contains(kind.letter) && text.starts_with('-') => format!("({text})"),
-            _ if "in".contains(kind.letter)
-                || ["true", "false"].contains(&text) && kind.letter == 'b' =>
-            {
-                text.to_owned()
-            }
-            (_, 15) => format!("{} '{}'", kind.name, text.replace('\'', "''")),
-            _ => format!("{}::{}", self.given(text, 0), kind.name),
-        }
-    }
-
-    fn constant(&mut self, kind: &Type) -> &'static str {
-        self.rng.choice(kind.constants.split(';').collect::<Vec<_>>()).unwrap()
-    }
-
-    fn untyped(&mut self, letter: char) -> String {
-        let text = self.constant(type_of(letter));
-        if self.rng.u8(..8) == 0 { "NULL".to_owned() } else { self.given(text, 0) }
-    }
-
-    /// A parameter or a string.
-    fn given(&mut self, text: &str, oid: u32) -> String {
-        match &mut self.parameters {
-            Some(parameters) if oid != 0 || self.rng.bool() => {
-                parameters.push((oid, text.to_owned()));
-                format!("${}", parameters.len())
-            }
-            _ => format!("'{}'", text.replace('\'', "''")),
-        }
-    }
-}

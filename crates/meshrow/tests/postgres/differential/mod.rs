@@ -3,13 +3,15 @@
 //! `MESHROW_STATEMENTS` sets how many, and `MESHROW_SEED` which.
 
 mod grammar;
+mod statements;
 mod wire;
 
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
 
-use self::grammar::{SCHEMA, Statement, ZONES};
+use self::grammar::{SCHEMA, ZONES};
+use self::statements::Statement;
 use self::wire::{Answer, Client, Outcome, Postgres};
 use crate::Cluster;
 
@@ -148,7 +150,7 @@ fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
             2 => pair.both(&format!("SET TIME ZONE {}", rng.choice(ZONES).unwrap())),
             _ => {}
         }
-        let statement = grammar::statement(&mut rng, session, step < 40);
+        let statement = statements::statement(&mut rng, session, step < 40);
         let (real, node) = pair.run(&statement, rng.bool());
         tally.judge(&statement, real, node);
         if statement.writes {
@@ -156,24 +158,23 @@ fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
             let sql = "SELECT *, 'a' FROM a UNION ALL SELECT *, 'o' FROM o".to_owned();
             let all =
                 Statement { sql, parameters: None, writes: false, is_ordered: false, ..statement };
-            for pair in &mut pairs {
-                let (real, node) = pair.run(&all, false);
-                if let (Ok(real), Ok(node)) = (&real, &node) {
-                    let stray = |of: &Answer, not: &Answer| {
-                        format!(
-                            "{:?}",
-                            Vec::from_iter(of.rows.iter().filter(|it| !not.rows.contains(it)))
-                        )
-                    };
-                    assert!(
-                        real == node,
-                        "after {written}\n{}\n{}",
-                        stray(real, node),
-                        stray(node, real)
-                    );
-                } else {
-                    assert!(has_state(&node, CONFLICT), "after {written}: {node:?}");
-                }
+            // Only one session looks, so that a transaction often goes on without seeing its rows.
+            let (real, node) = pairs[rng.usize(..2)].run(&all, false);
+            if let (Ok(real), Ok(node)) = (&real, &node) {
+                let stray = |of: &Answer, not: &Answer| {
+                    format!(
+                        "{:?}",
+                        Vec::from_iter(of.rows.iter().filter(|it| !not.rows.contains(it)))
+                    )
+                };
+                assert!(
+                    real == node,
+                    "after {written}\n{}\n{}",
+                    stray(real, node),
+                    stray(node, real)
+                );
+            } else {
+                assert!(has_state(&node, CONFLICT), "after {written}: {node:?}");
             }
         }
     }

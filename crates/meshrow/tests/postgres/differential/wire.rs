@@ -20,8 +20,10 @@ impl Postgres {
         if server.0.path().metadata().unwrap().uid() == 0 {
             chown(server.0.path(), Some(NOBODY), None).unwrap();
         }
-        let options =
-            format!("-k {} -h '' -F -c TimeZone=UTC -c jit=off -c lock_timeout=10s", server.0.path().display());
+        let options = format!(
+            "-k {} -h '' -F -c TimeZone=UTC -c jit=off -c lock_timeout=10s",
+            server.0.path().display()
+        );
         server.run("initdb", &["-N", "-U", "me", "-A", "trust", "--locale=C.UTF-8"]);
         server.run("pg_ctl", &["start", "-l", "/dev/null", "-o", &options]);
         server

@@ -135,6 +135,18 @@ budget and set the pace for everyone behind them. With two it is 26 s. With thre
 Nodes that start together did not know of each other when they chose a source, since a seed introduced only peers that had answered its own ping. In 4 of 12 runs on a busy machine, a
 region fetched two copies. Our first fix was for another race, a real one, and did not help. After the second, 0 of 18 runs did.
 
+## Pulls over far and very thin links
+Each pull began with fixed limits on silence, so a link slower than those made every pull time out and be repeated. The limits now carry over
+from the pull before. These are single runs of three real processes on a busy machine, with the bytes that the node received.
+
+| The node had missed | Fixed limits | Carried over |
+|---|---|---|
+| 6 MB, with eight times the usual delays between continents | 17.6 MB in 57 s | 6.3 MB in 25 s |
+| 0.5 MB, at 150 kbit/s | 1.5 MB, unfinished after 75 s | 1.3 MB in 72 s |
+
+A burst of transactions of several megabytes that outruns the link is partly received twice, since pulls fetch what is still queued to be pushed.
+We saw 1.4 and 2.3 times the bytes. Pulling nothing beyond a transaction whose pieces are being pushed gave 1.6 and 1.3, so we left it out.
+
 ## Finding silent divergence
 
 Two busy nodes never hold the same transactions, so their hashes differ all the time. Comparing only at a common prune point stops

@@ -1,7 +1,7 @@
 //! The pulls that await their answers, and what those answers show of the link.
 //!
-//! A pull is given up when its answer falls silent, and never for being slow. Its size follows what
-//! the link delivered in the pull before it.
+//! A pull is given up when its answer falls silent, and never for being slow. Its size, and how long
+//! a silence must be, follow what the link delivered in the pull before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -19,10 +19,11 @@ const LEAST_BUDGET: u32 = 128 << 10;
 const ANSWER_TIME: Micros = 2 * SECOND;
 /// An answer should take no more than this of the inbox's memory.
 const ANSWER_WEIGHT: u64 = 8 << 20;
-/// The first part of an answer is small, so a peer that is up sends it within this time.
+/// The first part of an answer is small, so a peer that is up sends it within this time, or within
+/// twice what it took the time before.
 const FIRST_PATIENCE: Micros = 800 * MILLI;
-/// A later part gets four times the longest wait for one so far, within these bounds. The upper one
-/// is also how long a pull is remembered after it is given up.
+/// A later part gets four times the longest wait for one in this pull or the last, within these
+/// bounds. The upper one is also how long a pull is remembered after it is given up.
 const PATIENCE: (Micros, Micros) = (3 * SECOND, 12 * SECOND);
 
 #[derive(Debug)]
@@ -31,6 +32,10 @@ pub struct Pulls {
     /// The origins of those that are not given up.
     asked: BTreeSet<OriginId>,
     budget: u32,
+    /// The patience for a first part, of the peers that need more than [`FIRST_PATIENCE`].
+    distant: BTreeMap<SocketAddr, Micros>,
+    /// The patience for later parts that the last long answer called for.
+    patience: Micros,
     /// When a part of a long answer last came.
     gained_at: Option<Micros>,
 }
@@ -44,6 +49,8 @@ struct Outstanding {
     asked_at: Micros,
     heard_at: Micros,
     patience: Micros,
+    /// The longest wait between two parts. It is `None` before the first.
+    longest_wait: Option<Micros>,
     /// It is remembered for a while, since its answer may only be late.
     is_given_up: bool,
     bytes: u64,
@@ -62,6 +69,8 @@ impl Default for Pulls {
             by_request: BTreeMap::new(),
             asked: BTreeSet::new(),
             budget: FIRST_BUDGET,
+            distant: BTreeMap::new(),
+            patience: PATIENCE.0,
             gained_at: None,
         }
     }
@@ -98,7 +107,8 @@ impl Pulls {
             is_main,
             asked_at: now,
             heard_at: now,
-            patience: FIRST_PATIENCE,
+            patience: self.distant.get(&peer).copied().unwrap_or(FIRST_PATIENCE),
+            longest_wait: None,
             is_given_up: false,
             bytes: 0,
             pieces: 0,
@@ -117,8 +127,21 @@ impl Pulls {
         part: &Pulled,
     ) -> Option<(Vec<Want>, Rest)> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
-        let enough = (4 * (now - pull.heard_at)).clamp(PATIENCE.0, PATIENCE.1);
-        (pull.heard_at, pull.patience) = (now, pull.patience.max(enough));
+        let wait = now - pull.heard_at;
+        if pull.longest_wait.is_none() {
+            match (2 * wait).min(PATIENCE.1) {
+                patience if patience > FIRST_PATIENCE => self.distant.insert(from, patience),
+                _ => self.distant.remove(&from),
+            };
+        }
+        let longest = pull.longest_wait.map_or(0, |longest| longest.max(wait));
+        let enough = (4 * longest).clamp(PATIENCE.0, PATIENCE.1);
+        if enough > self.patience || part.is_long && part.rest.is_some() {
+            self.patience = enough;
+        }
+        let round_trips = self.distant.get(&from).map_or(0, |first| (2 * first).min(PATIENCE.1));
+        let patience = self.patience.max(round_trips);
+        (pull.heard_at, pull.patience, pull.longest_wait) = (now, patience, Some(longest));
         pull.bytes += part.pieces.iter().map(|piece| piece.data.len() as u64).sum::<u64>();
         pull.pieces += part.pieces.len() as u64;
         self.gained_at = part.is_long.then_some(now).or(self.gained_at);
@@ -142,6 +165,7 @@ impl Pulls {
 
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
         self.by_request.retain(|_, pull| pull.peer != peer);
+        self.distant.remove(&peer);
         self.list_asked();
     }
 
@@ -162,5 +186,43 @@ impl Pulls {
 
     fn list_asked(&mut self) {
         self.asked = self.awaited().flat_map(|pull| &pull.wants).map(|want| want.origin).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Makes pulls in turn, whose parts come after these waits. Says of each whether it was given up.
+    fn given_up(pulls: &[&[Micros]]) -> Vec<bool> {
+        let (mut state, mut now) = (Pulls::default(), 0);
+        let peer = SocketAddr::from(([127, 0, 0, 1], 1));
+        let pull = |(request, waits): (u64, &&[Micros])| {
+            state.begin(now, request, peer, Vec::new());
+            let mut was_given_up = false;
+            for (index, wait) in waits.iter().enumerate() {
+                now += wait;
+                was_given_up |= !state.expire(now).is_empty();
+                let rest = (index + 1 == waits.len()).then_some(Rest::More);
+                state.on_part(
+                    now,
+                    peer,
+                    &Pulled { request, pieces: Vec::new(), is_long: true, rest },
+                );
+            }
+            was_given_up
+        };
+        (0..).zip(pulls).map(pull).collect()
+    }
+
+    #[test]
+    fn a_far_peer_or_a_thin_link_is_taken_for_silent_only_once() {
+        let quick: &[_] = &[MILLI, MILLI];
+        for slow in [&[2 * SECOND, MILLI][..], &[MILLI, 4 * SECOND, 4 * SECOND]] {
+            assert_eq!(
+                given_up(&[slow, slow, slow, quick, slow]),
+                [true, false, false, false, true]
+            );
+        }
     }
 }

@@ -165,6 +165,8 @@ pub enum Event {
         member: MemberId,
         timeout: Micros,
     },
+    /// The node is about to stop cleanly.
+    Stopping,
     /// Wait until this node holds every decree agreed so far; answered by [`Action::Decided`].
     Barrier {
         request: u64,

@@ -232,6 +232,7 @@ impl Engine {
                 self.server.on_served(request, found, &mut self.out)
             }
             Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn, &mut self.out),
+            Event::Stopping => self.on_stopping(),
             Event::VoteSaved => self.council.on_vote_saved(),
             Event::Confirm { request, txn, found, other_region, timeout } => {
                 let ticket = self.origin.0.wrapping_add(request);

@@ -4,12 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Engine;
-use crate::ids::{MemberId, OriginId};
+use crate::ids::{MemberId, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::Txn;
 use crate::wire::Summary;
 
-/// For each of this member's origins, the last version with rows that no peer's summary has shown.
+/// How many peers a stopping node tells what it holds, nearest first.
+const TOLD: usize = 32;
+
+/// For each of this member's origins, the last version with rows that no peer is known to hold.
 #[derive(Debug)]
 pub struct Unshared(BTreeMap<OriginId, u64>);
 
@@ -25,12 +28,23 @@ impl Unshared {
         }
     }
 
+    pub fn on_held(&mut self, id: TxnId) {
+        self.0.retain(|origin, version| *origin != id.origin || id.version < *version);
+    }
+
     pub fn on_summary(&mut self, summary: &Summary) {
         self.0.retain(|origin, version| summary.version(*origin) < *version);
     }
 }
 
 impl Engine {
+    /// Peers that stop later cannot ask this node whether it has their writes, so it says so now.
+    pub(super) fn on_stopping(&mut self) {
+        for peer in self.overlay.nearest().into_iter().take(TOLD) {
+            self.send_summary(peer, None, None);
+        }
+    }
+
     /// How many other members seem to be running.
     pub fn live_members(&self) -> usize {
         let addresses: BTreeSet<_> =

@@ -105,6 +105,7 @@ impl Engine {
             return;
         };
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
+        waiting.hold.txn.into_iter().for_each(|id| self.unshared.on_held(id));
         // A member that has moved, or a machine that has come back as a new member, is one copy.
         // A member that has been retired or replaced since it answered is none.
         waiting.holders.retain(|earlier| {

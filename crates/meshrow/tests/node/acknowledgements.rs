@@ -183,6 +183,22 @@ fn a_clean_stop_hands_over_its_writes_or_says_that_it_could_not() {
 }
 
 #[test]
+fn the_last_node_to_stop_knows_that_the_others_had_its_writes() {
+    for is_strict in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut nodes, _) = processes(dir.path(), &[&[], &[], &[]]);
+        let (mut last, params) = (nodes.pop().unwrap(), format!("strict={is_strict}&timeout=90"));
+        let token = last.http.write_with(&params, "INSERT INTO items VALUES (1, 0)").token();
+        // Those that confirmed a strict write are killed, and so say nothing more.
+        for mut node in nodes.into_iter().filter(|_| !is_strict) {
+            node.http.rows_after(&token, "SELECT 1");
+            assert!(node.terminate().success());
+        }
+        assert!(last.terminate().success(), "strict: {is_strict}");
+    }
+}
+
+#[test]
 fn a_running_member_is_retired_only_with_force() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(0).post("/v1/members/n2/retire", "").refused(409, "conflict", "n2 is running");

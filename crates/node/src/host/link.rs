@@ -103,6 +103,10 @@ impl Link {
         outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
 
+    pub fn announce_stop(&self) {
+        self.send(Input::Call(Box::new(|running| running.handle(Event::Stopping))));
+    }
+
     /// Sends a message to a peer on the operator's channel, best effort.
     pub fn carry(&self, to: SocketAddr, payload: Bytes) {
         let event = Event::Carry { to, lane: Lane::Live, channel: Channel::Operator, payload };

@@ -47,6 +47,7 @@ impl Node {
     /// writes are safe without it.
     pub(crate) async fn hand_over(&self) -> bool {
         let engine = &self.0.engine;
+        engine.announce_stop();
         if self.0.disk.with_ledger(|ledger| ledger.position().is_sealed()) {
             return true;
         }

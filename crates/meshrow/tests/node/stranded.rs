@@ -141,3 +141,38 @@ fn a_replay_skips_what_the_node_can_no_longer_judge() {
     );
     assert_eq!(node.count(), 10);
 }
+
+#[test]
+fn a_replay_that_is_killed_again_and_again_applies_each_transaction_once() {
+    const WRITES: u64 = 1500;
+    let fleet = TestFleet::up(3, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    fleet.partition("n2").unwrap();
+    for id in 0..WRITES {
+        node.write(&format!("INSERT INTO items VALUES ({id}, 0), (-1 - {id}, 0)")).ok();
+    }
+    peer.post("/v1/members/n2/retire?force=true", "").ok();
+    eventually("a seal leaves them out", || {
+        peer.status()["prune_point"] != 0 && peer.status()["pruning_held_by"] == json!([])
+    });
+    fleet.heal().unwrap();
+    eventually("they are stranded", || node.status()["stranded"] == WRITES);
+    node.await_health();
+    let mut edited = 0;
+    for wait in [5, 10, 20, 40, 80] {
+        std::thread::scope(|scope| {
+            scope.spawn(|| node.post("/v1/stranded/replay?force=true", ""));
+            std::thread::sleep(std::time::Duration::from_millis(wait));
+            fleet.kill("n2").unwrap();
+        });
+        fleet.start("n2").unwrap();
+        // A second replay of any of these would set it back to zero.
+        node.write("UPDATE items SET value = 1").ok();
+        edited = node.count();
+        assert_eq!(edited % 2, 0);
+    }
+    node.post("/v1/stranded/replay?force=true", "").ok();
+    fleet.converge();
+    assert_eq!(peer.rows("SELECT count(*), sum(value) FROM items"), json!([[2 * WRITES, edited]]));
+    assert_eq!(node.status()["stranded"], 0);
+}

@@ -74,7 +74,8 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
 
 /// Refuses a SQLite file that is someone else's, before anything is written to it.
 pub fn check_usable(dir: &Directory) -> Result<(), Error> {
-    let foreign = "SELECT count(*) > 0 AND NOT total(name GLOB '_meshrow_*') FROM sqlite_schema";
+    let foreign = "SELECT count(*) > 0 AND NOT total(name GLOB '_meshrow_*') FROM sqlite_schema
+                   WHERE name NOT GLOB 'sqlite_stat*'";
     let is_foreign = Connection::open_with_flags(dir.db_path(), OpenFlags::SQLITE_OPEN_READ_ONLY)
         .and_then(|peek| peek.query_row(foreign, [], |row| row.get(0)));
     if is_foreign == Ok(true) { Err(Error::Foreign(dir.db_path())) } else { Ok(()) }

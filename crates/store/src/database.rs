@@ -98,11 +98,15 @@ impl Database {
     /// Opens the file at `path`, or creates it. It mends the file after a power cut, and fails with
     /// [`Error::Damaged`] unless every page is then right.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut repaired = durable::lock_and_repair(path, Purpose::Write)?;
-        if repaired.is_none() {
-            drop(file::open(path)?);
-            repaired = durable::lock_and_repair(path, Purpose::Write)?;
-        }
+        // The locks can be taken only on a file that exists, and has a write-ahead log.
+        let attempt = |_| -> Result<_> {
+            let repaired = durable::lock_and_repair(path, Purpose::Write)?;
+            if repaired.is_none() && !path.try_exists()? {
+                return file::create(path, |draft| Self::open(draft)?.close()).map(|()| None);
+            }
+            Ok(repaired.zip(file::open(path)?))
+        };
+        let opened = (0..5).map(attempt).find_map(Result::transpose);
         // SQLite opens a file whose start is gone, if its write-ahead log has the first page.
         let no_wal = || match Mapped::open(path)
             .and_then(|it| Ok(it.bytes(0, 512)?.is_some_and(seal::is_first_page)))
@@ -111,7 +115,7 @@ impl Database {
             Ok(false) => Error::Damaged("its first page is gone".into()),
             Err(error) => error.into(),
         };
-        let (repaired, mut conn) = (repaired.ok_or_else(no_wal)?, file::open(path)?);
+        let (repaired, mut conn) = opened.ok_or_else(no_wal)??;
         let checkpointer = Checkpointer::start(&mut conn, path, repaired)?;
         let database = Self::on(conn, Some(checkpointer), path)?;
         // It may have had no seal.
@@ -137,7 +141,7 @@ impl Database {
     /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.
     pub fn open_scratch(path: &Path) -> Result<Self> {
         durable::repair(path)?;
-        let conn = file::open(path)?;
+        let conn = file::open(path)?.ok_or_else(|| Error::Damaged("it is blank".into()))?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
         Self::on(conn, None, path)
     }

@@ -1,6 +1,7 @@
 //! Opening and laying out the file. `docs/formats.md` describes it.
 
 use std::ffi::CString;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicPtr, Ordering};
@@ -9,7 +10,8 @@ use std::time::Duration;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
-use crate::{Error, Result, versions, vfs};
+use crate::durable::if_there;
+use crate::{Error, Result, durable, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
@@ -38,13 +40,32 @@ pub fn keep_temporary_files_in(dir: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
+/// Has `fill` make an empty file into a sealed database, and only then puts that at `path`. Until its
+/// first seal, another program could write to it.
+pub(crate) fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let folder = durable::beside(path, "-new");
+    let draft = folder.join("data.db");
+    // A crash may have left the folder. SQLite would take an old log for the new file's.
+    if_there(fs::remove_dir_all(&folder))?;
+    if_there(fs::remove_file(durable::beside(path, "-wal")))?;
+    fs::create_dir(&folder).and_then(|()| fs::write(&draft, ""))?;
+    fill(&draft)?;
+    match fs::hard_link(&draft, path) {
+        Err(error) if error.kind() != std::io::ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(fs::remove_dir_all(&folder)?),
+    }
+}
+
 /// Opens the writer's connection, and creates the file if there is none. Repair it first.
-pub(crate) fn open(path: &Path) -> Result<Connection> {
+/// Gives `None`, having removed it, for a blank file that another program began with other pages.
+pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
     let mut conn = connect_unsynced(path)?;
     end_commits_with_first_page(&mut conn)?;
     let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
     let (id, format, file) = (number("application_id")?, number("user_version")?, path.display());
-    let fresh = number("schema_version")? == 0;
+    // A program that came first may have created the file, and analysed it.
+    let is_blank = "SELECT NOT total(name NOT GLOB 'sqlite_stat*') FROM sqlite_schema";
+    let fresh = id != APPLICATION_ID && conn.query_row(is_blank, [], |row| row.get(0))?;
     if !fresh && id != APPLICATION_ID {
         return Err(Error::Storage(format!("{file} is a SQLite file, but not Meshrow's")));
     }
@@ -62,9 +83,15 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
     conn.execute_batch(&format!(
         "PRAGMA synchronous = FULL; PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL"
     ))?;
+    if fresh && number("page_size")? != PAGE_BYTES {
+        drop(conn);
+        durable::disconnect_readers(path)?;
+        if_there(fs::remove_file(durable::beside(path, "-wal")))?;
+        return Ok(fs::remove_file(path).map(|()| None)?);
+    }
     if fresh {
         conn.execute_batch(&format!(
-            "BEGIN;
+            "BEGIN IMMEDIATE;
              PRAGMA application_id = {APPLICATION_ID};
              PRAGMA user_version = {FORMAT};
              CREATE TABLE _meshrow_meta (key TEXT NOT NULL PRIMARY KEY, value BLOB NOT NULL);
@@ -74,7 +101,7 @@ pub(crate) fn open(path: &Path) -> Result<Connection> {
         ))?;
     }
     set_stock(&conn, false)?;
-    Ok(conn)
+    Ok(Some(conn))
 }
 
 /// The seal can be made only once a commit's other pages are written. When none is left to write,
@@ -131,7 +158,7 @@ pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) 
     Ok(result)
 }
 
-/// A connection that neither syncs nor checkpoints by itself: [`durable`](crate::durable) does both.
+/// A connection that neither syncs nor checkpoints by itself: [`durable`] does both.
 pub(crate) fn connect_unsynced(path: &Path) -> Result<Connection> {
     let conn =
         vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;

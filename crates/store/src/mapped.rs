@@ -41,10 +41,10 @@ struct Shared {
 pub(crate) struct Locks {
     /// Whether it has a [`Fence`](crate::durable::Fence).
     pub claimed: AtomicBool,
-    /// Whether that holds the checkpoint lock, on behalf of all the process's connections.
-    pub holds_checkpoints: AtomicBool,
-    /// Whether one of those has borrowed it.
-    pub checkpointing: AtomicBool,
+    /// Whether that holds the write and checkpoint locks, for the process's connections to borrow.
+    pub lends: AtomicBool,
+    /// Whether each of those two is borrowed.
+    pub borrowed: [AtomicBool; 2],
     index: Mutex<Option<Arc<File>>>,
 }
 

@@ -48,7 +48,9 @@ impl Node {
     pub(crate) async fn hand_over(&self) -> bool {
         let engine = &self.0.engine;
         engine.announce_stop();
-        if self.0.disk.with_ledger(|ledger| ledger.position().is_sealed()) {
+        // The engine may not be running yet.
+        let is_alone = |ledger: &Ledger| ledger.members().nth(1).is_none();
+        if self.0.disk.with_ledger(|ledger| is_alone(ledger) || ledger.position().is_sealed()) {
             return true;
         }
         let is_ready = engine.inspect(|running| running.engine.state() == State::Ready).await;

@@ -27,9 +27,9 @@ use crate::{Error, Result};
 /// The bytes that stand for SQLite's locks, as a start and a length. The last is in the log's index.
 const RESERVED: (usize, usize) = (LOCK_BYTE + 1, 1);
 const SHARED: (usize, usize) = (LOCK_BYTE + 2, 510);
-const CHECKPOINT: (usize, usize) = (121, 1);
+const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
 
-/// While it lives, no other program checkpoints the file or deletes its log.
+/// While it lives, no other program writes to the file, checkpoints it or deletes its log.
 pub(crate) struct Fence {
     main: Mapped,
     index: Option<Arc<File>>,
@@ -48,8 +48,8 @@ impl Fence {
         // The last connection to close would checkpoint, and delete the log and its index.
         wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
         let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
-        wait_for(index, libc::F_WRLCK, CHECKPOINT)?;
-        fence.main.locks().holds_checkpoints.store(true, SeqCst);
+        wait_for(index, libc::F_WRLCK, WRITE_AND_CHECKPOINT)?;
+        fence.main.locks().lends.store(true, SeqCst);
         Ok(fence)
     }
 
@@ -96,7 +96,7 @@ impl Fence {
 
 impl Drop for Fence {
     fn drop(&mut self) {
-        self.main.locks().holds_checkpoints.store(false, SeqCst);
+        self.main.locks().lends.store(false, SeqCst);
         for file in self.index.as_deref().into_iter().chain([self.main.file()]) {
             // Unlocking all of an open file cannot fail.
             let _ = set_lock(file, libc::F_UNLCK, (0, 0));

@@ -42,6 +42,7 @@ pub use self::fence::disconnect_readers;
 use self::gaps::Gaps;
 pub use self::graft::Graft;
 pub(crate) use self::hold::commit_nothing;
+pub(crate) use self::journal::if_there;
 use self::keeper::{Keeper, Outcome};
 pub use self::remnants::Blanked;
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};

@@ -50,7 +50,7 @@ fn change(rng: &mut Rng, stamp: Stamp, key: &[u8], versions: &mut Versions, mode
 fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
     for seed in 0..6 {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
-        let conn = file::open(&dir.path().join("data.db")).unwrap();
+        let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
         conn.execute_batch("BEGIN").unwrap();
         let mut versions = Versions { recent_limit: 6000, ..Versions::open(&conn).unwrap() };
         let (mut model, mut point, mut joined) = (Model::new(), 0, false);
@@ -96,7 +96,7 @@ fn marker(time: Micros) -> RowVersions {
 #[test]
 fn appended_versions_lie_over_recent_ones_and_outlast_an_earlier_pruning_of_everything() {
     let dir = tempfile::tempdir().unwrap();
-    let conn = file::open(&dir.path().join("data.db")).unwrap();
+    let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
     let mut versions = Versions::open(&conn).unwrap();
     versions.append(b"a", &encoded(&marker(1))).unwrap();
     versions.flush().unwrap();
@@ -112,7 +112,7 @@ fn appended_versions_lie_over_recent_ones_and_outlast_an_earlier_pruning_of_ever
 #[test]
 fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
     let dir = tempfile::tempdir().unwrap();
-    let conn = file::open(&dir.path().join("data.db")).unwrap();
+    let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
     conn.execute_batch(
         "DROP TABLE _meshrow_runs;
          CREATE TABLE _meshrow_spilled

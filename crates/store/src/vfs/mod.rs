@@ -37,7 +37,6 @@ use crate::mapped::Mapped;
 const NAME: &CStr = c"meshrow";
 const UNSHARED_NAME: &CStr = c"meshrow-unshared";
 const WRITE_LOCK: c_int = 0;
-const CHECKPOINT_LOCK: c_int = 1;
 const FIRST_READ_LOCK: c_int = 3;
 
 pub(crate) fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
@@ -97,8 +96,8 @@ struct State {
     in_checkpoint: bool,
     /// The last commit that was shown when the connection's open read began.
     began: Option<u32>,
-    /// Whether it has borrowed the fence's checkpoint lock.
-    has_borrowed: bool,
+    /// Whether it has borrowed the fence's write lock, and its checkpoint lock.
+    has_borrowed: [bool; 2],
 }
 
 /// # Safety
@@ -162,7 +161,7 @@ unsafe extern "C" fn open(
             first_page: Vec::new(),
             in_checkpoint: false,
             began: None,
-            has_borrowed: false,
+            has_borrowed: [false; 2],
         };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();
         SQLITE_OK
@@ -244,18 +243,21 @@ unsafe extern "C" fn lock(
             }
             return code;
         }
-        let borrows =
-            if takes { locks.holds_checkpoints.load(SeqCst) } else { state(file).has_borrowed };
-        if first != CHECKPOINT_LOCK || !borrows {
+        let slot = first as usize;
+        let Some(has_borrowed) = state(file).has_borrowed.get_mut(slot) else {
+            return real(first, count);
+        };
+        if !(if takes { locks.lends.load(SeqCst) } else { *has_borrowed }) {
             return real(first, count);
         }
-        if takes && locks.checkpointing.swap(true, SeqCst) {
+        if takes && locks.borrowed[slot].swap(true, SeqCst) {
             return ffi::SQLITE_BUSY;
         }
+        // A recovery of the log takes the next lock together with the checkpoint lock.
         let code = real(first + 1, count - 1);
         let holds = takes && code == SQLITE_OK;
-        locks.checkpointing.store(holds, SeqCst);
-        state(file).has_borrowed = holds;
+        locks.borrowed[slot].store(holds, SeqCst);
+        state(file).has_borrowed[slot] = holds;
         code
     }
 }

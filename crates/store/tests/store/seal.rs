@@ -1,9 +1,10 @@
 //! The file is taken only if it is exactly one commit, and a read gets only pages of its own commit.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use fastrand::Rng;
 use meshrow_store::{Database, Error, Readers};
@@ -151,5 +152,26 @@ fn a_file_that_is_longer_than_its_database_takes_writes() {
     for time in 1..6 {
         node.reopen();
         churn(&mut node, rng, time);
+    }
+}
+
+#[test]
+fn a_program_that_writes_while_a_file_gets_its_first_seal_does_no_harm() {
+    for _ in 0..10 {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("data.db");
+        let mut program = Command::new("sqlite3");
+        program.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut program = program.spawn().expect("this test needs the sqlite3 program");
+        let (mut input, mut output) =
+            (program.stdin.take().unwrap(), program.stdout.take().unwrap());
+        let lines = format!(".open file:{}?mode=rw\nANALYZE;\nANALYZE;\n", path.display());
+        writeln!(input, ".print").and_then(|()| output.read_exact(&mut [0])).unwrap();
+        std::thread::spawn(move || while input.write_all(lines.as_bytes()).is_ok() {});
+        let mut opens = std::iter::repeat_with(|| Database::open(&path));
+        let db = opens.find(|db| !matches!(db, Err(Error::Storage(why)) if why.contains("locked")));
+        program.kill().and_then(|()| program.wait()).unwrap();
+        db.unwrap().unwrap().close().unwrap();
+        Database::open(&path).unwrap();
     }
 }

@@ -137,6 +137,22 @@ fn a_checkpoint_or_a_write_beside_a_running_node_is_refused_at_once() {
     assert_eq!(program.ask(STATE), "4|4|16.0");
 }
 
+#[test]
+fn a_program_may_create_and_analyse_the_file_before_the_node_first_starts() {
+    for sql in ["SELECT 1 FROM sqlite_schema", "ANALYZE", "PRAGMA journal_mode = WAL; ANALYZE"] {
+        let dir = tempdir().unwrap();
+        let mut program = Program::open_in_mode(dir.path(), "rwc");
+        program.ask(sql);
+        let node = start(dir.path());
+        node.http.migrate(ITEMS).ok();
+        let state = "SELECT page_size, (SELECT count(*) FROM items) FROM pragma_page_size";
+        assert_eq!(Program::open(dir.path()).ask(state), "2048|0", "{sql}");
+        // A file with other pages could take no snapshot, and so had to be replaced.
+        let answer = program.ask(state);
+        assert_eq!(answer == "2048|0", sql.starts_with("SELECT"), "{sql}: {answer}");
+    }
+}
+
 /// With statistics SQLite chooses the other index, and so another first row.
 fn with_two_indexes(dir: &Path) -> (Process, &'static str) {
     let node = start(dir);

@@ -42,7 +42,8 @@ struct Record {
     shown: [AtomicU64; 2],
     last_tried: AtomicU64,
     acknowledged: Mutex<Vec<u64>>,
-    /// The node, while it runs.
+    /// The node, while it runs. It is locked during a write, which must never go to a port that the
+    /// node has left: another test's node may have that by then.
     node: Mutex<Option<Http>>,
     /// From a power cut until the next boot no program runs.
     is_off: AtomicBool,
@@ -89,23 +90,24 @@ impl Record {
         }
     }
 
-    /// Each write changes about 200 pages.
-    fn write(&self, node: &Http) {
+    /// Each write changes about 200 pages. Gives the reply's status.
+    fn write(&self, node: &Http) -> u16 {
         let id = self.last_tried.fetch_add(1, SeqCst) + 1;
         let pad = "randomblob(abs(random() % 3000))";
         let insert = format!("INSERT INTO writes VALUES ({id}, {pad})");
         let update = format!("UPDATE hot SET n = n + 1, pad = {pad} WHERE id % 20 = {}", id % 20);
-        if node.post("/v1/transactions?timeout=5", json!([insert, update])).status == 200 {
+        let status = node.post("/v1/transactions?timeout=5", json!([insert, update])).status;
+        if status == 200 {
             self.acknowledged.lock().unwrap().push(id);
             self.shown[0].fetch_max(id, SeqCst);
-        } else {
-            sleep(Duration::from_millis(5));
         }
+        status
     }
 
     /// Runs `work` beside two programs and a writer, and ends them as a power cut would.
     fn while_on(&self, dir: &Path, rng: &mut Rng, work: impl FnOnce(&mut Rng)) {
         self.is_off.store(false, SeqCst);
+        *self.node.lock().unwrap() = None;
         scope(|scope| {
             let _stopper = StopOnDrop(&self.is_off);
             for rng in [rng.fork(), rng.fork()] {
@@ -113,8 +115,15 @@ impl Record {
             }
             scope.spawn(|| {
                 while !self.is_off.load(SeqCst) {
-                    let node = self.node.lock().unwrap().clone();
-                    node.map_or_else(|| sleep(Duration::from_millis(5)), |node| self.write(&node));
+                    let mut node = self.node.lock().unwrap();
+                    match node.as_ref().map(|node| self.write(node)) {
+                        Some(200) => continue,
+                        // It has died.
+                        Some(0) => *node = None,
+                        _ => {}
+                    }
+                    drop(node);
+                    sleep(Duration::from_millis(5));
                 }
             });
             work(rng);

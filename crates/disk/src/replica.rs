@@ -110,6 +110,10 @@ impl Replica {
         match txn.control() {
             None => self.db.apply_rows(txn.stamp(), txn.rows()),
             Some(Control::Decree { number, decree }) if *number > self.ledger.decree_number() => {
+                if matches!(decree.schema_change(), Some((_, Some(_)))) {
+                    // Their stamp is from before the vote, and their locks do not travel with them.
+                    self.db.note_all_locked(txn.stamp().time.max(self.ledger.clock() + 1));
+                }
                 carry_out_decree(&mut self.db, decree)
             }
             Some(_) => Ok(0),

@@ -258,6 +258,11 @@ impl Database {
         Ok(Local { rows, row_count, deps, ..local })
     }
 
+    /// Counts every table as locked at this time. See [`Script::locks`](crate::Script::locks).
+    pub fn note_all_locked(&mut self, time: Micros) {
+        self.replica.locked = self.catalog().tables.iter().map(|table| (table.id, time)).collect();
+    }
+
     fn note_locks(&mut self, names: &[String], stamp: Stamp) {
         for name in names {
             let id = self.catalog().table(name).map(|table| table.id);

@@ -84,8 +84,10 @@ async fn a_quota_holds_between_a_client_that_locks_by_reading_and_one_that_locks
     let (lock, insert) =
         ("SELECT id FROM teams WHERE id = 1 FOR UPDATE", "INSERT INTO seats VALUES (1, 1)");
     let at_once = format!("BEGIN; {lock}; {insert}; COMMIT");
+    let migration =
+        format!("BEGIN; CREATE TABLE more (id INTEGER PRIMARY KEY); {lock}; {insert}; COMMIT");
     let nested = format!("INSERT INTO seats VALUES (1, ({lock}))");
-    for rival in [&["BEGIN", lock, insert, "COMMIT"][..], &[&at_once], &[&nested]] {
+    for rival in [&["BEGIN", lock, insert, "COMMIT"][..], &[&at_once], &[&nested], &[&migration]] {
         run(&updater, &["BEGIN", "UPDATE teams SET touched = touched + 1 WHERE id = 1"]).await;
         assert_eq!(text(&updater, "SELECT count(*) FROM seats WHERE team = 1").await, "0");
         run(&updater, &["INSERT INTO seats VALUES (2, 1)"]).await;

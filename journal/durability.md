@@ -1,5 +1,8 @@
 # What is durable
 
+[The file and other programs](file-safety.md) later added a fence and a seal. They remove the price that is named below, the hard link, and the risk
+after a first snapshot.
+
 ## The problem
 
 The log is synced before anything is acknowledged or shown, so the SQLite file only has to come back from a power cut whole and

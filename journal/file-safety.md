@@ -1,0 +1,92 @@
+# The file and other programs
+
+## The problem
+
+The [page journal](durability.md) leaves `data.db` torn after a power cut, until the node mends it. Most programs open a SQLite file read-write,
+even to read it. On real processes, one `SELECT` after a cut corrupted the file for good, since its connection checkpointed while the node
+mended. A checkpoint after a kill made a sound file look damaged, and one beside a running node stopped its writes. `PRAGMA optimize` changed
+one node's answers. A flipped bit in the journal was taken for a torn tail, and pages were mended backwards. A sync that failed at a stop was forgotten.
+
+They have two causes. Nothing kept other programs out. And recovery inferred the file's state from traces, which others could change.
+
+## Options
+
+SQLite's own syncs were out: they stall a cloud disk for seconds. We built the rest far enough to measure (`experiments/recomputable`).
+
+1. **Journal.** Keep the page journal, and add a fence and checksums.
+2. **Snapshot.** The file is a cache. The truth is the log and a compressed snapshot, saved and read back every two minutes.
+3. **Tmpfs.** The same, with the file in memory.
+
+The store and its synced log alone took Larkspan's 6,000 rows a second for 240 s, with a commit every 5 ms, on two cores of a virtual machine.
+The disk was an ext4 loop device with Linux's default writeback. "Capped" is 3,000 operations and 125 MiB a second. An acknowledgement is timed
+from its batch's due moment. **Each row is one run on its own machine, and those differ by up to half in CPU time.** All three had the seal, described below.
+
+| Rows, disk | Design | Disk bytes a row | CPU a row, µs | Acknowledged p50 / p99, ms | Ready after a crash, s | After a power cut, s |
+|---|---|---|---|---|---|---|
+| 4M, fast | **Journal** | 2,190 | 28 | 1.6 / 5.5 | 0.5 | 1.6 |
+| | Snapshot | 2,470 | 24 | 1.1 / 4.0 | 0.2 | 7.5\* |
+| | Tmpfs | 960 | 36 | 1.8 / 5.1 | 0.2 | 9.9 |
+| 4M, capped | **Journal** | 2,850 | 22 | 91 / 286 | 0.4 | 10.3 |
+| | Snapshot | 2,720 | 24 | 45 / 198 | 0.2 | 18.7 |
+| | Tmpfs | 960 | 36 | 1.7 / 5.8 | 0.3 | 12.5 |
+| 40M, fast | **Journal** | 3,340 | 40 | 2.2 / 5.4 | 1.6 | 6.6 |
+| | Snapshot | 8,540 | 86 | 1.8 / 5.2 | 0.9 | 4.9\* |
+| | Tmpfs | 5,710 | 93 | 2.4 / 5.6 | 0.9 | 39 |
+| 40M, capped | **Journal** | 2,710 | 25 | 136 / 293 | 1.5 | 68 |
+| | Snapshot | 8,180 | 106 | 136 / 272 | 3.3 | 118 |
+| | Tmpfs | 5,690 | 82 | 1.9 / 220 | 1.1 | 49 |
+
+\* On the fast disk the cut happened to leave an older commit whole, which needs no restore. The 7.5 s is from an earlier run that did restore.
+At 40M a restore would cost about what it does on tmpfs.
+
+**We kept the journal.** Its cost follows the rate of writes, while a snapshot's follows the file's size: at 40M rows that is two to three times the bytes
+and CPU. With the file on a disk a snapshot gains nothing, since the kernel writes the dirty pages anyway, and it needs the same fence.
+
+Tmpfs clearly wins one case: acknowledgements at 4M rows on a capped disk. But it pins the whole file in memory, needs a mount that readers share,
+and so cannot be the default. **The capped disk therefore remains a miss.** Its cause is the kernel's writeback every 30 s. With
+`vm.dirty_expire_centisecs=60000`, the journal on the capped disk gave 740 bytes a row and 1.7 / 5.9 ms, in 240 s that did not include a whole
+background sync of the file.
+
+## What was added, and what each part gains
+
+| Part | Gains |
+|---|---|
+| **The fence:** a directory named `data.db-journal` | After a crash or a cut, a new connection gets an error until the log is replayed. |
+| **Locks** held for the whole run: write, checkpoint and shared | Nobody checkpoints under recovery, or makes the writer wait. |
+| **Write version 3** in the header | Any other SQLite treats the file as read-only, also while the node is stopped. |
+| **The seal:** each commit ends with page 1, which holds a digest of all pages | Recovery tries the file with and without patches and WAL, and takes the newest state that proves whole. It no longer matters who checkpointed, or whether a journal is damaged. |
+| **A checksum of each page,** in memory | Every read is checked. Unlike a checksum inside the page, it also finds a lost write, and a read that a damaged WAL index sent to an old version. |
+| **Writing inherited pages again** before their journal goes | A failed sync cannot be forgotten, though no run can record that it failed. |
+
+The seal made the WAL's hard link needless, and the extra pass after a first snapshot.
+
+The costs:
+
+- About 1 µs a row, flat out at 30 rows a commit: 8.2 before, 8.9 with the seal, and 9.5 later with the check of versions and other changes to the
+  store. Each is the least of five runs, which ranged up to 19. Hashing with AVX2 made no difference that we could see.
+- Every start reads the whole file: 0.1 s at 4M rows from the cache, and 6 s cold on the capped disk. At 40M rows it is 1 s and 60 s.
+- After a mere crash new connections fail too, until the node is back. Nothing can tell a crash from a cut reliably.
+
+Options that lost on paper:
+
+| Option | Why not |
+|---|---|
+| A checksum in each page's reserved bytes | It needs a `VACUUM` of every file, and a stale page passes. |
+| The checksums in a file beside the database | After a kill, an old connection's checkpoint is synced and that file is not. A cut then leaves a sound file that cannot be proved so. |
+| A boot id, or a link through tmpfs, as the fence | A disk can lose its cache without a reboot. |
+
+## What failed
+
+- **SQLite sums a frame before the file layer sees the page,** so a seal written there broke the WAL's checksum. That sum is linear, and two spare words cancel the change.
+- **A file can be longer than its database,** and SQLite then commits the longer length. The first version refused every such commit. The test of damaged journals found it.
+- **A new file had no seal for its first milliseconds.** In 2 of the first 1,000 random seeds another program's `ANALYZE` got in, and the node called its own file foreign or
+  malformed. The file now appears only once it is sealed, and the write lock is held from the scan on.
+- **The scan doubled the disk writes** (3,830 bytes a row, with the same long writeback as the 740 above). We first measured it with `dd`. Sequential
+  read-ahead caches a file in large units, each counted dirty as a whole, so the kernel wrote back early. The scan now asks for small units.
+- **Our second figures were too good,** at 740 bytes: the machines' writeback was set to ten minutes.
+
+## What remains
+
+- After a kill, a connection from before it can still checkpoint. If it has set `synchronous = OFF`, and the power fails before the node restarts or the kernel
+  has written those pages, the file is torn beyond the journal. The seal shows it, and the node treats it as damage.
+- A connection cannot be made to fail when an operator deletes the directory. The manual says how to notice.

@@ -42,6 +42,7 @@ operator's grouping is checked against PostgreSQL's table of precedence, and a t
 | `SELECT 1 ISNULL` gave 1 | The parser took the operator for an alias |
 | `@$1` and `@NULL` went to SQLite | We took `@name` for proof of SQLite's dialect. It is PostgreSQL's absolute value |
 | `octet_length('\x')`, `2 ^ '2.5'`, `NULL IN ('a', t)` | A string without a type was given the wrong one |
+| 999999999999990.25 printed as `….3` | Rust and PostgreSQL break a tie between two shortest forms differently |
 | A transaction stored a sum that it never computed | The commit ran `SET i = (SELECT sum …)` again on newer rows, and checked only the keys. It now checks such values too |
 
 The last one went away when the test read the tables back after every write, because reading a row makes the commit check it.

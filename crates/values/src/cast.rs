@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::num::IntErrorKind;
 
+use bigdecimal::BigDecimal;
 use meshrow_api::Value;
 
 use crate::error::{BAD_ARGUMENT, MISMATCH};
@@ -90,14 +91,27 @@ pub fn print_float(number: f64, kind: Type) -> String {
     if number.is_infinite() {
         return if number > 0.0 { "Infinity" } else { "-Infinity" }.to_owned();
     }
-    let (scientific, plain, longest) = match kind {
-        Type::Float4 => (format!("{:e}", number as f32), (number as f32).to_string(), 6),
-        _ => (format!("{number:e}"), number.to_string(), 15),
+    let (shortest, longest) = match kind {
+        Type::Float4 => (format!("{:e}", number as f32), 6),
+        _ => (format!("{number:e}"), 15),
     };
+    // Of two that are as short and as near, PostgreSQL takes the even one, and Rust the greater.
+    let places = shortest
+        .split(['.', 'e'])
+        .rev()
+        .nth(1)
+        .filter(|_| shortest.contains('.'))
+        .map_or(0, str::len);
+    let even = format!("{number:.places$e}");
+    let reads_back = || parse(&even, kind, &Zone::default()) == Ok(number.into());
+    let scientific = if even != shortest && reads_back() { even } else { shortest };
     let (digits, exponent) = scientific.split_once('e').unwrap_or_default();
     match exponent.parse::<i32>() {
         Ok(exponent) if !(-4..longest).contains(&exponent) => format!("{digits}e{exponent:+03}"),
-        _ => plain,
+        _ => match scientific.parse::<BigDecimal>() {
+            Ok(exact) if number != 0.0 => exact.to_plain_string(),
+            _ => digits.to_owned(),
+        },
     }
 }
 
@@ -226,6 +240,13 @@ mod tests {
         ] {
             assert_eq!(normalise(&written.into(), kind), Ok(stored.into()), "{written}");
             assert!(is_regular(stored, kind) && !is_regular(written, kind));
+        }
+    }
+
+    #[test]
+    fn floats_print_as_in_postgresql() {
+        for text in ["999999999999990.2", "-0", "0", "1200", "0.0001", "1e-05", "-1.5e+15", "0.1"] {
+            assert_eq!(print_float(text.parse().unwrap(), Type::Float8), text);
         }
     }
 

@@ -45,7 +45,8 @@ pub fn statement(rng: &mut Rng, session: usize, only_fill: bool) -> Statement {
     Statement {
         sql: sql.chars().map(special).collect(),
         parameters: builder.parameters,
-        is_listed,
+        // Arbitrary text can be a date in a spelling that is not listed.
+        is_listed: is_listed && !(template.contains("<S>::date") && sql.ends_with("::date")),
         writes: list == WRITES,
         is_ordered: is_listed && last_clause.contains("ORDER BY"),
     }

@@ -141,13 +141,15 @@ fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
     for step in 0..count {
         let session = rng.usize(..2);
         let pair = &mut pairs[session];
+        // All is drawn first, so that the statements do not depend on when a conflict comes.
+        let (commits, zone) = (rng.u8(..4) > 0, rng.choice(ZONES).unwrap());
         match rng.u8(..40) {
-            0..4 if pair.in_transaction => pair.end(rng.u8(..4) > 0),
+            0..4 if pair.in_transaction => pair.end(commits),
             0..2 => {
                 pair.both("BEGIN");
                 pair.in_transaction = true;
             }
-            2 => pair.both(&format!("SET TIME ZONE {}", rng.choice(ZONES).unwrap())),
+            2 => pair.both(&format!("SET TIME ZONE {zone}")),
             _ => {}
         }
         let statement = statements::statement(&mut rng, session, step < 40);

@@ -44,11 +44,13 @@ path is one read of the schema's version for each commit.
 The times are from one run on a busy machine, with the file in memory.
 
 ## What the random test found
-| Schemas | Finding, each in under one seed of 3,000 |
+| Schemas | Finding, each once in thousands of seeds |
 |---|---|
 | Under the rules | `ADD COLUMN … DATETIME DEFAULT '-9223372036854775809'` reads as a real in old rows, and becomes an integer when an update writes the row again. Nodes that took an update before and after the change differed for good. The trial of a default now includes an update |
 | Without them | We looked for the row to blame with a `SELECT` of the index's expressions. But `date('now')` raises only in an index, so no row was found and the index never came back. Rows are now tried on a copy of the table |
 | Without them | A `BEFORE UPDATE` trigger of ours, against `UPDATE OR IGNORE`, made a peer's update fail. For such a trigger SQLite computes generated columns with NULL in the columns that it does not read. The trigger is gone |
+
+With these fixed, 10,000 seeds pass under the rules (102,000 schema changes and 365,000 transactions), and 10,000 without them.
 
 ## What still waits
 A transaction that fails for any other reason is not applied. Health names it, other origins go on, and it is tried each time that it

@@ -44,6 +44,20 @@ rollback beneath the file system from a reboot.
   one hour, and the fleet cannot tell the two cases apart. Status warns throughout.
 - An up-to-date clone that boots while its original is cut off takes its place, since a machine that has moved looks the same.
 
+## How long a join takes
+
+Fifty empty nodes joined six others in ten regions, on one machine of 32 cores, with 500,000 rows and 6,000 row changes a second
+(`ROWS=500k DURATION=30 experiments/snapshots/join.sh meshrow DIR 6 50 10 2`, three runs each). The later build has other changes too.
+
+| Seconds until caught up | 0.1.0 | With admissions |
+|---|---|---|
+| The median node | 3.1, 3.1, 3.6 | 2.9, 3.1, 5.4 |
+| The slowest | 4.8, 5.7, 5.7 | 4.3, 6.4, 7.2 |
+
+Simulated, with almost no rows to hide the decree behind (`--example large 51`, three seeds), all joined in 2.3 to 2.7 s against 2.2 to
+2.3. A batch that followed another first took 0.5 s longer, since its question overtook the last decree and waited for the usual repeat.
+It is now repeated after 50 ms.
+
 ## Wrong guesses, all found by the simulator
 
 - **A seated newcomer could stay silent until it started.** If it restarted first it needed a second admission, while a restarted voter

@@ -111,7 +111,8 @@ fn a_copy_by_sqlites_backup_call_opens() {
 
 #[test]
 fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
-    for (in_file, is_last) in [(false, false), (true, false), (false, true), (true, true)] {
+    for case in 0..8 {
+        let [in_file, is_last, is_schema] = [1, 2, 4].map(|bit| case & bit != 0);
         let [mut node] = fleet(T);
         node.write(1, &["INSERT INTO t VALUES (1, 1, 'old')"]);
         if in_file {
@@ -123,6 +124,7 @@ fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
         }
         let root = "SELECT rootpage FROM sqlite_schema WHERE name = 't'";
         let root: u32 = node.db.connection().query_row(root, [], |row| row.get(0)).unwrap();
+        let root = if is_schema { 1 } else { root };
         // Other processes do this, since closing the index here would drop SQLite's locks.
         let index = node.path().with_file_name("data.db-shm");
         let bytes = Command::new("cat").arg(&index).output().unwrap().stdout;

@@ -1,0 +1,99 @@
+# Damage is found, and stays where it is
+
+## Problem
+Flipping single bits in the files of version 0.1.0 showed that only the log had checksums, and that nodes believed each other.
+
+| Input | What happened | The wrong guess |
+|---|---|---|
+| A bit of an origin id in a stopped node's ledger | Every sound node took its state, and became a new member | That a donor's ledger is the fleet's |
+| The key's column number in the catalog | A delete of one row removed another, on every node | That the catalog is as sound as the schema |
+| A value on a donor | Both returning members copied it, and `verify` said "identical" | That the audit would find what checksums would |
+| A bit in the last log record | A sound file was set aside | That a bad last batch was never synced |
+
+## Where a page's checksum goes
+
+| Option | Finds | Costs |
+|---|---|---|
+| 12 reserved bytes in each page ([built](../experiments/page-trailers/README.md)) | Flipped bits, zeros, truncation | A `VACUUM` of every node's file at the upgrade, and 0.6% of it. SQLite's backup call makes copies that fail the check |
+| **Checksums in memory, under one digest in the first page** | Those too, and a lost, stale or misplaced page | A read of the whole file at each start |
+
+The second was chosen for what it finds, before either was timed. A page cannot hold its own number, since SQLite writes a WAL frame's page
+before the header that names it. Two things were learnt on the first. SQLite sums a frame before the file layer sees it, so a checksum
+must be followed by words that cancel it in that sum. And SQLite reads overflow pages in parts, past any check of whole pages.
+
+## Telling damage from a torn write
+A later record proves that a batch was synced, so only the last batch was in doubt.
+
+| Option | Outcome |
+|---|---|
+| Sync a second record after each batch | Doubles the syncs of an acknowledgement |
+| Take a record for torn only if a sector of it is zeros | A disk that leaves other bytes in a torn sector would cost an intact member its place |
+| **Write the synced position to a second file, and do not sync that** | Exact after a crash. After a power cut it may be 30 s old |
+| **Also ask whether one flipped bit explains the record** | Covers flips in those 30 s. The search is one shift of the CRC for each bit |
+
+Left in doubt: the last batch before a power cut, if a whole block of it is also lost afterwards. That is what a torn write looks like.
+
+Writes of 300 bytes with `fdatasync` on ext4, on a busy machine, 3,000 of each kind in alternating runs of 50:
+
+| | Median | Mean |
+|---|---|---|
+| No second file | 223 µs | 300 µs |
+| `pwrite` to it | 217 µs | 278 µs |
+| A store to its memory map | 227 µs | 304 µs |
+
+A first measurement, in two long runs, showed the `pwrite` at 2.5 times the cost. That was other programs' disk traffic.
+
+## Keeping unsent writes through a rebuild
+Version 0.1.0 joined as a new, empty member and stranded them, so its first answers lacked writes that it had acknowledged.
+
+| Option | Outcome |
+|---|---|
+| Offer the old log to the engine once the node is ready | It answers without them meanwhile, and they are late writes of a replaced member by then |
+| Keep the ledger, and replace only the pages | The ledger is in the damaged file |
+| **Catch up without joining, apply the old log, and open the directory again** | The protocol sees an intact member or a copied disk, which it knows already. The engine gains one switch |
+
+At first the node always came back as a new member. But admission needs a majority of the voters, so a fleet of two could not get its voter
+back, and each rebuild held pruning for an hour. It now stays the same member if it holds every record of a whole log.
+
+A crash's last 2 s of log are the only record of the ledger, so damage there costs a snapshot although the file is sound. Saving the
+ledger with each commit would avoid that, at tens of kilobytes a commit in a fleet of 900.
+
+## What sets a file aside
+Only a second reading that fails. An error that every node meets alike, from a bug or a poisoned row, would otherwise make the whole fleet
+give up its files at once. For the same reason a wrong index is rebuilt in place, and SQLite's findings about values, such as a `CHECK` that
+merged rows break, are not faults.
+
+## The scrub's periods
+On a file of 1.03 GB with 4M rows and one index, the `sqlite3` shell took 1.6 s of CPU for `quick_check`, and 12 s for `integrity_check`.
+Only the second finds a misordered key or a wrong index. Every 6 hours for each GiB, it takes 0.05% of a core. Both scrubs read a snapshot
+of the pages, since an open read of that length would make the WAL grow.
+
+## One donor's word
+A node that has applied a seal knows by itself whether it was left out, so it refuses a donor that says otherwise. A test flips each bit of a
+donor's encoded ledger. One flip in a count shifted every later field, and decoded as a fork that had retired the receiver; so a ledger must
+also be consistent in itself. For a seal that the node lacks, a second donor is awaited for 5 s and no longer, because the first may be the
+only member left.
+
+## What the sweep found
+
+| Seed | Input | Fault | Fix |
+|---|---|---|---|
+| 50, 120 | `identity` of a fleet's only voter | It came back as a new member, whom nobody could admit | A spare copy |
+| 168, 182 | `data.db` cut to a few bytes under a running node, then a restart | SQLite opened it through its WAL, and the node retried for ever | It counts as damage |
+| 27, 1439 | `data.db-shm` cut short under a running node | A wrong count, and "no such table". A read was allowed an older version of any page of the last commit, which might not have reached the index yet | A commit counts as shown once SQLite has returned from it |
+
+With those fixed, seeds 0 to 1,999 passed on commit c75411f: no wrong answer, no lost strict write, and no peer that lost its state.
+
+| Of 2,000 seeds | Count |
+|---|---|
+| The node was stopped, killed, running | 668, 668, 664 |
+| A flipped bit, a zeroed block, a truncation | 645, 679, 676 |
+| It had a write that no peer had | 663 |
+| It stayed the same member | 1,961. The others were killed, and damaged in the log |
+| That unsent write was stranded, and needed `stranded replay` | 18, all among those others |
+| It ended with exit status 74, and was started again | 15 |
+
+The sweep does not reach `stranded.db`, a staged snapshot, `incoming` or backups, which have tests of their own. Nor does it cut the power.
+
+Still open: damage to `data.db-shm` can pass in a read whose page is written again while that read is under way, since any older
+version is then allowed. And unsent writes that have left the log are not taken from a damaged `data.db`, though most of its pages are sound.

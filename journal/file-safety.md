@@ -81,6 +81,8 @@ Options that lost on paper:
 - **A file can be longer than its database,** and SQLite then commits the longer length. The first version refused every such commit. The test of damaged journals found it.
 - **A new file had no seal for its first milliseconds.** In 2 of the first 1,000 random seeds another program's `ANALYZE` got in, and the node called its own file foreign or
   malformed. The file now appears only once it is sealed, and the write lock is held from the scan on.
+- **One seed of the second 1,000 went backwards.** A newcomer that restarts at another address gives up its state, and it took an image that its donor had made
+  5 s earlier. It now first asks for a newer one. The other 999 passed.
 - **The scan doubled the disk writes** (3,830 bytes a row, with the same long writeback as the 740 above). We first measured it with `dd`. Sequential
   read-ahead caches a file in large units, each counted dirty as a whole, so the kernel wrote back early. The scan now asks for small units.
 - **Our second figures were too good,** at 740 bytes: the machines' writeback was set to ten minutes.

@@ -121,6 +121,13 @@ impl Ledger {
             || self.origins.iter().any(|(origin, held)| held.version > other.version(*origin))
     }
 
+    /// Whether member `me` is further than the donor in some other member's running origin.
+    pub fn has_later_writes_than(&self, donor: &Self, me: MemberId) -> bool {
+        donor.origins.iter().any(|(&origin, theirs)| {
+            theirs.member != me && !donor.is_ended(origin) && self.version(origin) > theirs.version
+        })
+    }
+
     /// How many transactions this node holds that the other lacks, of origins that are not closed.
     pub fn lead_over(&self, other: &Self) -> u64 {
         let leads =

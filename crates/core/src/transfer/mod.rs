@@ -30,6 +30,9 @@ use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros};
 use crate::ledger::{Base, Install, Ledger};
 
+/// How often an outcast asks for a newer image than it was offered.
+const MAX_STALE_OFFERS: u32 = 2;
+
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
@@ -94,6 +97,8 @@ pub struct Transfer {
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
+    /// How many offers to replace this node's state were declined for being older than it.
+    stale_offers: u32,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
     accusation: Option<Accusation>,
@@ -113,6 +118,7 @@ impl Transfer {
             fetch: None,
             partial: None,
             avoid: None,
+            stale_offers: 0,
             changes_failed: false,
             accusation: None,
             pacer: Pacer::new(budget),
@@ -255,6 +261,16 @@ impl Transfer {
                     && held.needs_second_opinion(&offer.ledger, self.me)
                     && !Accusation::is_upheld(&mut self.accusation, now, from, offer.id, held) =>
             {
+                false
+            }
+            // A donor offers the same image for a while. Taking it would send reads backwards, and
+            // strand writes that the fleet has. If fresh images lack them too, the fleet does.
+            Install::Replace
+                if fetch.outcast
+                    && self.stale_offers < MAX_STALE_OFFERS
+                    && held.has_later_writes_than(&offer.ledger, self.me) =>
+            {
+                self.stale_offers += 1;
                 false
             }
             Install::Replace => {

@@ -367,3 +367,22 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
         net.finish();
     }
 }
+
+#[test]
+fn an_outcast_asks_for_a_fresh_image_before_it_takes_one_older_than_its_own_state() {
+    let mut net = Net::new(&[0, 0], 1, 0, 0);
+    let (old, (donors, site)) = (net.nodes[0].held.clone(), net.surroundings(1));
+    let Node { transfer, held, .. } = &mut net.nodes[1];
+    held.clone_from(&old);
+    let next = crate::ids::TxnId { origin: OriginId(1), version: 2 };
+    held.apply(&crate::txn::Txn::of_rows(next, 9, vec![], vec![1].into()));
+    let taken = [1, 2, 3].map(|id| {
+        transfer.start(id * MILLI, donors.clone(), site.clone(), true, held);
+        transfer.tick(id * MILLI);
+        let (ledger, owner) = (old.clone(), DONOR);
+        let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
+        transfer.on_message(id * MILLI, address(0), Message::Offer(Box::new(offer)), held);
+        std::iter::from_fn(|| transfer.poll()).any(|output| matches!(output, Output::Receive(_)))
+    });
+    assert_eq!(taken, [false, false, true]);
+}

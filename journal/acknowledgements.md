@@ -71,7 +71,8 @@ whose three holders had started on empty mount points. And one absent member sto
 nearly every retirement, which teaches operators to ignore it.
 
 The rule now asks who could have been running together. A report after another member left proves that the fleet has any strict write which the
-two shared (`ledger/retirement.rs` has the argument), and members report soon after each departure. That costs one report from each member.
+two shared (`ledger/retirement.rs` has the argument), and members report soon after each departure. That costs one report from each member. With a random delay of up to a second, a script that wiped
+four nodes in turn outran the reports, so small fleets report at once.
 
 Three disks that are wiped at once still need force before pruning goes on. No rule can avoid that. To the rest of the fleet they look exactly
 like three nodes that were cut off, acknowledged a strict write, and came back on empty mount points. Markers cost disk space and the write cannot be

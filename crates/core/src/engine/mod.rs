@@ -387,6 +387,9 @@ impl Engine {
         if members_changed || !admitted.is_empty() {
             self.on_members_changed();
             self.welcome(&admitted);
+            if self.durable.awaits_word_from(self.member) {
+                self.timers.chores_at = self.timers.chores_at.min(now.steady);
+            }
         }
         if self.is_ready() && txns.iter().all(|txn| txn.control().is_none()) {
             self.strict.tell(now.steady, &self.durable, &mut self.out);

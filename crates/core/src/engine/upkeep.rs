@@ -12,6 +12,11 @@ use crate::ledger::Ledger;
 const VOTER_GONE: Micros = 60 * SECOND;
 /// Transactions of an ended origin spread only once a report vouches for them.
 const CLAIM_WITHIN: Micros = 500 * MILLI;
+/// When a member leaves, the others report, to show that they did not leave with it. In a fleet of up
+/// to this many they do so at once, which is before its successor answers.
+const AT_ONCE: usize = 60;
+/// Each further member spreads those reports over this much longer.
+const WORD_GAP: Micros = 5 * MILLI;
 /// The time between two retirements at the end of a grace. Dozens in a row would keep outbidding
 /// any schema change.
 const RETIREMENT_GAP: Micros = 2 * SECOND;
@@ -30,6 +35,8 @@ pub struct Upkeep {
     grace: Micros,
     report_at: Micros,
     claim_at: Option<Micros>,
+    /// When to report, now that another member has left.
+    word_at: Option<Micros>,
     seal_at: Micros,
     retire_at: Micros,
     /// The number of the first decree that this run published.
@@ -47,6 +54,7 @@ impl Upkeep {
             grace,
             report_at: Micros::MAX,
             claim_at: None,
+            word_at: None,
             seal_at: 0,
             retire_at: 0,
             first_published: None,
@@ -82,11 +90,15 @@ impl Upkeep {
         let unclaimed = ledger.has_ended_origins()
             && ledger.origins().keys().any(|origin| ledger.is_unclaimed(*origin));
         let soon = || now + self.rng.u64(..CLAIM_WITHIN + period / 8);
-        self.claim_at = (unclaimed || is_awaited).then(|| self.claim_at.unwrap_or_else(soon));
-        if now < self.report_at && self.claim_at.is_none_or(|at| now < at) {
+        self.claim_at = unclaimed.then(|| self.claim_at.unwrap_or_else(soon));
+        let spread = || (ledger.members().skip(AT_ONCE).count() as Micros) * WORD_GAP;
+        let in_turn = || now + self.rng.u64(..=spread());
+        self.word_at = is_awaited.then(|| self.word_at.unwrap_or_else(in_turn));
+        if [Some(self.report_at), self.claim_at, self.word_at].iter().flatten().all(|at| now < *at)
+        {
             return None;
         }
-        (self.report_at, self.claim_at) = (now + period, None);
+        (self.report_at, self.claim_at, self.word_at) = (now + period, None, None);
         let report = ledger.report();
         // Another member's restart must not undo what was settled.
         let settled = report.settled.max(ledger.settled_by(self.me));

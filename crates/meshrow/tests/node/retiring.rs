@@ -77,7 +77,7 @@ fn members_that_leave_one_after_another_need_no_force_while_pruning_is_held_back
     fleet.wipe("n8").unwrap();
     let node = fleet.n(0);
     for name in ["n7", "n6", "n5", "n4"] {
-        // Members report within a second of a departure, in a fleet of this size.
+        // Time for the reports, on a busy machine.
         std::thread::sleep(Duration::from_secs(2));
         fleet.stop(name).unwrap();
         node.post(&format!("/v1/members/{name}/retire"), "").ok();

@@ -100,12 +100,12 @@ impl Network {
     pub fn queue(&mut self, to: Host, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
         let Some(link) = self.thin.get_mut(&to) else { return Some(due) };
         let time = bytes as u64 * SECOND / link.bytes_per_second;
-        let ahead = if lane == Lane::Live { link.live_until } else { link.busy_until };
+        let ahead = if lane != Lane::Bulk { link.live_until } else { link.busy_until };
         if ahead > due + LONGEST_QUEUE {
             return None;
         }
         link.busy_until = link.busy_until.max(due) + time;
-        if lane == Lane::Live {
+        if lane != Lane::Bulk {
             link.live_until = link.live_until.max(due) + time;
         }
         Some(ahead.max(due) + time)

@@ -91,10 +91,12 @@ impl Place {
                 let event = Event::Frame { from: address(from), frame };
                 let far = script.label(from) != script.label(node.id);
                 match lane {
-                    Lane::Live if far && node.engine.rests_until(now).is_some() => {
+                    Lane::Live | Lane::Datagram
+                        if far && node.engine.rests_until(now).is_some() =>
+                    {
                         node.unread.push(event);
                     }
-                    Lane::Live => {
+                    Lane::Live | Lane::Datagram => {
                         node.unread.push(event);
                         node.read(now);
                     }

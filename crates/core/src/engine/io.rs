@@ -44,11 +44,17 @@ pub struct Now {
     pub wall: Micros,
 }
 
-/// Which of the two connections to a peer carries a frame.
+/// The largest frame that fits one datagram, with its envelope.
+pub const MAX_DATAGRAM_FRAME: usize = 1200;
+
+/// How a frame travels to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Live,
     Bulk,
+    /// Alone in a datagram, so it may be lost or overtaken, and never holds up another. It takes the
+    /// live lane if it exceeds [`MAX_DATAGRAM_FRAME`], or while the path is blocked or congested.
+    Datagram,
 }
 
 /// A conversation between hosts, which the engine carries without looking at it.
@@ -195,6 +201,8 @@ pub enum Action {
         lane: Lane,
         frame: Bytes,
     },
+    /// Keep sessions with these peers ready, in place of the last such list. It costs no frames.
+    KeepOpen(Vec<SocketAddr>),
     /// Log and apply a peer's transaction, if the writer's ledger finds it ready. The engine
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),

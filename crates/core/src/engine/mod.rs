@@ -34,7 +34,9 @@ use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
 use self::gate::Gate;
 use self::inbox::{Inbox, Way};
-pub use self::io::{Action, Boot, Channel, Event, Found, Lane, Now, Site, State, Status, Want};
+pub use self::io::{
+    Action, Boot, Channel, Event, Found, Lane, MAX_DATAGRAM_FRAME, Now, Site, State, Status, Want,
+};
 pub use self::obstacle::Obstacle;
 use self::outbox::Outbox;
 use self::repair::{Repair, Surroundings};

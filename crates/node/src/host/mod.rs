@@ -282,7 +282,7 @@ impl Host {
                 None => {}
                 Some(Action::Send { to, lane, frame }) => {
                     let lane = match lane {
-                        Lane::Live => meshrow_net::Lane::Live,
+                        Lane::Live | Lane::Datagram => meshrow_net::Lane::Live,
                         Lane::Bulk => meshrow_net::Lane::Bulk,
                     };
                     self.has_sent |= self.transport.send(to, lane, frame);

@@ -244,7 +244,7 @@ impl World {
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.on_transfer_frame(host, from, &payload)
             }
-            Action::Deliver { .. } => {}
+            Action::Deliver { .. } | Action::KeepOpen(_) => {}
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")
             }

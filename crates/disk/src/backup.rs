@@ -98,7 +98,8 @@ impl Directory {
     /// brings back the writes made since.
     pub fn restore(&self, backup: &Path) -> Result<(), Error> {
         if self.db_path().exists()
-            && let Err(meshrow_store::Error::Damaged(why)) = Database::open(&self.db_path())
+            && let Err(meshrow_store::Error::Damaged(why)) =
+                Database::open(&self.db_path()).and_then(|mut db| db.check_and_reindex())
         {
             set_aside::put(self, Files::Both, &why)?;
         }
@@ -111,7 +112,8 @@ impl Directory {
         let unusable = |cause: String| Error::BadBackup { path: backup.to_owned(), cause };
         fs::copy(backup, &staged).map_err(|error| unusable(error.to_string()))?;
         let bookmarks = check(&staged).map_err(|error| unusable(error.to_string()))?;
-        File::open(&staged)?.sync_all()?;
+        // This seals it, so that no change goes unnoticed before the node starts.
+        Database::open(&staged)?.close()?;
         set_aside::discard_live_files(self)?;
         if let Some(folder) = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks)) {
             tracing::info!("the log in {} has the writes since the backup", folder.display());

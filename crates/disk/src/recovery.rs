@@ -11,7 +11,7 @@ use rusqlite::{Connection, OpenFlags};
 use crate::identity::Identity;
 use crate::replica::{Bookmarks, Replica};
 use crate::saved_ledger::SavedLedger;
-use crate::{Directory, Error, random_id, rebuild, replies};
+use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside};
 
 /// Replay commits after this much log, to bound the open transaction.
 const REPLAY_BATCH: u64 = 4 << 20;
@@ -24,6 +24,7 @@ pub struct Recovered {
     pub member: MemberId,
     pub new_member: bool,
     pub warning: Option<String>,
+    pub rebuilding: Option<Rebuilding>,
 }
 
 /// Opens the directory, setting its contents aside if they cannot be believed.
@@ -55,8 +56,12 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
 pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
     let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options)?;
+    let set_aside = set_aside::awaits_replay(dir)?;
+    if set_aside.is_some() || replica.applied() == 0 {
+        // The file may be older than what the node has shown.
+        replica.db.set_hidden(true)?;
+    }
     replay(&mut replica)?;
-    replica.db.admit_readers()?;
 
     let doubt = match &identity {
         Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.ledger)?,
@@ -64,12 +69,16 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
+    let rebuilding = set_aside.filter(|_| replica.ledger.member(member).is_none());
+    replica.db.set_hidden(rebuilding.is_some())?;
+    replica.db.admit_readers()?;
     Identity::save(dir, member, &mut replica)?;
 
     let doubt =
         doubt.map(|doubt| format!("{doubt}, so this node joins as a new member {IF_ALONE}"));
     let damage = damage.map(|at| format!("the log is damaged at {at}; that part is not served"));
-    Ok(Recovered { replica, member, new_member: kept.is_none(), warning: doubt.or(damage) })
+    let (new_member, warning) = (kept.is_none(), doubt.or(damage));
+    Ok(Recovered { replica, member, new_member, warning, rebuilding })
 }
 
 /// Refuses a SQLite file that is someone else's, before anything is written to it.
@@ -141,7 +150,8 @@ fn replay(replica: &mut Replica) -> Result<(), Error> {
         reached = end;
         replay_record(replica, record, end > replica.applied())?;
         if end > replica.applied() + REPLAY_BATCH {
-            replica.commit_through(end)?;
+            // A file without a saved ledger would be taken for an empty one after a crash.
+            replica.commit_with_ledger(end)?;
             replica.begin()?;
         }
     }

@@ -15,6 +15,9 @@ use crate::{Error, replies};
 
 const APPLIED: &str = "applied";
 const LEDGER: &str = "ledger";
+/// A commit saves the ledger after this much log, since a full disk can give up only the log that
+/// comes before.
+const SAVE_BYTES: u64 = 4 << 20;
 
 /// What a SQLite file says about its log.
 #[derive(Debug, Default)]
@@ -141,7 +144,7 @@ impl Replica {
             self.log.end(),
             "a batch is shown only once it is synced"
         );
-        match self.save {
+        match self.save || self.log.end() - self.saved > SAVE_BYTES {
             true => self.commit_with_ledger(self.log.end()),
             false => self.commit_through(self.log.end()),
         }
@@ -157,7 +160,7 @@ impl Replica {
     }
 
     /// Commits a batch that has applied the log up to `position`.
-    pub fn commit_through(&mut self, position: Position) -> Result<(), Error> {
+    fn commit_through(&mut self, position: Position) -> Result<(), Error> {
         assert!(position >= self.applied, "the tables never go back");
         if position != self.applied {
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;

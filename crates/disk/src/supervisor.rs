@@ -15,7 +15,7 @@ use crate::snapshot::{self, Context};
 use crate::writer::Writer;
 use crate::{
     Directory, Error, Notice, Opened, Run, audit, full, random_id, rebuild, scrub, server,
-    set_aside, stranded, vote,
+    stranded, vote,
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -103,7 +103,7 @@ fn serve(
     recovered: Recovered,
     readers: Readers,
 ) -> Result<(), Error> {
-    let Recovered { mut replica, member, new_member, warning } = recovered;
+    let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
@@ -111,7 +111,6 @@ fn serve(
     let is_over = Arc::default();
     let run = Run { shared: shared.clone(), member, origin, is_over, errands, snapshots, audits };
     let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
-    let rebuilding = set_aside::awaits_replay(dir)?.filter(|_| ledger.member(member).is_none());
     let context = Context { dir, run: &run, log: &log };
     let mut writer = Writer::new(dir, shared, member, origin, replica);
     writer.publish_state();

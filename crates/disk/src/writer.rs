@@ -16,8 +16,6 @@ use crate::{Directory, Error, aside};
 
 /// The ledger and the identity are saved, and the log is trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
-/// ...or after this much log, since a full disk can give up only the log that comes before.
-const SAVE_BYTES: u64 = 16 << 20;
 /// A snapshot or a digest holds a read open for a few seconds, which is no news.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
 /// While reads wait for a checkpoint, it is taken a step further this often.
@@ -149,8 +147,7 @@ impl<'a> Writer<'a> {
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
             self.count_markers();
         }
-        let unsaved = self.replica.log.end() - self.replica.saved();
-        if self.save_at.take_if(|due| *due <= now || unsaved > SAVE_BYTES).is_some() {
+        if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_ledger()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim()?;

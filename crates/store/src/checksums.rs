@@ -97,6 +97,8 @@ pub(crate) struct Checksums {
     shown: AtomicU32,
     commits: Mutex<Commits>,
     damaged: AtomicBool,
+    /// Whether seals keep other programs from reading.
+    pub is_hidden: AtomicBool,
     /// Held while the file is written or cut.
     pub writing: Mutex<()>,
 }
@@ -290,7 +292,7 @@ impl Checksums {
         total = (commits.len + 1..=len).map(share).fold(total, u64::wrapping_add);
         total = (len + 1..=commits.len).map(share).fold(total, u64::wrapping_sub);
         (commits.total, commits.len) = (total, len);
-        seal::put(first, total, count);
+        seal::put(first, total, count, self.is_hidden.load(Relaxed));
         self.on_frame(frame, first);
         commit(frame, 1);
         self.count.store(count, Release);

@@ -2,7 +2,7 @@
 //!
 //! Each commit ends with the first page, whose seal sums up every page. So the file proves by itself
 //! that it is exactly one commit, whoever checkpointed it. The seal also marks the file read-only for
-//! any other SQLite. The node's own connections are shown the page without it.
+//! any other SQLite, or unreadable while it is hidden. The node's own connections are shown the page without it.
 
 use std::ops::Range;
 
@@ -12,11 +12,11 @@ use crate::durable::wal_checksum;
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 pub(crate) const HEADER_BYTES: usize = 100;
-/// SQLite only reads a file whose write version is over 2.
+/// SQLite only reads a file whose write version is over 2, and refuses one whose read version is.
 const WRITE_VERSION: usize = 18;
 const READ_VERSION: usize = 19;
 const WAL_MODE: u8 = 2;
-const READ_ONLY: u8 = 3;
+const UNKNOWN_VERSION: u8 = 3;
 pub(crate) const PAGE_COUNT: Range<usize> = 28..32;
 /// These three fill the bytes that SQLite's header keeps for expansion.
 const DIGEST: Range<usize> = 72..80;
@@ -34,7 +34,7 @@ pub(crate) fn is_first_page(page: &[u8]) -> bool {
 pub(crate) fn page_size_in_wal_mode(header: &[u8]) -> Option<usize> {
     let size = usize::from(u16::from_be_bytes([header[16], header[17]]));
     let is_valid = is_first_page(header) && size >= 512 && size.is_power_of_two();
-    (is_valid && header[READ_VERSION] == WAL_MODE).then_some(size)
+    (is_valid && (header[READ_VERSION] == WAL_MODE || is_hidden(header))).then_some(size)
 }
 
 /// The database's length in pages.
@@ -51,6 +51,10 @@ pub(crate) fn is_sealed(header: &[u8]) -> bool {
     header[DIGEST.start..COMMITS.end].iter().any(|byte| *byte != 0)
 }
 
+pub(crate) fn is_hidden(header: &[u8]) -> bool {
+    header[READ_VERSION] == UNKNOWN_VERSION
+}
+
 /// Whether the seal is that of a database whose other pages have this total.
 pub(crate) fn matches(first: &[u8], total: u64) -> bool {
     number(first, DIGEST) == digest(first, total)
@@ -58,14 +62,15 @@ pub(crate) fn matches(first: &[u8], total: u64) -> bool {
 
 /// SQLite has summed the page for its frame already. The filler keeps that sum as it was, which two
 /// words can do whatever came before the page, because the sum is linear.
-pub(crate) fn put(first: &mut [u8], total: u64, commits: u32) {
+pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, is_hidden: bool) {
     let sum = |first: &[u8]| {
         let pairs = first[..FILLER.start + 4].as_chunks().0.as_chunks().0.iter();
         wal_checksum([0, 0], pairs.map(|pair| pair.map(u32::from_ne_bytes)))
     };
     let before = sum(first);
     let last = u32::from_ne_bytes(std::array::from_fn(|at| first[FILLER.start + 4 + at]));
-    first[WRITE_VERSION] = READ_ONLY;
+    first[WRITE_VERSION] = UNKNOWN_VERSION;
+    first[READ_VERSION] = if is_hidden { UNKNOWN_VERSION } else { WAL_MODE };
     first[COMMITS].copy_from_slice(&commits.to_be_bytes());
     let digest = digest(first, total);
     first[DIGEST].copy_from_slice(&digest.to_be_bytes());
@@ -77,6 +82,9 @@ pub(crate) fn put(first: &mut [u8], total: u64, commits: u32) {
 
 /// Makes it an ordinary database's header.
 pub(crate) fn remove(header: &mut [u8]) {
+    if is_hidden(header) {
+        header[READ_VERSION] = WAL_MODE;
+    }
     header[WRITE_VERSION] = header[READ_VERSION];
     header[DIGEST.start..FILLER.end].fill(0);
 }

@@ -25,6 +25,7 @@ mod poison;
 mod process;
 mod proxy;
 mod restarts;
+mod restores;
 mod retiring;
 mod schema_files;
 mod shapes;

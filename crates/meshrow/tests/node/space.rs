@@ -179,7 +179,6 @@ fn a_disk_that_is_full_of_the_nodes_wal_and_log_recovers_by_itself() {
             node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(1000000))").ok();
         }
         node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(30000000))").ok();
-        node.http.write(CHURN).ok();
         if kill {
             kill_process(node.pid(), Signal::KILL).unwrap();
             node.child.wait().unwrap();

@@ -155,3 +155,28 @@ impl ScratchFile {
         (self.file, self.claim)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::spool::Spool;
+
+    #[test]
+    fn a_reply_holds_its_room_until_its_bytes_are_dropped() {
+        let dir = tempfile::tempdir().unwrap();
+        let reply = |bytes: u64| {
+            let mut spool = Spool::for_reply(dir.path().into());
+            spool.write_all(&vec![0; bytes as usize]).and_then(|()| spool.finish())
+        };
+        let unread = reply(2 * STEP_BYTES).unwrap();
+        assert_eq!(CLAIMED.load(Relaxed), 2 * STEP_BYTES);
+        CLAIMED.fetch_add(MAX_BYTES, Relaxed);
+        let others = Claim(MAX_BYTES);
+        assert_eq!(reply(2 * STEP_BYTES).unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+        assert_eq!(reply(100).unwrap().len(), 100);
+        drop((unread, others));
+        assert_eq!(CLAIMED.load(Relaxed), 0);
+    }
+}

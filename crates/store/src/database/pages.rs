@@ -9,8 +9,16 @@ use crate::{Commit, Error, Exposure, Graft, Result, Still};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
-    pub fn still(&self, scratch: &Path) -> Result<Exposure> {
+    pub fn still(&mut self, scratch: &Path) -> Result<Exposure> {
+        // Each still adds a frame to the log, and an idle node has no batches to checkpoint them.
+        self.tend()?;
         self.live()?.stills.take(&self.conn, &self.path, scratch)
+    }
+
+    /// While the file is hidden, every read by another program fails, on open connections too. It
+    /// stays so through restarts. Call it between batches.
+    pub fn set_hidden(&mut self, is_hidden: bool) -> Result<()> {
+        self.live()?.set_hidden(&self.conn, is_hidden)
     }
 
     /// Begins to take another file's pages. This one must never have been larger than it is, and
@@ -34,7 +42,7 @@ impl Database {
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
         let new: Arc<dyn Pages> = match (&other.fork, &other.checkpointer) {
             (Some(fork), _) => fork.clone(),
-            (_, Some(_)) => other.still(&other.dir)?.finish()?,
+            (_, Some(live)) => live.stills.take(&other.conn, &other.path, &other.dir)?.finish()?,
             _ => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
         };
         self.lost_inserts += other.lost_inserts;

@@ -155,6 +155,11 @@ impl Checkpointer {
         Ok(self.wal.sync()?)
     }
 
+    pub fn set_hidden(&self, writer: &Connection, is_hidden: bool) -> Result<()> {
+        let was_hidden = self.main.checksums().is_hidden.swap(is_hidden, Ordering::Relaxed);
+        if was_hidden == is_hidden { Ok(()) } else { commit_nothing(writer) }
+    }
+
     /// The log has this many frames, after a commit that SQLite did not make.
     pub fn on_raw_commit(&mut self, frames: u32) {
         (self.passes, self.least_passes, self.last_copied) = (0, PASSES_AFTER_SNAPSHOT, None);

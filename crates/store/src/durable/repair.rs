@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::Mmap;
 
@@ -188,6 +189,7 @@ fn bring_back(
         len: seal::pages(first),
         commits: seal::commits(first),
     });
+    main.checksums().is_hidden.store(seal::is_hidden(first), Relaxed);
     if let Some(wal) = wal_file.as_ref().filter(|_| kept < frames.len()) {
         wal.shrink(0, || wal.file().set_len(0))?;
         wal.file().sync_data()?;

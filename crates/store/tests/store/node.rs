@@ -56,6 +56,10 @@ pub fn statements(sql: &[&str]) -> Vec<Statement> {
 }
 
 impl Node {
+    pub fn still(&mut self) -> meshrow_store::Result<meshrow_store::Exposure> {
+        self.db.still(&self.path().with_file_name(""))
+    }
+
     pub fn path(&self) -> PathBuf {
         self.dir.path().join("data.db")
     }

@@ -39,8 +39,8 @@ fn rows_in(pages: &[u8]) -> Vec<String> {
     checked_rows(&Connection::open(dir.path().join("copy.db")).unwrap())
 }
 
-fn still_of(node: &Node) -> std::sync::Arc<Still> {
-    node.db.still(node.path().parent().unwrap()).and_then(Exposure::finish).unwrap()
+fn still_of(node: &mut Node) -> std::sync::Arc<Still> {
+    node.still().and_then(Exposure::finish).unwrap()
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_still_keeps_its_moment_while_the_file_is_rewritten_and_holds_no_read() {
         let mut stills = Vec::new();
         for _ in 0..4 {
             time.by_ref().take(rng.usize(1..40)).for_each(|time| churn(&mut node, rng, time + 1));
-            let exposure = node.db.still(node.path().parent().unwrap()).unwrap();
+            let exposure = node.still().unwrap();
             let expected = node.rows("t");
             time.by_ref().take(rng.usize(..30)).for_each(|time| churn(&mut node, rng, time + 1));
             let still = exposure.finish().unwrap();
@@ -78,7 +78,7 @@ fn a_still_has_zeros_for_the_pages_that_are_free() {
     let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
     (1..30).for_each(|time| churn(&mut node, rng, time));
     node.write(30, &["DELETE FROM t WHERE k > 300"]);
-    let pages = pages(&still_of(&node));
+    let pages = pages(&still_of(&mut node));
     assert!(pages.iter().filter(|byte| **byte == 0).count() > pages.len() * 3 / 4);
     assert!(rows_in(&pages) == node.rows("t"));
 }
@@ -88,7 +88,7 @@ fn a_still_outlasts_a_snapshot_that_shrinks_the_file_but_not_its_closing() {
     let (rng, [mut node, small]) = (&mut Rng::with_seed(0), fleet(T));
     (1..60).for_each(|time| churn(&mut node, rng, time));
     node.reopen();
-    let (still, expected) = (still_of(&node), node.rows("t"));
+    let (still, expected) = (still_of(&mut node), node.rows("t"));
     node.db.replace_with(&small.db).unwrap();
     let mut time = 100;
     while node.path().metadata().unwrap().len() >= still.bytes() {
@@ -104,7 +104,7 @@ fn a_still_outlasts_a_snapshot_that_shrinks_the_file_but_not_its_closing() {
 fn before_graft(rng: &mut Rng) -> (Node, Connection, Node, Vec<u8>) {
     let ([empty], [mut donor]) = (fleet("CREATE TABLE t (other PRIMARY KEY)"), fleet(T));
     (1..30).for_each(|time| churn(&mut donor, rng, time));
-    let (program, image) = (Connection::open(empty.path()).unwrap(), pages(&still_of(&donor)));
+    let (program, image) = (Connection::open(empty.path()).unwrap(), pages(&still_of(&mut donor)));
     assert!(checked_rows(&program).is_empty());
     (empty, program, donor, image)
 }
@@ -174,7 +174,7 @@ fn another_files_pages_show_at_once_to_a_reader_that_never_waits() {
         (100..).zip([fill, "DELETE FROM t WHERE k < -2000", "UPDATE t SET a = 0 WHERE k = -1"])
     {
         donor.write(time, &[sql]);
-        let (dir, image) = (tempfile::tempdir().unwrap(), pages(&still_of(&donor)));
+        let (dir, image) = (tempfile::tempdir().unwrap(), pages(&still_of(&mut donor)));
         fs::write(dir.path().join("staged.db"), image).unwrap();
         let staged = Database::open_scratch(&dir.path().join("staged.db")).unwrap();
         program.execute_batch("BEGIN").unwrap();
@@ -187,4 +187,21 @@ fn another_files_pages_show_at_once_to_a_reader_that_never_waits() {
     }
     (200..240).for_each(|time| churn(&mut node, rng, time));
     assert!(checked_rows(&program) == node.rows("t"));
+}
+
+#[test]
+fn stills_of_an_idle_file_do_not_grow_its_wal_for_ever() {
+    let [mut node] = fleet(T);
+    for time in 1..1000 {
+        if node.db.usage().unwrap().wal > 5800 * 2072 {
+            break;
+        }
+        node.write(time, &["REPLACE INTO t VALUES (1, 1, randomblob(100000))"]);
+    }
+    let before = node.db.usage().unwrap().wal;
+    let starts_over = (0..5000).any(|_| {
+        drop(still_of(&mut node));
+        node.db.usage().unwrap().wal < before
+    });
+    assert!(starts_over);
 }

@@ -140,8 +140,8 @@ fn check_later_cuts(node: &mut Node, mut disk: Disk, rng: &mut Rng) {
     }
 }
 
-fn pages(node: &Node) -> Vec<u8> {
-    let still = node.db.still(node.path().parent().unwrap()).and_then(Exposure::finish).unwrap();
+fn pages(node: &mut Node) -> Vec<u8> {
+    let still = node.still().and_then(Exposure::finish).unwrap();
     let mut pages = vec![0; still.bytes() as usize];
     still.read(0, &mut pages).unwrap();
     pages
@@ -154,7 +154,7 @@ fn a_power_cut_during_a_graft_leaves_the_file_empty_or_whole() {
         let ([mut node], [mut donor]) = (fleet("CREATE TABLE other (k PRIMARY KEY)"), fleet(T));
         (1..20).for_each(|time| churn(&mut donor, rng, time));
         let (disk, new) = (Disk::under(&mut node, rng), contents(donor.db.connection()));
-        let (empty, pages) = (vec![contents(node.db.connection())], pages(&donor));
+        let (empty, pages) = (vec![contents(node.db.connection())], pages(&mut donor));
         let disk = check_install((&mut node, disk), rng, empty, new, |db| {
             let mut graft = db.begin_graft().unwrap();
             pages.chunks(100_001).for_each(|part| graft.push(part).unwrap());
@@ -165,7 +165,7 @@ fn a_power_cut_during_a_graft_leaves_the_file_empty_or_whole() {
 }
 
 /// A copy of the node's pages with a change, so that the two have many pages in common.
-fn staged(node: &Node, path: &Path, change: &str) -> Database {
+fn staged(node: &mut Node, path: &Path, change: &str) -> Database {
     fs::write(path, pages(node)).unwrap();
     Connection::open(path).unwrap().execute_batch(change).unwrap();
     Database::open_scratch(path).unwrap()
@@ -184,7 +184,7 @@ fn a_power_cut_while_the_pages_that_differ_are_committed_leaves_the_old_state_or
         // The pages that the commit leaves out are then only in the cache and the journal.
         let history = churn_through_a_checkpoint(&mut node, rng, 0);
         let dir = tempfile::tempdir().unwrap();
-        let staged = staged(&node, &dir.path().join("staged.db"), CHANGES[seed as usize % 3]);
+        let staged = staged(&mut node, &dir.path().join("staged.db"), CHANGES[seed as usize % 3]);
         let new = contents(staged.connection());
         let install = |db: &mut Database| db.replace_with(&staged).unwrap();
         let disk = check_install((&mut node, disk), rng, history, new, install);

@@ -2,6 +2,7 @@
 
 mod cases;
 mod random;
+mod rebuilds;
 mod volume;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, Write};

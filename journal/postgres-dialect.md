@@ -43,6 +43,7 @@ operator's grouping is checked against PostgreSQL's table of precedence, and a t
 | `@$1` and `@NULL` went to SQLite | We took `@name` for proof of SQLite's dialect. It is PostgreSQL's absolute value |
 | `octet_length('\x')`, `2 ^ '2.5'`, `NULL IN ('a', t)` | A string without a type was given the wrong one |
 | 999999999999990.25 printed as `….3` | Rust and PostgreSQL break a tie between two shortest forms differently |
+| `json IS DISTINCT FROM NULL` went to SQLite | We took it for a comparison, which `json` lacks. PostgreSQL makes it a test for NULL |
 | A transaction stored a sum that it never computed | The commit ran `SET i = (SELECT sum …)` again on newer rows, and checked only the keys. It now checks such values too |
 
 The last one went away when the test read the tables back after every write, because reading a row makes the commit check it.
@@ -50,6 +51,17 @@ So only one session, chosen at random, looks.
 
 A wrong guess: that chains of 1,000 terms would fit, as they do in SQLite. Each `+` is now a call that checks for overflow, and SQLite's
 parser has room for about 830 of those.
+
+## What it costs
+
+`crates/pg/bench/cost.sh` on 32 idle cores, the commit before the translator against the one with it, median of three alternate runs:
+
+| Thousands a second | simple | extended | prepared |
+|---|---|---|---|
+| Point reads | 89.9 → 92.1 | 92.6 → 91.7 | 94.4 → 93.3 |
+| One-row updates | 22.3 → 34.5 | 33.7 → 33.3 | 33.8 → 31.5 |
+
+The ranges overlap, except for simple reads and writes. Those writes gain because each was compiled twice, and now none is.
 
 ## Not closed
 

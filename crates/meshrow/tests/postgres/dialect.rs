@@ -52,6 +52,7 @@ async fn statements_on_which_the_dialects_differ_get_the_answer_of_postgresql() 
         ("SELECT h FROM c WHERE meta ->> 'port' = '80'", "x"),
         ("SELECT 1 + 2 || 'x', CURRENT_DATE - 1 = (now() - interval '1 day')::date", "3x|t"),
         ("SELECT h FROM c ORDER BY t", "x,y"),
+        ("SELECT meta::json IS DISTINCT FROM NULL FROM c ORDER BY h", "t,f"),
         (r"SELECT relname FROM pg_class WHERE relname LIKE '%y\_t' OR relname LIKE 'C'", "by_t"),
         (r"SELECT E'\u00e9\';', $$;$$ /* /* ; */ */", "é';|;"),
         (

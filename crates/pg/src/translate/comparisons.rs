@@ -88,6 +88,14 @@ impl Translator<'_> {
         let (mut left, mut right) = (self.terms(parts(left))?, self.terms(parts(right))?);
         check_width(left.len(), right.len())?;
         if left.len() == 1 {
+            // Next to a bare NULL, IS DISTINCT FROM is a test for NULL, which every type has.
+            let is_null = |it: &Term| it.kind == Kind::Unknown && it.sql == "NULL";
+            if sign.starts_with("IS") && (is_null(&left[0]) || is_null(&right[0])) {
+                return Ok(Term::new(
+                    format!("({} {sign} {})", left[0].sql, right[0].sql),
+                    Type::Bool,
+                ));
+            }
             return self.compare(left.remove(0), sign, right.remove(0));
         }
         let pairs = left.into_iter().zip(right).map(|(left, right)| self.pair(left, sign, right));

@@ -59,6 +59,8 @@ pub enum Control {
     },
     /// The author's program understands every format up to this one.
     Understands(u32),
+    /// Stamps run ahead of the time of day until this time; zero if they do not. Since format 2.
+    Level(Micros),
 }
 
 impl Control {

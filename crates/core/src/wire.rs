@@ -68,6 +68,19 @@ pub enum Message {
         member: MemberId,
         retired: bool,
     },
+    Rival(Rival),
+}
+
+/// A disk is starting as `member` at another address than that member's. A peer asks the member
+/// whether it still runs, and passes the answer to that disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rival {
+    pub member: MemberId,
+    pub address: SocketAddr,
+    /// From the starting disk's summary.
+    pub tag: Tag,
+    /// False in the question.
+    pub is_running: bool,
 }
 
 /// Marks a request for a summary, and its answer.

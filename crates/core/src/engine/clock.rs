@@ -1,8 +1,10 @@
 //! Tells the writer which time to stamp by.
 
 use super::{Action, Engine, Now};
+use crate::control::Control;
 use crate::ids::Micros;
 use crate::overlay::Clocks;
+use crate::timeline::AGREEMENT;
 
 impl Engine {
     pub fn clocks(&self) -> &Clocks {
@@ -12,6 +14,17 @@ impl Engine {
     pub(super) fn read_clock(&mut self, now: Now) {
         self.overlay.clocks_mut().read_own(now.steady, now.wall);
         self.set_clock(now.steady);
+    }
+
+    /// Keeps the ledger's level the fleet's, for nodes that restart with no peer to ask.
+    pub(super) fn record_level(&mut self, now: Micros) {
+        let Some(level_at) = self.clocks().confirmed_level(now) else { return };
+        let time = self.clocks().wall(now);
+        let differs = level_at.max(time).abs_diff(self.durable.level_at().max(time)) > AGREEMENT;
+        let is_news = std::mem::replace(&mut self.level_at, level_at) != level_at;
+        if is_news && differs && self.durable.format() >= 2 {
+            self.out.act(Action::Author(Control::Level(level_at)));
+        }
     }
 
     /// The writer goes by the steady clock, so no jump of the wall clock reaches a stamp unjudged.

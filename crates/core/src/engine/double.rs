@@ -17,7 +17,9 @@ const REFUSED: Micros = 1500 * MILLI;
 /// How long a peer's having taken them counts. That peer's next report brings them to the rest.
 const TAKEN: Micros = 8 * SECOND;
 /// How long the member's earlier address has to answer, once any peer is in reach.
-const FORMER_ADDRESS: Micros = SECOND;
+const FORMER_ADDRESS: Micros = 3 * SECOND;
+/// The same once a connection to it has failed. Peers may yet reach it.
+const UNREACHABLE_ADDRESS: Micros = SECOND;
 
 #[derive(Debug)]
 pub struct Double {
@@ -33,12 +35,13 @@ pub struct Double {
     taken_until: Micros,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(SocketAddr, Micros)>,
+    /// The address at which this run last knew the member to have run.
+    home: Option<SocketAddr>,
 }
 
 impl Double {
     pub fn new(me: MemberId, origin: OriginId, address: SocketAddr, held: &Ledger) -> Self {
-        let last = held.member(me).filter(|me| me.started.is_some()).map(|me| me.card.address);
-        let former = last.filter(|last| *last != address).map(|last| (last, Micros::MAX));
+        let former = held.former_address(me, address).map(|last| (last, Micros::MAX));
         Self {
             me,
             origin,
@@ -47,6 +50,7 @@ impl Double {
             cleared: false,
             taken_until: 0,
             former,
+            home: held.member(me).map(|me| me.card.address),
         }
     }
 
@@ -129,8 +133,19 @@ impl Double {
         }
     }
 
-    pub fn on_unreachable(&mut self, peer: SocketAddr) {
-        self.former.take_if(|(former, gone_at)| *former == peer && *gone_at < Micros::MAX);
+    pub fn on_unreachable(&mut self, now: Micros, peer: SocketAddr) {
+        if let Some((former, gone_at)) = &mut self.former
+            && *former == peer
+            && *gone_at < Micros::MAX
+        {
+            *gone_at = (now + UNREACHABLE_ADDRESS).min(*gone_at);
+        }
+    }
+
+    /// Says whether a starting node has just learned that its member went on at another address.
+    pub fn is_left_behind(&self, address: SocketAddr, held: &Ledger) -> bool {
+        let now = held.member(self.me).map(|me| me.card.address);
+        self.home.is_some() && now != self.home && now.is_some_and(|now| now != address)
     }
 
     /// Gives up on the earlier address, if it is time.

@@ -6,7 +6,7 @@ use super::gate::Passage;
 use super::{Action, Engine, Now, Obstacle, State};
 use crate::control::{Candidate, Control};
 use crate::ids::{FleetId, Micros, SECOND};
-use crate::wire::{Message, Purpose};
+use crate::wire::{Message, Purpose, Rival};
 
 /// How long a request to be admitted or started is given before it is repeated.
 const RETRY: Micros = SECOND;
@@ -34,10 +34,24 @@ impl Engine {
 
     /// Nothing listens at a peer's address.
     pub(super) fn on_absent(&mut self, now: Now, peer: SocketAddr) {
-        self.double.on_unreachable(peer);
+        self.double.on_unreachable(now.steady, peer);
         if let Some(gate) = &mut self.gate {
             gate.on_unreachable(peer);
             self.seeds.on_answer(now.steady, peer, FleetId::default());
+        }
+    }
+
+    /// Passes on the question whether `member` still runs where the ledger says, and its answer.
+    pub(super) fn on_rival(&mut self, from: SocketAddr, rival: Rival) {
+        match (rival.member == self.member, rival.is_running) {
+            (false, true) => self.out.send(rival.address, Message::Rival(rival)),
+            (true, false) if self.has_voice() && rival.address != self.card.address => {
+                self.out.send(from, Message::Rival(Rival { is_running: true, ..rival }));
+            }
+            (true, true) if self.may_be_clone() && rival.tag.is_of(self.origin) => {
+                self.move_to(State::Outcast);
+            }
+            _ => {}
         }
     }
 
@@ -107,6 +121,9 @@ impl Engine {
         let home = self.durable.member(self.member).map(|me| me.card.address);
         if is_new && (self.double.is_doubted() || home.is_some_and(|it| it != self.card.address)) {
             // Another copy of this directory has got further under the same id.
+            return State::Outcast;
+        }
+        if self.double.is_left_behind(self.card.address, &self.durable) {
             return State::Outcast;
         }
         let Some(gate) = &mut self.gate else { return self.state };

@@ -53,6 +53,7 @@ impl Engine {
                     self.on_disowned(now, from, retired);
                 }
             }
+            Message::Rival(rival) => self.on_rival(from, rival),
             Message::Pull(_) if self.may_be_clone() => {}
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled(part) => {

@@ -258,9 +258,7 @@ impl Gate {
             self.absent.clear();
         }
         let waited = now - *self.admitted_at.get_or_insert(now);
-        // A seat that it has just been given says nothing of what the fleet holds.
-        let needed = majority(held.voters().len()).min(self.voters(held).count());
-        if let Some(silent) = self.short_of(needed, held) {
+        if let Some(silent) = self.short_of_voters(held) {
             return Passage::Closed(silent);
         }
         let is_awaited = |card: &Card| {
@@ -276,8 +274,7 @@ impl Gate {
 
     fn as_member(&self, now: Micros, held: &Ledger) -> Passage {
         if self.waits_for_voters {
-            let own = usize::from(held.voters().contains(&self.me.member));
-            if let Some(silent) = self.short_of(majority(held.voters().len()) - own, held) {
+            if let Some(silent) = self.short_of_voters(held) {
                 return Passage::Closed(silent);
             }
             // A sole voter's own word is the one in doubt.
@@ -321,8 +318,10 @@ impl Gate {
         unheard.map(|(_, member)| member.card.address).collect()
     }
 
-    /// Names the silent voters, if fewer than `needed` have answered.
-    fn short_of(&self, needed: usize, held: &Ledger) -> Option<Obstacle> {
+    /// Names the silent voters, unless a majority has answered. Its own seat does not count, since
+    /// its own disk is the one in doubt.
+    fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
+        let needed = majority(held.voters().len()).min(self.voters(held).count());
         let (heard, silent): (Vec<_>, Vec<_>) =
             self.voters(held).partition(|it| self.has_testified(it));
         let names = silent.into_iter().map(|(_, member)| member.card.name.clone());

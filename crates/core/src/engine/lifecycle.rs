@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::strict::strands_none;
-use super::{Action, CHORE, Engine, Now};
+use super::{Action, CHORE, Engine, Now, PROBE};
 use crate::control::Control;
 use crate::council::{Refusal, majority};
 use crate::ids::{FleetId, MILLI, MemberId, Micros, SECOND};
@@ -39,6 +39,7 @@ pub struct Timers {
     short_since: Option<Micros>,
     /// Until when the refusal of a chore shows that the voters that are up cannot decide.
     refused_until: Micros,
+    probe_at: Micros,
 }
 
 impl Timers {
@@ -125,6 +126,8 @@ impl Engine {
         let voters = self.durable.voters();
         let is_short = voters.iter().filter(|id| self.is_up(**id)).count() < majority(voters.len());
         self.timers.short_since = is_short.then(|| self.timers.short_since.unwrap_or(now));
+        self.probe_voters(now);
+        self.record_level(now);
         if now >= self.timers.busy_until && now < self.timers.reviewed_at + IDLE_REVIEW {
             return;
         }
@@ -140,11 +143,33 @@ impl Engine {
         }
     }
 
+    /// A majority that is up cannot decide while one of them waits to recover its votes. Only
+    /// asking them shows that.
+    fn probe_voters(&mut self, now: Micros) {
+        if now >= self.timers.probe_at
+            && self.has_voice()
+            && self.durable.voters().contains(&self.member)
+            && !self.absent_voters().is_empty()
+        {
+            self.timers.probe_at = now + NO_MAJORITY;
+            self.council.catch_up(now, PROBE, NO_MAJORITY);
+        }
+    }
+
+    /// The voters that are down. A sole voter recovers its votes from the other members instead.
+    fn absent_voters(&self) -> Vec<MemberId> {
+        let mut needed = self.durable.voters().to_vec();
+        if needed == [self.member] && !self.council.recovered() {
+            needed.extend(self.durable.members().map(|(id, _)| id));
+        }
+        needed.retain(|id| !self.is_up(*id));
+        needed
+    }
+
     /// The voters that are down, if the fleet cannot decide without them.
     pub(super) fn missing_voters(&self) -> Vec<MemberId> {
         let Timers { chores_at: now, short_since, refused_until, .. } = self.timers;
         let is_stuck = now < refused_until || short_since.is_some_and(|at| at + NO_MAJORITY <= now);
-        let voters = self.durable.voters().iter().copied();
-        voters.filter(|id| is_stuck && !self.is_up(*id)).collect()
+        if is_stuck { self.absent_voters() } else { Vec::new() }
     }
 }

@@ -63,6 +63,7 @@ const MAX_PUSHED_TXN_BYTES: usize = 15 << 20;
 /// The council requests of the engine's own proposals.
 const CHORE: u64 = 1 << 63;
 const ADMISSION: u64 = CHORE + 1;
+const PROBE: u64 = CHORE + 2;
 /// How long the order of peers by distance is kept.
 const NEAREST_LIFE: Micros = SECOND;
 
@@ -103,6 +104,8 @@ pub struct Engine {
     nearest_until: Micros,
     /// What the writer was last told to stamp by.
     timeline: Timeline,
+    /// The [`Timeline::level_at`] that this run last checked against the ledger's.
+    level_at: Micros,
     rng: fastrand::Rng,
     out: Outbox,
 }
@@ -151,6 +154,7 @@ impl Engine {
             circle: Vec::new(),
             nearest_until: 0,
             timeline: Timeline::default(),
+            level_at: 0,
             out: Outbox::new(ledger.fleet(), member),
             seeds: Seeds::default(),
             durable: ledger,
@@ -160,6 +164,7 @@ impl Engine {
         engine.set_seeds(seeds);
         engine.on_members_changed();
         engine.read_clock(now);
+        engine.overlay.clocks_mut().resume(now.steady, engine.durable.level_at());
         engine
     }
 
@@ -459,7 +464,10 @@ impl Engine {
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));
                 }
-                council::Output::Done { request: request @ (CHORE | ADMISSION), result } => {
+                council::Output::Done {
+                    request: request @ (CHORE | ADMISSION | PROBE),
+                    result,
+                } => {
                     self.timers.on_outcome(now, &result);
                     self.admissions.is_proposing &= request != ADMISSION;
                     self.propose_admissions(now);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::{Action, Engine, FORKED, Now, State, surroundings};
 use crate::ids::{MemberId, Micros};
-use crate::wire::{Message, Purpose, Reply, Standing, Summary, Tag};
+use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
 const DONORS_ASKED: usize = 6;
@@ -20,6 +20,15 @@ impl Engine {
     ) {
         if !self.may_exchange(now, from, sender, &summary) {
             return;
+        }
+        let home = self.durable.member(sender).map(|it| it.card.address);
+        if let Some((home, tag)) = home.filter(|home| *home != from).zip(ask)
+            && sender != self.member
+            && summary.standing == Standing::Starting
+        {
+            // It may be a clone that cannot reach its original.
+            let rival = Rival { member: sender, address: from, tag, is_running: false };
+            self.out.send(home, Message::Rival(rival));
         }
         let ask_back = (self.gate.is_some() && reply.is_none()).then_some(Purpose::Exchange);
         if ask.is_some() || ask_back.is_some() {
@@ -128,7 +137,11 @@ impl Engine {
         if self.state == State::Outcast && !retired {
             summary.held.clear();
         } else if self.may_be_clone() {
-            summary.held.retain(|(origin, _)| *origin != self.origin);
+            let ran_here = |origin| {
+                let held = &self.durable.origins()[&origin];
+                held.member == self.member && held.address == Some(self.card.address)
+            };
+            summary.held.retain(|(origin, _)| !ran_here(*origin));
         }
         let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
         self.out.send(to, Message::Summary { summary, ask, reply });

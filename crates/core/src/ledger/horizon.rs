@@ -38,7 +38,7 @@ impl Ledger {
     pub fn settled_by(&self, member: MemberId) -> Micros {
         let since = self.decreed.epoch.max(self.decreed.seal_number);
         let report = self.members.get(&member).map(Member::report);
-        report.filter(|report| report.decree >= since).map_or(0, |report| report.settled)
+        report.filter(|report| report.decree >= since).map_or(0, |report| self.settled_in(report))
     }
 
     fn settled_by_all(&self) -> Micros {

@@ -153,11 +153,13 @@ impl Ledger {
             merged.decreed = self.decreed.clone();
         }
         merged.clock = donor.clock.max(self.clock);
+        merged.level = donor.level.max(self.level);
         merged.last_rows = donor.last_rows.max(self.last_rows);
         for (&origin, held) in self.origins.iter().filter(|(origin, _)| !donor.is_closed(**origin))
         {
             let both = merged.origins.entry(origin).or_insert(*held);
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
+            both.address = both.address.or(held.address);
             both.wrote = both.wrote.max(held.wrote);
             both.claimed = both.claimed.max(held.claimed);
             both.understands = both.understands.max(held.understands);

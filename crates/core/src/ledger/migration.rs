@@ -1,11 +1,13 @@
 //! What a [`Migration`] decree does to the ledger.
 
 use super::{End, Ledger};
-use crate::control::{Migration, MigrationKey};
-use crate::ids::Stamp;
+use crate::control::{Migration, MigrationKey, Report};
+use crate::ids::{Micros, Stamp};
 
 /// How many migrations' idempotency keys are remembered.
 pub const MIGRATION_KEYS: usize = 1000;
+/// How many migrations with rows are remembered. Reports from before those no longer count.
+const MIGRATIONS_WITH_ROWS: usize = 64;
 
 impl Ledger {
     /// The migration that used a key of this name, with the schema number that it left.
@@ -24,6 +26,14 @@ impl Ledger {
         migration.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
     }
 
+    /// How far a report shows that its author held all of history. A migration's rows are stamped
+    /// before the vote, so a report from before the decree may call their time settled without them.
+    pub(super) fn settled_in(&self, report: Report) -> Micros {
+        let unseen = self.decreed.migration_rows.iter().rev();
+        let unseen = unseen.take_while(|(number, _)| *number > report.decree);
+        unseen.map(|(_, time)| time - 1).fold(report.settled, Micros::min)
+    }
+
     pub(super) fn migrate(&mut self, number: u64, migration: &Migration, stamp: Stamp) {
         let decreed = &mut self.decreed;
         if !migration.change.is_empty() {
@@ -39,6 +49,12 @@ impl Ledger {
             assert!(time > decreed.prune_point, "a seal has passed a migration's rows");
             // So `holds` is true of the rows' stamp exactly where the decree is in force.
             decreed.closed.insert(origin, End { version: 1, time });
+            if decreed.migration_rows.len() == MIGRATIONS_WITH_ROWS
+                && let Some((oldest, _)) = decreed.migration_rows.pop_front()
+            {
+                decreed.epoch = decreed.epoch.max(oldest);
+            }
+            decreed.migration_rows.push_back((number, time));
             self.clock = self.clock.max(time);
             self.last_rows = self.last_rows.max(time);
         }

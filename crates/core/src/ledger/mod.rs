@@ -18,6 +18,7 @@ mod succession;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,8 @@ const DIGESTS: usize = 256;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub member: MemberId,
+    /// Where it ran. Version 0.1.0 did not record that.
+    pub address: Option<SocketAddr>,
     /// The time of version 1.
     pub started: Micros,
     pub version: u64,
@@ -85,7 +88,7 @@ struct Decreed {
     digests: VecDeque<u64>,
     schema_number: u64,
     schema_stamp: Stamp,
-    /// The number of the latest retirement or readmission.
+    /// Reports from before this decree do not count. A retirement or a readmission moves it.
     epoch: u64,
     voters: Vec<MemberId>,
     /// The latest retirements, with their decrees' numbers.
@@ -103,6 +106,8 @@ struct Decreed {
     forgotten: Micros,
     /// The latest migrations' idempotency keys, oldest first, each with the schema number it left.
     migration_keys: VecDeque<(MigrationKey, u64)>,
+    /// The latest migrations with rows, oldest first: each one's number, and the time of its rows.
+    migration_rows: VecDeque<(u64, Micros)>,
     format: u32,
 }
 
@@ -126,6 +131,8 @@ pub struct Ledger {
     clock: Micros,
     /// The time of the newest transaction with rows.
     last_rows: Micros,
+    /// The latest [`Control::Level`].
+    level: (Stamp, Micros),
     closed_out: bool,
 }
 
@@ -154,6 +161,11 @@ impl Ledger {
     /// The latest time of any transaction applied.
     pub fn clock(&self) -> Micros {
         self.clock
+    }
+
+    /// Until when stamps run ahead of the time of day, as a member last recorded it.
+    pub fn level_at(&self) -> Micros {
+        self.level.1
     }
 
     /// History is sealed up to this time. Versions and markers go as [`Ledger::prunable`] allows.
@@ -362,6 +374,7 @@ impl Ledger {
             None => self.last_rows = self.last_rows.max(stamp.time),
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
+            Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
             Some(Control::Start { .. }) => self.claim(txn.deps()),
             Some(Control::Join { member, card }) => self.join(*member, card, stamp),
             Some(Control::Report(report)) => {
@@ -394,6 +407,7 @@ impl Ledger {
     fn start(&mut self, id: MemberId, card: &Card, stamp: Stamp) {
         let origin = Origin {
             member: id,
+            address: Some(card.address),
             started: stamp.time,
             version: 0,
             time: 0,

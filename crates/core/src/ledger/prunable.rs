@@ -25,7 +25,7 @@ impl Ledger {
         // Retired members count until a seal closes them, which fixes what they wrote.
         let reports = self.members.values().map(|member| member.report());
         let settled =
-            reports.map(|it| if it.decree >= self.decreed.epoch { it.settled } else { 0 });
+            reports.map(|it| if it.decree >= self.decreed.epoch { self.settled_in(it) } else { 0 });
         settled.fold(self.prune_point(), Micros::min)
     }
 }

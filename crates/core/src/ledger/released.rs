@@ -68,6 +68,7 @@ impl From<ReleasedLedger> for Ledger {
             decreed: Decreed { format, ..old.decreed.into() },
             clock: old.clock,
             last_rows: old.last_rows,
+            level: Default::default(),
             closed_out: old.closed_out,
         }
     }
@@ -78,7 +79,7 @@ impl ReleasedOrigin {
     fn upgrade(self, last_rows: Micros) -> Origin {
         let Self { member, started, version, time, claimed } = self;
         let wrote = LastWrite::by(if started < last_rows { time.min(last_rows) } else { 0 });
-        Origin { member, started, version, time, wrote, claimed, understands: 0 }
+        Origin { member, address: None, started, version, time, wrote, claimed, understands: 0 }
     }
 }
 

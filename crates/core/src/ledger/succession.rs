@@ -6,8 +6,9 @@
 //! first did so before the reports that a seal rests on, and its own report brings it to the rest.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
-use super::Ledger;
+use super::{Ledger, Origin};
 use crate::control::Control;
 use crate::ids::{MemberId, OriginId, Stamp};
 use crate::txn::Txn;
@@ -72,6 +73,21 @@ impl Ledger {
         }
         deps.extend(restarted.into_iter().filter_map(|member| self.member(member)?.started));
         deps
+    }
+
+    /// Where another copy of a member's disk may be running, if this one is at `address`: where the
+    /// member last ran, leaving out runs at `address` during which it heard from no other member.
+    pub fn former_address(&self, member: MemberId, address: SocketAddr) -> Option<SocketAddr> {
+        let last = self.member(member).filter(|it| it.started.is_some())?.card.address;
+        if last != address {
+            return Some(last);
+        }
+        let (own, others): (Vec<&Origin>, Vec<_>) =
+            self.origins.values().partition(|it| it.member == member);
+        let elsewhere = own.iter().filter(|it| it.address.is_some_and(|at| at != address));
+        let left = elsewhere.max_by_key(|it| it.started)?;
+        let arrived = own.iter().map(|it| it.started).filter(|at| *at > left.started).min()?;
+        left.address.filter(|_| others.iter().all(|it| it.time <= arrived))
     }
 
     /// The highest version held of each of a member's origins that is not closed.

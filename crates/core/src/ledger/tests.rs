@@ -1,4 +1,5 @@
 mod members;
+mod migrations;
 
 use bytes::Bytes;
 

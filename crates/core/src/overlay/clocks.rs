@@ -119,6 +119,30 @@ impl Clocks {
         }
     }
 
+    /// Forgets the clocks of the other peers.
+    pub fn keep_only(&mut self, now: Micros, is_member: impl Fn(SocketAddr) -> bool) {
+        let before = self.peers.len();
+        self.peers.retain(|peer, _| is_member(*peer));
+        if self.peers.len() < before {
+            self.judge(now);
+        }
+    }
+
+    /// The time until which stamps are ahead, or zero if they are not. It is `None` unless peers
+    /// have confirmed the time of day.
+    pub fn confirmed_level(&self, now: Micros) -> Option<Micros> {
+        self.error.map(|_| if self.timeline.lead(now) > 0 { self.timeline.level_at } else { 0 })
+    }
+
+    /// Goes on after a restart with the level that the fleet had. The newest stamp cannot tell it,
+    /// since it does not say how long ago it was made.
+    pub fn resume(&mut self, now: Micros, level_at: Micros) {
+        let resumed = Timeline { level_at: level_at.max(self.timeline.level_at), ..self.timeline };
+        if resumed.offset == self.own && resumed.lead(now) <= JUMP_LIMIT {
+            self.timeline = resumed;
+        }
+    }
+
     /// Takes in the `newest` time that the node holds, and whether its fleet has other members.
     pub fn follow(&mut self, now: Micros, newest: Micros, has_peers: bool) {
         let newest_offset = newest.wrapping_sub(now) as i64;

@@ -53,6 +53,7 @@ fn within(moment: Option<Micros>, span: Micros, now: Micros) -> bool {
 }
 
 pub struct Members {
+    has_roster: bool,
     pub directory: Directory,
     pub clocks: Clocks,
     seeds: Vec<SocketAddr>,
@@ -72,6 +73,7 @@ pub struct Members {
 impl Members {
     pub fn new(me: SocketAddr, region: &str, rng: fastrand::Rng, now: Micros) -> Self {
         Self {
+            has_roster: false,
             directory: Directory::new(me, region),
             clocks: Clocks::default(),
             seeds: Vec::new(),
@@ -94,7 +96,11 @@ impl Members {
     }
 
     pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+        self.has_roster = !roster.is_empty();
         self.directory.set_roster(roster);
+        if self.has_roster {
+            self.clocks.keep_only(self.now, |peer| self.directory.is_member(peer));
+        }
         self.rumours.forget_departed(&self.directory);
         self.hurry();
     }
@@ -147,7 +153,10 @@ impl Members {
             return;
         }
         let sample = now - pong.sent;
-        self.clocks.read_peer(now, from, pong.clock, sample);
+        // Each member's clock counts once. A node that knows of none goes by whoever answers.
+        if self.directory.is_member(from) || !self.has_roster {
+            self.clocks.read_peer(now, from, pong.clock, sample);
+        }
         let contact = self.contacts.entry(from).or_default();
         contact.round_trip = Some(smooth(contact.round_trip, sample));
         contact.answered = Some(now);

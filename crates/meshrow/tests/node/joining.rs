@@ -13,21 +13,21 @@ use crate::harness::{Http, ITEMS, StopOnDrop, TestFleet, eventually};
 use crate::members::await_voters;
 use crate::process::Process;
 
-fn dir(fleet: &TestFleet, name: &str) -> PathBuf {
+pub fn dir(fleet: &TestFleet, name: &str) -> PathBuf {
     fleet.node(name).unwrap().dir
 }
 
-fn launch(fleet: &TestFleet, names: &str) {
+pub fn launch(fleet: &TestFleet, names: &str) {
     fleet.run(Verb::Start { names: names.into(), wait: Duration::ZERO }).unwrap();
 }
 
-fn run(program: &str, flag: &str, from: &Path, to: &Path) {
+pub fn run(program: &str, flag: &str, from: &Path, to: &Path) {
     assert!(Command::new(program).arg(flag).args([from, to]).status().unwrap().success());
 }
 
 /// Copies a running node's directory as a block device's snapshot would. The link gives the copy's
 /// identity file the inode number and birth time of the original's.
-fn take_image(fleet: &TestFleet, name: &str, image: &Path) {
+pub fn take_image(fleet: &TestFleet, name: &str, image: &Path) {
     fleet.pause(name).unwrap();
     std::thread::sleep(Duration::from_millis(100));
     run("cp", "-aT", &dir(fleet, name), image);
@@ -35,16 +35,16 @@ fn take_image(fleet: &TestFleet, name: &str, image: &Path) {
     fleet.resume(name).unwrap();
 }
 
-fn secret(fleet: &TestFleet) -> String {
+pub fn secret(fleet: &TestFleet) -> String {
     format!("--secret-file={}", fleet.dir().join("secret").display())
 }
 
-fn await_reason(node: &Http, words: &str) {
+pub fn await_reason(node: &Http, words: &str) {
     eventually(words, || node.get("/v1/health").body.contains(words));
     node.query("", "SELECT 1").refused(503, "not_ready", "");
 }
 
-fn await_warning(node: &Http, words: &str) {
+pub fn await_warning(node: &Http, words: &str) {
     eventually(words, || node.status()["warnings"].to_string().contains(words));
 }
 

@@ -13,6 +13,7 @@ mod deletes;
 mod disks;
 mod file;
 mod harness;
+mod images;
 mod jams;
 mod joining;
 mod limits;

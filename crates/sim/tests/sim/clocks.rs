@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::World;
+use meshrow_sim::world::{Restore, World};
 
 use crate::stage::{Outcome, Stage, play};
 
@@ -70,6 +70,40 @@ fn a_cut_off_node_goes_with_a_step_of_all_clocks() {
         world.run(4 * SECOND)?;
         let older = world.commit(0, Upsert(1, 7))?;
         assert!(world.commit(3, Upsert(1, 7))? > older);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_wrong_clock_that_moves_to_another_address_does_not_count_twice() {
+    play(2, |world| {
+        world.machines[1].skew = 365 * 24 * HOUR;
+        world.run(5 * SECOND)?;
+        let before = world.commit(0, Upsert(1, 7))?;
+        let (disk, moved) = (world.destroy(1).unwrap(), world.add_host());
+        world.restore(moved, disk, Restore::Undetected);
+        world.machines[moved].skew = 365 * 24 * HOUR;
+        world.start(moved)?;
+        world.run(5 * SECOND)?;
+        assert!(world.commit(0, Upsert(1, 7))?.time < before.time + 60 * SECOND);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_right_clock_that_reboots_cut_off_while_stamps_are_ahead_keeps_edits_in_order() {
+    play(5, |world| {
+        boot_cut_off(world, 4, HOUR)?;
+        world.commit(4, Upsert(1, 7))?;
+        world.machines[4].skew = 0;
+        world.heal();
+        world.run(10 * SECOND)?;
+        world.crash(1);
+        world.run(30 * SECOND)?;
+        boot_cut_off(world, 1, 0)?;
+        let older = world.commit(2, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        assert!(world.commit(1, Upsert(1, 7))? > older);
         Ok(())
     });
 }

@@ -159,3 +159,80 @@ fn a_fleet_whose_disks_are_all_restored_from_different_moments_keeps_its_members
         Ok(())
     });
 }
+
+#[test]
+fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
+    for size in [2, 4] {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 1))?;
+            world.prune(0)?;
+            world.run(10 * SECOND)?;
+            let (image, clone) = (world.disk(1).clone(), world.add_host());
+            let member = image.member;
+            world.restore(clone, image, Restore::Undetected);
+            world.isolate(&[clone]);
+            for _ in 0..2 {
+                world.crash(clone);
+                world.start(clone)?;
+            }
+            world.converge()?;
+            assert_eq!(world.disk(1).member, member);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_clone_that_cannot_reach_its_original_learns_of_it_from_their_peers() {
+    play(4, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        world.run(10 * SECOND)?;
+        let (image, clone) = (world.disk(3).clone(), world.add_host());
+        let member = image.member;
+        world.restore(clone, image, Restore::Undetected);
+        world.network.cut([clone].into(), [3].into(), true);
+        world.start(clone)?;
+        world.converge()?;
+        assert_eq!(world.disk(3).member, member);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_disk_that_a_member_left_behind_when_it_moved_does_not_take_its_place_back() {
+    play(4, |world| {
+        // A member that is down keeps the fleet from sealing.
+        world.crash(2);
+        world.crash(3);
+        let (image, moved) = (world.disk(3).clone(), world.add_host());
+        let member = image.member;
+        world.restore(moved, image, Restore::Undetected);
+        world.start(moved)?;
+        world.commit(moved, Upsert(1, 7))?;
+        world.run(5 * SECOND)?;
+        world.network.cut([moved].into(), [3].into(), true);
+        world.boot(3);
+        world.run(20 * SECOND)?;
+        world.converge()?;
+        assert_eq!(world.disk(moved).member, member);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rolled_back_voter_that_waits_for_the_voters_does_not_count_itself() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    play_with(5, &settings, |world| {
+        let backup = world.disk(4).clone();
+        world.isolate(&[2, 3]);
+        assert!(world.commit_strict(4, Upsert(1, 7))?);
+        world.restore(4, backup, Restore::Undetected);
+        world.network.heal_all();
+        world.isolate(&[0, 1]);
+        world.boot(4);
+        world.run(30 * SECOND)?;
+        assert!(!world.answers(4) || world.holders(7).contains(&4));
+        Ok(())
+    });
+}

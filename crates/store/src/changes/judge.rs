@@ -110,6 +110,16 @@ impl Judge {
         };
         let (mut settled, mut outcome) = (None, Outcome::default());
         while let Some((stamp, effect)) = reader.next_effect()? {
+            if effect.op == Op::Update && effect.cells.is_empty() {
+                let outlasts = |it: &RowVersions| it.newest() >= stamp.time;
+                if settled.is_none() && stamp.time > self.pruned {
+                    settled = known.get(encoded)?.filter(|it| !outlasts(it));
+                }
+                if let Some(versions) = settled.as_mut().filter(|it| !outlasts(it)) {
+                    versions.life.displaced = stamp.time;
+                }
+                continue;
+            }
             if !lacks(stamp) {
                 continue;
             }

@@ -16,7 +16,7 @@ use std::io::Write;
 
 use foldhash::HashMap;
 use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::rows::{Effect, RowVersions, TableId};
+use meshrow_core::rows::{Effect, Op, RowVersions, TableId};
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
 
@@ -32,13 +32,20 @@ type Tables = HashMap<TableId, Table>;
 
 /// Writes what stands for the file's unpruned transactions that are `wanted`, less what has since
 /// been overwritten. Hold a read open on `conn`.
+///
+/// An insert that lost is left out, but its reader must keep the key's versions for as long as if it
+/// had merged it. An update with no cells gives that time.
 pub fn write_changes(
     conn: &Connection,
     wanted: impl FnMut(Stamp) -> bool,
     out: &mut impl Write,
 ) -> Result<()> {
     let mut part = PartWriter::default();
-    for_each_changed(conn, wanted, |key, effects| {
+    for_each_changed(conn, wanted, |key, mut effects, displaced| {
+        if displaced > 0 {
+            let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
+            effects.push((Stamp { time: displaced, ..Stamp::default() }, mark));
+        }
         part.add(key, effects);
         if part.is_full() { part.send(out) } else { Ok(()) }
     })?;
@@ -51,27 +58,29 @@ pub fn for_each_remembered(
     wanted: impl FnMut(Stamp) -> bool,
     mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_changed(conn, wanted, |_, effects| {
+    for_each_changed(conn, wanted, |_, effects, _| {
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
 }
 
-/// Gives each key that has `wanted` changes, in order, with effects that stand for those.
+/// Gives each key that may have `wanted` changes, in order, with effects that stand for those and
+/// the time of an insert or delete that lost to them.
 fn for_each_changed(
     conn: &Connection,
     mut wanted: impl FnMut(Stamp) -> bool,
-    mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>) -> Result<()>,
+    mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>, Micros) -> Result<()>,
 ) -> Result<()> {
     let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
     let pruned = versions::read_pruned(conn)?.unwrap_or(0);
     while let Some((key, versions)) = scan.next()? {
         let versions = versions::decode(versions)?;
+        let mut changes = Vec::new();
         if versions.stamps().any(&mut wanted) {
-            let mut effects = effects(&mut tables, conn, key, &versions, pruned)?;
-            effects.retain(|(stamp, _)| wanted(*stamp));
-            if !effects.is_empty() {
-                visit(key, effects)?;
-            }
+            changes = effects(&mut tables, conn, key, &versions, pruned)?;
+            changes.retain(|(stamp, _)| wanted(*stamp));
+        }
+        if !changes.is_empty() || versions.life.displaced > 0 {
+            visit(key, changes, versions.life.displaced)?;
         }
     }
     Ok(())

@@ -193,8 +193,6 @@ struct World {
     /// Until there are this many, transactions are of format 1.
     upgrade_at: usize,
     held: [BTreeSet<Stamp>; NODES],
-    /// What each node got only in a merge of files, which leaves out the inserts that lost.
-    absorbed: [BTreeSet<Stamp>; NODES],
     clocks: [u64; NODES],
     pruned: [u64; NODES],
     /// Whether deliveries wait as the protocol makes them. The rule itself needs no order.
@@ -215,7 +213,6 @@ impl World {
             pasts: BTreeMap::new(),
             upgrade_at: [0, 0, 20][rng.usize(..3)],
             held: Default::default(),
-            absorbed: Default::default(),
             clocks: std::array::from_fn(|_| rng.u64(..20)),
             pruned: [0; NODES],
             causal: rng.bool(),
@@ -296,9 +293,6 @@ impl World {
         let again = self.rng.u8(..5) == 0;
         let choices = self.txns.values().filter(|txn| txn.stamp.time > self.pruned[at]);
         let choices = choices.filter(|txn| held.contains(&txn.stamp) == again).filter(ready);
-        let inserts = |txn: &Txn| self.truth[&txn.stamp].iter().any(|it| it.op == Op::Insert);
-        let choices =
-            choices.filter(|txn| !(self.absorbed[at].contains(&txn.stamp) && inserts(txn)));
         let Some(txn) = self.rng.choice(choices.cloned().collect::<Vec<_>>()) else {
             return "idle";
         };
@@ -367,7 +361,6 @@ impl World {
         assert_eq!(rows(ours.db.connection(), "sqlite_schema"), schema);
         assert_eq!(rows(ours.db.connection(), "pragma_integrity_check"), ["'ok'"]);
 
-        self.absorbed[at].extend(self.held[from].difference(&self.held[at]));
         self.held[from].clone().into_iter().for_each(|stamp| self.hold(at, stamp));
         if self.schemas[at] > self.schemas[from] { "absorbed an older schema" } else { "absorbed" }
     }

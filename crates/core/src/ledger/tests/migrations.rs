@@ -1,0 +1,41 @@
+//! Rows that travel in a decree are stamped before the vote, so they can arrive after reports that
+//! call their time settled.
+
+use super::*;
+use crate::control::{Migration, MigrationRows};
+
+#[test]
+fn a_migrations_markers_wait_for_what_members_wrote_before_they_held_it() {
+    let mut nodes = fleet::<3>();
+    let ledger = &nodes[0].ledger;
+    let stamp = Stamp { time: ledger.clock() + 1, origin: OriginId(7) };
+    let (settled, deps, effects) = (ledger.report().settled, ledger.frontier(), Bytes::new());
+    let rows = Some(MigrationRows { stamp, settled, deps, effects });
+    report(&mut nodes, 5);
+    let change = Bytes::from_static(b"change");
+    let migration = Migration { base: 0, change, key: None, rows };
+    nodes[0].decree(Decree::Migration(migration.into()));
+    let unaware = nodes[2].write(&[]);
+
+    let seal = nodes[0].ledger.next_seal();
+    seal.into_iter().for_each(|seal| nodes[0].decree(Decree::Seal(seal)));
+    assert!(nodes[0].ledger.prunable() < stamp.time);
+
+    // A seal rests on the newer reports, of which the second node lacks the third's.
+    let log = nodes[0].log.clone();
+    nodes[1..].iter_mut().for_each(|node| node.learn(&log));
+    for index in 0..3 {
+        let report = nodes[index].ledger.report();
+        nodes[index].control(Control::Report(report));
+        let log = nodes[index].log.clone();
+        nodes[0].learn(&log);
+    }
+    let seal = nodes[0].ledger.next_seal().unwrap();
+    nodes[0].decree(Decree::Seal(seal));
+    assert!(nodes[0].ledger.prunable() >= stamp.time);
+    let mut log = nodes[0].log.clone();
+    log.retain(|txn| txn.id().origin != unaware.id().origin);
+    nodes[1].learn(&log);
+    assert!(nodes[1].ledger.prune_point() >= stamp.time);
+    assert!(nodes[1].ledger.prunable() < stamp.time);
+}

@@ -1,0 +1,114 @@
+//! Disk images that are cloned or restored, and voters that restart or lose files together.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use meshrow_fleet::Verb;
+use serde_json::json;
+
+use crate::harness::{BINARY, Http, TestFleet, eventually};
+use crate::joining::{await_reason, await_warning, dir, launch, run, secret, take_image};
+use crate::members::await_voters;
+use crate::process::Process;
+
+fn members(fleet: &TestFleet) -> Vec<serde_json::Value> {
+    fleet.all().iter().map(|node| node.status()["member"].clone()).collect()
+}
+
+#[test]
+fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (before, image) = (members(&fleet), fleet.dir().join("image"));
+    take_image(&fleet, "n2", &image);
+    let secret = secret(&fleet);
+    let start_alone = |peer: &str| {
+        let mut command = Command::new(BINARY);
+        command.args(["node", "--name=n2", "--http=127.0.0.1:0", &secret, "--peer", peer, "--dir"]);
+        command.arg(&image);
+        let clone = Process::of(command);
+        eventually("it answers alone", || clone.http.query("", "SELECT 1").status == 200);
+        clone
+    };
+    fleet.pause("n0,n1,n2").unwrap();
+    let peer = start_alone("127.0.0.1:0").peer.clone();
+    let clone = start_alone(&peer);
+    fleet.resume("n0,n1,n2").unwrap();
+    eventually("there is a fourth member", || fleet.n(0).members().len() == 4);
+    clone.http.await_health();
+    assert_eq!(members(&fleet), before);
+}
+
+#[test]
+fn a_restored_image_that_waits_for_the_voters_does_not_count_its_own_seat() {
+    let fleet = TestFleet::up_with(5, 1, &["--wait-for-voters"]);
+    await_voters(&fleet, 5);
+    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
+    fleet.converge();
+    take_image(&fleet, "n4", &image);
+    fleet.partition("n2,n3").unwrap();
+    node.write_with("strict=true&timeout=90", "DELETE FROM items").ok();
+    fleet.kill("n0,n1,n4").and_then(|_| fleet.heal()).unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    launch(&fleet, "n4");
+    sleep(Duration::from_secs(5));
+    assert_ne!(node.query("", "SELECT * FROM items").status, 200);
+    await_reason(&node, "majority of the voters");
+    launch(&fleet, "n0,n1");
+    node.await_health();
+    assert_eq!(node.count(), 0);
+}
+
+#[test]
+fn a_fleet_that_cannot_decide_since_a_voter_restarted_while_another_was_down_says_so() {
+    for size in [2, 3] {
+        let (fleet, down) = (TestFleet::up(size, 1), format!("n{}", size - 1));
+        await_voters(&fleet, if size == 2 { 1 } else { size });
+        fleet.kill(&format!("n0,{down}")).and_then(|_| fleet.start("n0")).unwrap();
+        for node in &fleet.all()[..size - 1] {
+            await_warning(node, &format!("meshrow member retire {down} --force"));
+        }
+        fleet.start(&down).unwrap();
+        for node in fleet.all() {
+            eventually("it ends", || !node.status()["warnings"].to_string().contains("--force"));
+        }
+    }
+}
+
+#[test]
+fn all_voters_stay_members_when_each_has_its_data_file_replaced_by_a_copy() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let before = members(&fleet);
+    fleet.n(0).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
+    for is_killed in [false, true] {
+        if is_killed { fleet.kill("n0,n1,n2") } else { fleet.stop("n0,n1,n2") }.unwrap();
+        for name in ["n0", "n1", "n2"] {
+            let (file, copy) = (dir(&fleet, name).join("data.db"), fleet.dir().join("copy"));
+            run("cp", "-T", &file, &copy);
+            fs::rename(copy, file).unwrap();
+        }
+        fleet.start("n0,n1,n2").unwrap();
+        fleet.all().iter().for_each(Http::await_health);
+        fleet.n(1).migrate(&format!("ALTER TABLE items ADD COLUMN is_{is_killed}")).ok();
+        assert_eq!((&members(&fleet), fleet.n(2).count()), (&before, 1));
+    }
+}
+
+#[test]
+fn a_fleet_of_two_decides_again_when_its_voter_reboots_while_the_other_disk_is_wiped() {
+    let fleet = TestFleet::up_with(2, 1, &["--replaced-grace-seconds=1"]);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'kept')").ok();
+    fleet.kill("n0").unwrap();
+    fleet.run(Verb::Wipe { names: "n1".into(), wait: Some(Duration::ZERO) }).unwrap();
+    launch(&fleet, "n0");
+    let node = fleet.n(1);
+    node.await_health();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["kept"]]));
+    node.migrate("ALTER TABLE items ADD COLUMN note").ok();
+    node.write("DELETE FROM items").ok();
+    eventually("the marker goes", || node.status()["markers"] == 0);
+}

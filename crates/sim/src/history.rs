@@ -11,6 +11,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Row, RowKey, Tables, Value, oracle};
 
+use crate::network::Host;
 use crate::schema::{Schema, WITNESSES};
 
 /// How many transactions with rows a node holds of each origin.
@@ -100,10 +101,24 @@ pub struct Passed {
     pub voters: Vec<MemberId>,
     /// An operator was using force at the time.
     pub forced: bool,
+    pub number: u64,
+    /// The voters have lost it in the one way that they cannot detect.
+    pub forgotten: bool,
+}
+
+/// A disk's saved vote for a decree.
+#[derive(Debug)]
+pub struct Acceptance {
+    pub number: u64,
+    pub decree: Decree,
+    pub host: Host,
+    pub member: MemberId,
+    pub lineage: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct History {
+    pub acceptances: Vec<Acceptance>,
     pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<Stamp, Write>,
     /// By the digest of the sequence that each one ends.

@@ -21,6 +21,10 @@ pub struct Vote {
 }
 
 impl Vote {
+    pub fn slot(&self) -> u64 {
+        self.slot
+    }
+
     pub fn accepted(&self) -> Option<&Decree> {
         self.accepted.as_ref().map(|(_, decree)| decree)
     }

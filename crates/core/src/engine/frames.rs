@@ -6,9 +6,9 @@ use super::inbox::Way;
 use super::{Action, Engine, Now, State};
 use crate::ids::{FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
-use crate::overlay;
 use crate::txn::Piece;
 use crate::wire::{Envelope, Message, Purpose, Reply, Standing, Summary};
+use crate::{council, overlay};
 
 /// How many council messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
@@ -144,6 +144,16 @@ impl Engine {
         self.state != State::Outcast
             && self.out.fleet != FleetId::default()
             && !self.double.bars(piece, self.inbox.admitted())
+    }
+
+    /// If this node runs under the voter's name and address, the voter's directory is not there.
+    pub(super) fn send_to_voter(&mut self, now: Micros, to: MemberId, message: council::Message) {
+        let Some(card) = self.durable.member(to).map(|voter| &voter.card) else { return };
+        if card.address != self.card.address {
+            self.out.send(card.address, Message::Council { to, message });
+        } else if let Some(nonce) = message.nonce().filter(|_| card.name == self.card.name) {
+            self.council.on_vacant(now, to, nonce, &self.durable);
+        }
     }
 
     fn is_stranger(&self, member: MemberId) -> bool {

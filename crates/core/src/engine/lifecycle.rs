@@ -40,6 +40,8 @@ pub struct Timers {
     /// Until when the refusal of a chore shows that the voters that are up cannot decide.
     refused_until: Micros,
     probe_at: Micros,
+    /// If no member has answered by then, its neighbours may all be newcomers.
+    member_due: Micros,
 }
 
 impl Timers {
@@ -58,6 +60,10 @@ impl Timers {
         self.refused_until = if is_refused { now + 2 * CHORE_TIMEOUT } else { 0 };
     }
 
+    pub fn on_members_answer(&mut self, now: Micros) {
+        self.member_due = now + 2 * IDLE_EXCHANGE;
+    }
+
     pub fn exchange_now(&mut self) {
         self.exchange_at = 0;
     }
@@ -73,7 +79,11 @@ impl Engine {
             if self.is_ready() {
                 self.do_chores(steady);
             }
-            self.timers.chores_at = steady + if self.is_ready() { CHORES } else { STARTING_CHORES };
+            // Until others are seated, the loss of this one disk would stop all joins.
+            let awaits_seats =
+                self.durable.voters() == [self.member] && self.durable.members().nth(2).is_some();
+            let is_hurried = !self.is_ready() || awaits_seats;
+            self.timers.chores_at = steady + if is_hurried { STARTING_CHORES } else { CHORES };
         }
         if self.timers.exchange_at <= steady {
             let usual = if steady < self.timers.busy_until { EXCHANGE } else { IDLE_EXCHANGE };
@@ -99,7 +109,7 @@ impl Engine {
         if self.is_in_doubt(now) {
             partners
                 .extend(self.overlay.neighbours().into_iter().chain(self.double.former_address()));
-        } else if self.is_ready() && !partners.is_empty() {
+        } else if self.is_ready() && !partners.is_empty() && now < self.timers.member_due {
             return partners;
         }
         // Liveness is not known yet, so try a little of everything.

@@ -427,7 +427,6 @@ impl Engine {
         }
         self.nearest_until = 0;
         if self.durable.voters() == [self.member] {
-            // Until others are seated, the loss of this one disk would stop all joins.
             self.timers.chores_at = 0;
         }
     }
@@ -455,11 +454,7 @@ impl Engine {
         }
         while let Some(output) = self.council.poll() {
             match output {
-                council::Output::Send(to, message) => {
-                    if let Some(member) = self.durable.member(to) {
-                        self.out.send(member.card.address, Message::Council { to, message });
-                    }
-                }
+                council::Output::Send(to, message) => self.send_to_voter(now, to, message),
                 council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));

@@ -55,6 +55,9 @@ impl Engine {
         self.unshared.on_summary(&summary);
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
+        if reply.is_some() && summary.standing != Standing::Outsider {
+            self.timers.on_members_answer(now.steady);
+        }
         if self.double.on_summary(now.steady, (sender, &summary), reply.as_ref(), &self.durable) {
             self.move_to(State::Outcast);
         }

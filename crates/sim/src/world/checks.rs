@@ -223,12 +223,19 @@ impl World {
             schema: schema.clone(),
             voters: ledger.voters().to_vec(),
             forced: self.machines.iter().filter_map(|m| m.run.as_ref()).any(|run| run.forcing),
+            number,
+            forgotten: false,
         };
         if let Some(rival) = self.history.decrees.values().find(|rival| rival.after == passed.after)
         {
             if rival.forced || passed.forced {
                 self.history.forks.insert(number);
                 self.count("decree: number reused by force");
+            } else if rival.forgotten {
+                self.history.forks.insert(number);
+                self.count(
+                    "decree: number reused, since its voters' disks were all lost or rolled back",
+                );
             } else {
                 let detail =
                     format!("decree {number} is {:?}, and on n{host} {decree:?}", rival.decree);

@@ -50,6 +50,7 @@ pub struct Run {
 impl World {
     /// Starts the node, unless it is running or destroyed.
     pub fn boot(&mut self, host: Host) {
+        self.note_forgotten_decrees();
         let machine = &self.machines[host];
         let (Some(disk), None) = (&machine.disk, &machine.run) else { return };
         let origin = OriginId(self.rng.u64(..));

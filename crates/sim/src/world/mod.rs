@@ -4,6 +4,7 @@ mod admission;
 mod checks;
 mod clients;
 mod faults;
+mod forgetting;
 mod host;
 pub mod tokens;
 mod transfer;

@@ -145,7 +145,9 @@ impl World {
     pub(super) fn on_barrier(&mut self, host: Host, request: u64, result: &Outcome) -> bool {
         let Some(least) = self.history.tokens.barriers.remove(&request) else { return false };
         self.count(if result.is_ok() { "barrier: passed" } else { "barrier: refused" });
-        if result.as_ref().is_ok_and(|number| *number < least) {
+        let is_forgotten =
+            self.history.decrees.values().any(|it| it.number == least && it.forgotten);
+        if result.as_ref().is_ok_and(|number| *number < least) && !is_forgotten {
             self.violate(
                 Check::Decrees,
                 format!("n{host} passed a barrier without decree {least}"),

@@ -89,6 +89,7 @@ impl World {
                 }
                 Job::Author(draft) => self.author(host, wall, draft),
                 Job::SaveVote(vote) => {
+                    self.note_vote(host, &vote);
                     self.disk_mut(host).vote = Some(vote);
                     batch.votes += 1;
                     None

@@ -11,3 +11,4 @@ mod late_writes;
 mod latecomers;
 mod seeds;
 mod stage;
+mod voters;

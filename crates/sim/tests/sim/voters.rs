@@ -1,0 +1,85 @@
+//! Voters whose disks come and go.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Restore, World};
+
+use crate::stage::{Stage, play};
+
+#[test]
+fn a_voter_does_not_wait_for_the_votes_of_a_directory_that_ran_in_its_own_place() {
+    play(3, |world| {
+        let (retired, member) = (world.disk(0).member, world.disk(2).member);
+        world.unmount(2);
+        world.boot(2);
+        world.just_until(|world| world.disk(0).ledger.is_replaced(member))?;
+        world.remount(2);
+        world.run(SECOND)?;
+        let cut = world.isolate(&[2]);
+        world.start(2)?;
+        world.network.heal(cut);
+        // It inherits a seat before it has its own back from the directory that stood in.
+        world.retire(2, retired);
+        world.just_until(|world| world.disk(1).ledger.is_retired(retired))?;
+        world.destroy(0);
+        for host in [1, 2] {
+            world.crash(host);
+            world.boot(host);
+        }
+        world.converge()?;
+        if world.disk(1).ledger.voters().len() == 1 {
+            return Ok(());
+        }
+        world.must_change_schema(2)
+    });
+}
+
+#[test]
+fn a_founder_gives_up_its_sole_vote_as_soon_as_two_others_have_joined() {
+    play(1, |world| {
+        let hosts = [world.add_host(), world.add_host()];
+        hosts.into_iter().for_each(|host| world.boot(host));
+        world.just_until(|world| hosts.iter().all(|host| world.answers(*host)))?;
+        world.run(150 * MILLI)?;
+        world.wipe(0);
+        world.start(0)
+    });
+}
+
+#[test]
+fn a_clone_among_many_newcomers_finds_a_member_and_steps_down() {
+    play(3, |world| {
+        let (image, clone) = (world.disk(2).clone(), world.add_host());
+        let member = image.member;
+        world.commit(2, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        world.restore(clone, image, Restore::Undetected);
+        world.destroy(2);
+        let mut apart: Vec<_> = (0..18).map(|_| world.add_host()).collect();
+        apart.push(clone);
+        world.isolate(&apart);
+        apart.iter().for_each(|host| world.boot(*host));
+        world.run(20 * SECOND)?;
+        world.network.heal_all();
+        world.run(20 * SECOND)?;
+        assert_ne!(world.disk(clone).member, member);
+        Ok(())
+    });
+}
+
+/// To those that are left, this is the same as a wiped disk and a reboot, after which decrees must
+/// go on. The simulator excuses it, and nothing else that reuses a number.
+#[test]
+fn a_decree_is_forgotten_if_one_of_its_two_voters_is_rolled_back_unseen_and_the_other_wiped() {
+    let is_reused = |world: &World| world.counts.keys().any(|it| it.contains("number reused"));
+    play(3, |world| {
+        world.crash(2);
+        let backup = world.disk(0).clone();
+        world.must_change_schema(0)?;
+        world.restore(0, backup, Restore::Undetected);
+        world.wipe(1);
+        world.converge()?;
+        assert!(is_reused(world));
+        Ok(())
+    });
+}

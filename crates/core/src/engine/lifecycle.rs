@@ -40,7 +40,7 @@ pub struct Timers {
     /// Until when the refusal of a chore shows that the voters that are up cannot decide.
     refused_until: Micros,
     probe_at: Micros,
-    /// If no member has answered by then, its neighbours may all be newcomers.
+    /// When another member should next have answered it.
     member_due: Micros,
 }
 
@@ -87,7 +87,8 @@ impl Engine {
         }
         if self.timers.exchange_at <= steady {
             let usual = if steady < self.timers.busy_until { EXCHANGE } else { IDLE_EXCHANGE };
-            let is_settled = self.is_ready() && !self.is_in_doubt(steady);
+            let is_settled =
+                self.is_ready() && !self.is_in_doubt(steady) && !self.lacks_members(steady);
             let period = if is_settled { usual } else { ASK };
             self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
             if self.gate.is_some() && !self.durable.has_started(self.member) {
@@ -104,12 +105,17 @@ impl Engine {
         }
     }
 
+    /// Whether only newcomers seem to be its neighbours, so that it would miss what members know.
+    fn lacks_members(&self, now: Micros) -> bool {
+        now >= self.timers.member_due && !self.overlay.neighbours().is_empty()
+    }
+
     fn exchange_partners(&mut self, now: Micros) -> BTreeSet<SocketAddr> {
         let mut partners = BTreeSet::from_iter(self.rng.choice(self.overlay.neighbours()));
         if self.is_in_doubt(now) {
             partners
                 .extend(self.overlay.neighbours().into_iter().chain(self.double.former_address()));
-        } else if self.is_ready() && !partners.is_empty() && now < self.timers.member_due {
+        } else if self.is_ready() && !partners.is_empty() && !self.lacks_members(now) {
             return partners;
         }
         // Liveness is not known yet, so try a little of everything.

@@ -27,6 +27,7 @@ fn a_voter_does_not_wait_for_the_votes_of_a_directory_that_ran_in_its_own_place(
             world.boot(host);
         }
         world.converge()?;
+        // If it had its own seat back first, the lost disk may have been left as the sole voter.
         if world.disk(1).ledger.voters().len() == 1 {
             return Ok(());
         }
@@ -38,6 +39,8 @@ fn a_voter_does_not_wait_for_the_votes_of_a_directory_that_ran_in_its_own_place(
 fn a_founder_gives_up_its_sole_vote_as_soon_as_two_others_have_joined() {
     play(1, |world| {
         let hosts = [world.add_host(), world.add_host()];
+        world.crash(0);
+        world.start(0)?;
         hosts.into_iter().for_each(|host| world.boot(host));
         world.just_until(|world| hosts.iter().all(|host| world.answers(*host)))?;
         world.run(150 * MILLI)?;
@@ -55,6 +58,8 @@ fn a_clone_among_many_newcomers_finds_a_member_and_steps_down() {
         world.run(SECOND)?;
         world.restore(clone, image, Restore::Undetected);
         world.destroy(2);
+        // Without a majority they stay newcomers.
+        world.crash(1);
         let mut apart: Vec<_> = (0..18).map(|_| world.add_host()).collect();
         apart.push(clone);
         world.isolate(&apart);

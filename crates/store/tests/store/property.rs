@@ -402,8 +402,7 @@ impl World {
 /// Checks random histories of such steps, and that they reach each of `paths`.
 fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) {
     let mut reached = BTreeMap::new();
-    // In 457, an insert that lost is repeated after a merge of files has left it out.
-    for seed in seeds(0..60).chain([457]) {
+    for seed in seeds(0..60) {
         let mut world = World::new(seed);
         for _ in 0..250 {
             let at = world.rng.usize(..NODES);

@@ -150,7 +150,14 @@ impl Engine {
         self.timers.reviewed_at = now;
         // Another directory may have run here meanwhile, and taken this member's place.
         self.on_join(now, self.member, self.candidate());
-        let is_alive = |peer| self.overlay.is_alive(peer);
+        // A sole voter does not wait for a ping to seat a member that has just started.
+        let (is_sole, time) =
+            (self.durable.voters() == [self.member], self.clocks().timeline().stamp_time(now));
+        let is_fresh = |peer| {
+            let mut there = self.durable.members().filter(|it| it.1.card.address == peer);
+            there.any(|(_, it)| it.started.is_some_and(|start| time < start.time + SECOND))
+        };
+        let is_alive = |peer| self.overlay.is_alive(peer) || is_sole && is_fresh(peer);
         if self.council.is_idle()
             && self.has_voice()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)

@@ -1,7 +1,7 @@
 //! Voters whose disks come and go.
 
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::scenario;
 use meshrow_sim::world::{Restore, World};
 
 use crate::stage::{Stage, play};
@@ -43,33 +43,17 @@ fn a_founder_gives_up_its_sole_vote_as_soon_as_two_others_have_joined() {
         world.start(0)?;
         hosts.into_iter().for_each(|host| world.boot(host));
         world.just_until(|world| hosts.iter().all(|host| world.answers(*host)))?;
-        world.run(150 * MILLI)?;
+        world.run(30 * MILLI)?;
         world.wipe(0);
         world.start(0)
     });
 }
 
+/// In this seed the fleet refuses a clone's start, and all the clone's neighbours are newcomers,
+/// which wait to hold its writes.
 #[test]
 fn a_clone_among_many_newcomers_finds_a_member_and_steps_down() {
-    play(3, |world| {
-        let (image, clone) = (world.disk(2).clone(), world.add_host());
-        let member = image.member;
-        world.commit(2, Upsert(1, 7))?;
-        world.run(SECOND)?;
-        world.restore(clone, image, Restore::Undetected);
-        world.destroy(2);
-        // Without a majority they stay newcomers.
-        world.crash(1);
-        let mut apart: Vec<_> = (0..18).map(|_| world.add_host()).collect();
-        apart.push(clone);
-        world.isolate(&apart);
-        apart.iter().for_each(|host| world.boot(*host));
-        world.run(20 * SECOND)?;
-        world.network.heal_all();
-        world.run(20 * SECOND)?;
-        assert_ne!(world.disk(clone).member, member);
-        Ok(())
-    });
+    scenario::run(2_013_481, None, 0).result.unwrap();
 }
 
 /// To those that are left, this is the same as a wiped disk and a reboot, after which decrees must

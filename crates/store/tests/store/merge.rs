@@ -91,6 +91,25 @@ fn an_insert_that_lost_loses_again_if_it_is_repeated_after_the_delete_is_sealed(
 }
 
 #[test]
+fn an_insert_that_lost_before_a_merge_of_files_loses_again_if_it_is_repeated() {
+    for holds_the_delete in [false, true] {
+        let [mut a, mut b, mut c] = fleet(T);
+        let deleted = a.write(1, &["INSERT INTO t VALUES (1, 0, 0)", "DELETE FROM t"]);
+        let unaware = b.write(5, &["INSERT INTO t VALUES (1, 5, 5)"]);
+        a.apply(&[&unaware]);
+        if holds_the_delete {
+            c.apply(&[&deleted]);
+        }
+        c.absorb(&a, |stamp| stamp != deleted.stamp || !holds_the_delete);
+        c.prune(3);
+        c.apply(&[&unaware]);
+        assert_eq!(c.rows("t"), [""; 0]);
+        c.prune(5);
+        assert_eq!(c.db.markers(), 0);
+    }
+}
+
+#[test]
 fn replacing_a_set_keeps_its_members_against_an_earlier_delete() {
     let ddl = "CREATE TABLE t (s, member, PRIMARY KEY (s, member))";
     let ([mut a, mut b], first) = starting_from(ddl, "INSERT INTO t VALUES (1, 'x'), (1, 'y')");

@@ -1,0 +1,33 @@
+# Weak assumptions in admission, pruning and clocks
+
+Each was found by reading the code, or in a failed seed, and then staged. All but the last had a fix.
+
+| The assumption | The history that broke it | The fix |
+|---|---|---|
+| A clone's ledger still names the original's address | The clone boots twice while cut off. Its own start has overwritten that address, so it evicts the original | Each origin records its address. A move counts as settled once another member's later transaction is held |
+| A clone can reach its original | Only their peers can | A peer asks the original, and passes the answer on |
+| An older disk at the member's old address is a rollback | The member has moved, and the disk that it left boots and evicts it | A starting disk steps down when it learns that its member went on elsewhere |
+| With `--wait-for-voters`, a voter is one of the majority | Of five, the rolled-back one reaches two stale voters, and shows a deleted row | Its own seat does not count. A fleet of three then needs both others |
+| A fleet can decide if a majority is up | One of three restarts while another is down. Nothing proposes, so nothing warns | Voters ask each other every 5 s while one is down |
+| A voter is never at this node's own address | A directory that stood in took the seat, and the original inherited another | That counts as vacant |
+| Some neighbour is a member | A refused clone among 17 newcomers asks only them, and they wait for its writes | After 6 s with no member's answer it asks members |
+| The founder is not the sole voter for long | Its disk is wiped 0.2 s after two others join, before it has pinged them | It seats those that have just started at once |
+| A settled report covers all up to its time | A migration's rows are stamped before the reports and agreed after them. Their markers could go before a concurrent insert had met them | Earlier reports count only up to that stamp. Voiding them instead would let frequent migrations stop pruning |
+| A merge of files may leave out inserts that lost | The marker then goes too early for a repeat of the insert. Only the ledger kept that from happening | The stream carries the loser's time |
+| An address is a clock | In a fleet of two, a wrong clock restarts at another address and outvotes the right one | Only members' addresses count |
+| The newest stamp tells how long stamps stay ahead | A node is down for 30 s and boots cut off, so its edits look 30 s older | The ledger records the level |
+
+## The decree that can be forgotten
+
+Take voters A, B and C, with C down, and two histories.
+
+1. A and B agree on a decree. A is rolled back unseen to before that, and B is wiped. All three start.
+2. No decree is proposed. A is stopped, and B is wiped. All three start.
+
+Every disk is then the same in both, byte for byte, so no protocol can act differently. The second is a reboot beside one replaced disk,
+after which decrees must go on with no operator. So they go on in the first, and its number is used again. Waiting for force in both
+would not save the decree, which is on no disk.
+
+Two seeds in 20,000 drew this. The simulator now excuses a reused number, or a barrier that misses the decree, only if all of these held
+at some start: no voter's disk had the decree, every disk that accepted it was rolled back unseen or had given way to another directory,
+and there was at least one of each. Rollbacks alone, or lost disks alone, excuse nothing.

@@ -50,6 +50,9 @@ fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
 #[test]
 fn force_that_the_majority_did_not_contradict_forks_nothing() {
     play(5, |world| {
+        // A seal that is still due would be the majority's contradiction.
+        world
+            .until("idle", |world| world.hosts().all(|it| !world.disk(it).ledger.awaits_seal()))?;
         world.isolate(&FORCED);
         let request = world.force(3);
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub const FORMAT: u32 = 1;
 /// How many of a stream's newest transactions a read lists.
 pub const NEWEST: usize = 3;
+/// A block that has met this many conflicts goes as one query string, which others cannot overtake.
+pub const BLOCK_TRIES: usize = 3;
 /// How many rows of a large transaction, spread from its first to its last, a read looks for.
 pub const LARGE_PROBES: u32 = 9;
 
@@ -23,7 +25,7 @@ pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
 /// A node's position among the history's `node` events.
 pub type NodeId = usize;
-/// Numbers a transaction or a schema change. Never 0, and rising within a stream.
+/// Numbers a transaction, a schema change or a write that changes nothing. Never 0, and rising within a stream.
 pub type Id = u32;
 /// A row of the contested table: its key and the transactions that wrote its two cells.
 pub type ContestRow = (u32, Id, Id);
@@ -48,6 +50,7 @@ pub enum Event {
     Read(Read),
     Boundary(Boundary),
     Migration(Migration),
+    Echo(Echo),
     Status(Status),
     Fault(Fault),
     Settle(Settle),
@@ -142,9 +145,12 @@ pub struct Write {
     pub edit: Edit,
     #[serde(default)]
     pub route: Route,
-    /// How often it was run again after `40001`, between `sent` and `done`.
-    #[serde(default)]
-    pub reruns: u32,
+    /// The write whose token it was made after.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<Id>,
+    /// When it got each `40001`, and was run again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicts: Vec<Time>,
     /// The results that came before an `unconfirmed`, where no retry can ask for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shown: Option<Written>,
@@ -181,6 +187,10 @@ pub enum Via {
     Copy,
     /// Twice in one `REPEATABLE READ` transaction, which must give the same answer.
     Repeated,
+    /// Inside a write that changes nothing, whose token must cover all that it found.
+    Write,
+    /// The same, strict.
+    StrictWrite,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -189,8 +199,11 @@ pub struct Read {
     pub via: Via,
     pub sent: Time,
     pub done: Time,
-    /// The transaction whose token went in `?after=`.
+    /// The write whose token went in `?after=`.
     pub after: Option<Id>,
+    /// What others call its token, if it was inside a write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<Id>,
     /// The first and last contested key asked for.
     pub keys: (u32, u32),
     /// The stream whose transactions were counted.
@@ -220,6 +233,9 @@ pub struct Schema {
     pub changes: Vec<Id>,
     /// Of the text of all the run's tables, indexes and views.
     pub hash: u64,
+    /// The changes whose own transaction's row is there.
+    #[serde(default)]
+    pub rows: Vec<Id>,
 }
 
 /// How a live query's rows differ from those at the node's previous boundary, even one of an earlier stream.
@@ -245,7 +261,23 @@ pub struct Migration {
     pub statements: Vec<String>,
     #[serde(default)]
     pub postgres: bool,
+    /// Its transaction also inserts a row.
+    #[serde(default)]
+    pub with_row: bool,
     pub reply: Result<(), Failure>,
+}
+
+/// A request for a schema change that must change nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Echo {
+    pub node: NodeId,
+    pub sent: Time,
+    pub done: Time,
+    /// The acknowledged change that it repeats under the same `Idempotency-Key`, and that one's token.
+    /// Without one, it creates a table that exists.
+    pub repeats: Option<(Id, String)>,
+    /// The token.
+    pub reply: Result<String, Failure>,
 }
 
 /// A node's own account of itself, recorded when it changes.
@@ -261,6 +293,8 @@ pub struct Status {
     pub origin: Option<String>,
     pub prune_point: u64,
     pub stranded: u64,
+    /// How many voters it listed when it was last asked, or 0.
+    pub voters: usize,
     pub counters: Counters,
 }
 
@@ -301,8 +335,14 @@ pub enum FaultKind {
     DestroyAfterStrict,
     FleetRestart,
     LargeTransaction,
-    /// One of three voters was lost while another restarted, which takes `--force`.
+    /// A retirement took `--force`, as the manual says that it would.
     Force,
+    /// A strict write was confirmed among three nodes, which then died together.
+    HoldersLost,
+    /// The last of those was not retired without force.
+    RetirementRefused,
+    /// An empty or copied disk started with only a stale peer in reach.
+    StalePeer,
     // These are what a long gap was seen to reach.
     VersionsSpilled,
     SnapshotOfPages,
@@ -371,7 +411,11 @@ impl Log {
     }
 
     pub fn now(&self) -> Time {
-        self.began.elapsed().as_micros() as Time
+        self.time_of(Instant::now())
+    }
+
+    pub fn time_of(&self, instant: Instant) -> Time {
+        (instant - self.began).as_micros() as Time
     }
 
     pub fn add(&self, event: Event) {

@@ -29,6 +29,7 @@ fn a_round_of_faults_breaks_no_promise() {
         passing: vec![Passing::RebootAlone, Passing::Split, Passing::Large],
         lasting: vec![Lasting::DestroyAfterStrict],
         gap: 0,
+        staged: Vec::new(),
     };
     let load =
         Load { rate: 60.0, read_rate: 40.0, large_rows: 2000, schema_rate: 1.0, ..Load::default() };

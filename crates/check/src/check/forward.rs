@@ -3,13 +3,13 @@
 //! A node's reads are made one after another, whichever way they go in. Within one life, each must hold every
 //! transaction and schema change that the one before held, and every write that the node acknowledged before
 //! the read was sent. Earlier reads and writes follow by induction. A read with `?after=` that gets an answer
-//! must hold that write.
+//! must hold that write and all that it found, also if it changed nothing.
 
 use super::Finding;
 use crate::model::{Holder, Model, View};
 
 pub fn check(model: &Model, finding: &mut Finding) {
-    let (mut across_restarts, mut tokens) = (0, 0);
+    let (mut across_restarts, mut tokens, mut unchanging) = (0, 0, 0);
     for (node, views) in model.views.iter().enumerate() {
         let restarts = model.timeline.restarts(node);
         for pair in
@@ -43,18 +43,19 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     for view in model.all_views() {
-        let Some(txn) = view.after.and_then(|id| model.txn(id)) else { continue };
+        let Some(id) = view.after else { continue };
         tokens += 1;
-        if !view.holds(txn) {
+        unchanging += usize::from(model.txn(id).is_none());
+        if let Some(lacking) = model.uncovered(view, id) {
+            let (view, write) = (view.describe(model), model.describe_write(id));
             finding.violation(format_args!(
-                "{} waited for {} and lacks it",
-                view.describe(model),
-                model.describe(txn.id)
+                "{view} waited for the token of {write}, and lacks {lacking}"
             ));
         }
     }
     finding.needs(across_restarts, "restarts with reads before and after");
     finding.note(tokens, "reads after a token");
+    finding.note(unchanging, "of a write that changed nothing");
 }
 
 fn check_pair(model: &Model, earlier: &View, later: &View, finding: &mut Finding) {

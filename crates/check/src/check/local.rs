@@ -7,11 +7,16 @@
 //! request may take [`SLOW`], and the typical request on a cut-off node may not be [`MARGIN`] slower than
 //! the typical one elsewhere. Both leave room for a busy machine.
 //!
+//! A `BEGIN … COMMIT` block that gets `40001` has had its answer, and the client's next try is a new
+//! transaction. So each try is timed by itself, but only up to [`BLOCK_TRIES`] of them: a query string cannot
+//! get `40001`. On a node that is cut off alone, where a wait for a peer would show, all the tries still count
+//! as one request, as they do for the medians.
+//!
 //! When somebody else makes the faults, a silent node cannot be told from a stopped one, and nothing is judged.
 
 use super::Finding;
 use crate::{
-    history::{Failure, NodeId, SECOND, Time, Via},
+    history::{BLOCK_TRIES, Failure, NodeId, Route, SECOND, Time, Via},
     model::{Model, seconds},
 };
 
@@ -25,36 +30,49 @@ struct Request<'a> {
     sent: Time,
     done: Time,
     failure: Option<&'a Failure>,
+    /// When each earlier try was refused with a `40001` that the manual allows.
+    conflicts: &'a [Time],
+}
+
+impl Request<'_> {
+    fn longest_try(&self) -> Time {
+        let times = [&[self.sent], self.conflicts, &[self.done]].concat();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+    }
 }
 
 pub fn check(model: &Model, finding: &mut Finding) {
-    let answered = model.all_views().filter(|view| view.via != Via::File && view.after.is_none());
-    let failed =
-        model.failed_reads.iter().filter(|(read, _)| read.via != Via::File && read.after.is_none());
-    let reads = answered
-        .map(|view| Request { node: view.node, sent: view.sent, done: view.done, failure: None })
-        .chain(failed.map(|(read, why)| Request {
-            node: read.node,
-            sent: read.sent,
-            done: read.done,
-            failure: Some(why),
-        }));
-    let cut_off = judge(model, "read", reads, finding);
+    let is_query = |via| !matches!(via, Via::File | Via::Write | Via::StrictWrite);
+    let cut_off = judge(model, "read", reads(model, is_query), finding);
     finding.needs(cut_off, "reads on a cut-off node");
+    judge(model, "write of nothing", reads(model, |via| via == Via::Write), finding);
 
     let plain = model
         .txns()
         .filter(|txn| !txn.large)
         .map(|txn| &txn.attempts[0])
-        .filter(|write| !write.strict);
+        .filter(|write| !write.strict && write.after.is_none());
     let writes = plain.map(|write| Request {
         node: write.node,
         sent: write.sent,
         done: write.done,
         failure: write.reply.as_ref().err(),
+        conflicts: match write.route {
+            Route::Http | Route::Batch | Route::Statement => &[],
+            _ => &write.conflicts[..write.conflicts.len().min(BLOCK_TRIES)],
+        },
     });
     let cut_off = judge(model, "write", writes, finding);
     finding.needs(cut_off, "plain writes on a cut-off node");
+}
+
+fn reads(model: &Model, wanted: fn(Via) -> bool) -> impl Iterator<Item = Request<'_>> {
+    let answered = model.all_views().map(|it| (it.via, it.after, it.node, it.sent, it.done, None));
+    let failed = model.failed_reads.iter();
+    let failed = failed.map(|(it, why)| (it.via, it.after, it.node, it.sent, it.done, Some(why)));
+    answered.chain(failed).filter(move |&(via, after, ..)| wanted(via) && after.is_none()).map(
+        |(_, _, node, sent, done, failure)| Request { node, sent, done, failure, conflicts: &[] },
+    )
 }
 
 /// Returns how many of the requests went to a node that was cut off alone.
@@ -64,14 +82,18 @@ fn judge<'a>(
     requests: impl Iterator<Item = Request<'a>>,
     finding: &mut Finding,
 ) -> usize {
-    let (mut alone, mut others) = (Vec::new(), Vec::new());
+    let (mut alone, mut others, mut split) = (Vec::new(), Vec::new(), 0);
     for request in requests.filter(|request| model.sees_faults && was_serving(model, request)) {
-        let Request { node, sent, done, failure } = request;
+        let Request { node, sent, done, failure, .. } = request;
+        let is_cut =
+            [sent, done].iter().any(|&at| model.timeline.confined(node, at, at) == Some(1));
+        let took = if is_cut { done - sent } else { request.longest_try() };
+        split += usize::from(took <= SLOW && done - sent > SLOW);
         let failure = failure.filter(|failure| failure.code() != "overloaded");
-        if failure.is_some() || done - sent > SLOW {
+        if failure.is_some() || took > SLOW {
             let (node, outcome) =
                 (&model.names[node], failure.map_or("an answer".into(), |why| format!("{why:?}")));
-            let (at, took) = (seconds(sent), seconds(done - sent));
+            let (at, took) = (seconds(sent), seconds(took));
             finding.violation(format_args!(
                 "a {what} on the running {node} at {at} got {outcome} after {took}"
             ));
@@ -92,6 +114,9 @@ fn judge<'a>(
     }
     finding
         .note(seconds(alone.last().copied().unwrap_or(0)), &format!("for the slowest such {what}"));
+    if split > 0 {
+        finding.note(split, "blocks took over 5 s only by running again");
+    }
     alone.len()
 }
 

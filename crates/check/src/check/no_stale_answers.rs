@@ -5,6 +5,10 @@
 //! down throughout does not lower the bar, and one that was itself catching up moves it back to that peer's
 //! start. The nemesis starts a disk that was rolled back in place only with peers in reach, as the manual asks.
 //!
+//! A new member must also hold what a majority of the voters held. So its first answer must have each schema
+//! change that was acknowledged before it started, and each transaction that too few nodes lacked to make up a
+//! majority. And it must not answer at all while it has been shut in with fewer nodes than that.
+//!
 //! An intact node answers alone only after 4 s. One that answers sooner has heard from a peer, and has the
 //! same bar.
 //!
@@ -13,17 +17,21 @@
 use super::Finding;
 use crate::{
     history::{FaultKind, NodeId, SECOND, Time},
-    model::{Holder, Model, View},
+    model::{Holder, Model, Txn, View},
 };
 
 /// A peer that gave no answer this near to the catch-up was down.
 const NEAR: Time = 2 * SECOND;
 const ALONE: Time = 4 * SECOND;
+/// A change of the voters shows in the history within this time.
+const VOTERS_SEEN: Time = 5 * SECOND;
 
 struct Arrival<'a> {
     node: NodeId,
     began: Time,
     intact: bool,
+    /// The voters had to admit it.
+    is_new: bool,
     first: &'a View,
 }
 
@@ -52,6 +60,8 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    let new = arrivals.iter().filter(|arrival| arrival.is_new);
+    let admitted = new.filter(|arrival| check_admission(model, arrival, finding)).count();
     // An empty database answers too, by saying that the run's tables do not exist.
     for (read, failure) in
         model.failed_reads.iter().filter(|(_, failure)| failure.code() == "bad_sql")
@@ -60,18 +70,59 @@ pub fn check(model: &Model, finding: &mut Finding) {
         finding.violation(format_args!("{node} answered at {at} without the tables: {failure:?}"));
     }
     finding.needs(stale, "first answers from an old or empty disk");
+    finding.note(admitted, "also held to a majority of the voters");
     finding.note(intact, "from an intact one");
+}
+
+/// Says whether the history shows how large a majority was.
+fn check_admission(model: &Model, arrival: &Arrival, finding: &mut Finding) -> bool {
+    let &Arrival { node, began, first, .. } = arrival;
+    let name = first.describe(model);
+    let mut agreed = model.migrations.iter().filter(|it| it.reply.is_ok() && it.done < began);
+    if let Some(change) = agreed.find(|it| !first.schema().changes.contains(&it.id)) {
+        let id = change.id;
+        finding.violation(format_args!("{name}, its first, lacks the agreed schema change {id}"));
+    }
+    let Some(voters) = model.timeline.fewest_voters(began, first.done + VOTERS_SEEN) else {
+        return false;
+    };
+    let majority = voters / 2 + 1;
+    if model.timeline.confined(node, began, first.done).is_some_and(|size| size <= majority) {
+        finding.violation(format_args!("{name} came with no majority of {voters} voters in reach"));
+    }
+    // A node counts as a holder only if it kept its disk until the answer.
+    let others = model.views.iter().enumerate().filter(|&(other, _)| other != node);
+    let holders: Vec<_> = others
+        .filter_map(|(_, views)| views[..views.partition_point(|view| view.done < began)].last())
+        .filter(|view| {
+            view.life.is_some()
+                && view.life == model.timeline.life(view.node, view.sent, first.done)
+        })
+        .collect();
+    let is_common = |txn: &Txn| {
+        model.names.len() - 1 - holders.iter().filter(|view| view.holds(txn)).count() < majority
+    };
+    let mut listed = holders.iter().flat_map(|view| view.listed()).filter_map(|id| model.txn(id));
+    if let Some(txn) = listed.find(|txn| !first.holds(txn) && is_common(txn)) {
+        let txn = model.describe(txn.id);
+        finding
+            .violation(format_args!("{name}, its first, lacks {txn}, which every majority held"));
+    }
+    true
 }
 
 fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
     let mut arrivals = Vec::new();
     for (node, views) in model.views.iter().enumerate() {
         let joins = model.timeline.faults_of(node).filter(|fault| fault.kind == FaultKind::Join);
-        let joins = joins.map(|fault| (fault.began, fault.began));
-        let losses = model.timeline.losses[node].iter().map(|loss| (loss.from, loss.to));
-        for (began, reborn) in joins.chain(losses) {
+        let joins = joins.map(|fault| (fault.began, fault.began, true));
+        let losses = model.timeline.losses[node]
+            .iter()
+            .map(|loss| (loss.from, loss.to, loss.kind != Some(FaultKind::RolledBackDisk)));
+        for (began, reborn, is_new) in joins.chain(losses) {
             arrivals.extend(views.iter().find(|view| view.sent > reborn).map(|first| Arrival {
                 intact: false,
+                is_new,
                 node,
                 began,
                 first,
@@ -94,7 +145,7 @@ fn restarts(model: &Model) -> Vec<Arrival<'_>> {
             && last.life == first.life
             && first.done < began + ALONE
         {
-            restarts.push(Arrival { node, began, intact: true, first });
+            restarts.push(Arrival { node, began, intact: true, is_new: false, first });
         }
     }
     restarts

@@ -4,11 +4,17 @@
 //! must be prefixes of one, and nodes that have applied equally many must show the same definitions. An
 //! acknowledged change must be in the final schema, after every change acknowledged before it was sent, and a
 //! refused one nowhere. A node shut in alone has no majority, so it must not acknowledge a change.
+//!
+//! That goes for a change that does nothing too, and after acknowledging one a node must show every change
+//! that was acknowledged before. A repeat under the same key, on any node, must get the first reply's token.
 
 use std::collections::HashMap;
 
 use super::Finding;
-use crate::model::{Holder, Model};
+use crate::{
+    history::{Echo, Migration},
+    model::{Holder, Model, seconds},
+};
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let longest = model
@@ -75,6 +81,46 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    model.echoes.iter().for_each(|echo| check_echo(model, echo, &acknowledged, finding));
     finding.needs(acknowledged.len(), "changes acknowledged");
     finding.note(first_of_length.len(), "schemas seen");
+    let answered = model.echoes.iter().filter(|echo| echo.reply.is_ok());
+    finding.note(answered.count(), "repeats and changes that did nothing");
+}
+
+fn check_echo(model: &Model, echo: &Echo, acknowledged: &[&Migration], finding: &mut Finding) {
+    let (node, at) = (&model.names[echo.node], seconds(echo.sent));
+    match (&echo.reply, &echo.repeats) {
+        (Err(failure), _) if matches!(failure.code(), "bad_sql" | "conflict" | "malformed") => {
+            finding.violation(format_args!(
+                "{node} gave {failure:?} at {at} for a change already made"
+            ));
+        }
+        (Ok(token), Some((id, first))) if token != first => {
+            finding
+                .violation(format_args!("{node} gave {token} for change {id}, which had {first}"));
+        }
+        (Ok(_), None) => {
+            if model.timeline.confined(echo.node, echo.sent, echo.done) == Some(1)
+                && model.names.len() >= 3
+            {
+                finding
+                    .violation(format_args!("{node} spoke for the schema at {at}, cut off alone"));
+            }
+            let views = &model.views[echo.node];
+            let next = views.get(views.partition_point(|view| view.sent < echo.done));
+            let next =
+                next.filter(|it| model.timeline.life(echo.node, echo.sent, it.done).is_some());
+            let mut earlier = acknowledged.iter().filter(|change| change.done < echo.sent);
+            if let Some(view) = next
+                && let Some(change) = earlier.find(|it| !view.schema().changes.contains(&it.id))
+            {
+                let (view, id) = (view.describe(model), change.id);
+                finding.violation(format_args!(
+                    "{view} lacks change {id}, after a reply about the schema"
+                ));
+            }
+        }
+        _ => {}
+    }
 }

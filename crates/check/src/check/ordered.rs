@@ -5,12 +5,15 @@
 //! It is enough to test the first transaction that each stream lacks against the newest that are held.
 //!
 //! A read lists only a stream's newest transactions, so it also counts one stream's to find deeper holes.
+//!
+//! Whoever holds a write that was made after a token must hold the token's write or, if that changed nothing,
+//! all that it found. Each answer is tested for the writes that its node's previous one did not have.
 
 use std::collections::HashMap;
 
 use super::Finding;
 use crate::{
-    history::NEWEST,
+    history::{Id, NEWEST},
     model::{Holder, Life, Model, Txn, View},
 };
 
@@ -36,6 +39,45 @@ pub fn check(model: &Model, finding: &mut Finding) {
         );
     }
     finding.needs(behind, "reads on a node that lacked an acknowledged write");
+    check_causes(model, finding);
+}
+
+fn check_causes(model: &Model, finding: &mut Finding) {
+    let mut streams = vec![Vec::new(); model.streams.len()];
+    for txn in model.txns().filter(|txn| txn.after.is_some()) {
+        streams[txn.stream].push(txn);
+    }
+    for views in &model.views {
+        for (at, view) in views.iter().enumerate() {
+            let previous =
+                views[..at].last().filter(|it| it.life.is_some() && it.life == view.life);
+            for (stream, txns) in streams.iter().enumerate() {
+                let up_to = |newest: Id| txns.partition_point(|txn| txn.id <= newest);
+                let from = previous.map_or(0, |it| up_to(it.newest_of(stream)[0]));
+                let new = txns.get(from..up_to(view.newest_of(stream)[0])).unwrap_or_default();
+                new.iter().for_each(|txn| check_cause(model, view, txn, finding));
+            }
+        }
+    }
+    for ending in &model.endings {
+        streams.iter().flatten().for_each(|txn| check_cause(model, ending, txn, finding));
+    }
+    let made = streams.iter().flatten().filter(|txn| txn.acknowledged.is_some());
+    finding.note(made.count(), "writes made after a token");
+}
+
+fn check_cause(model: &Model, holder: &dyn Holder, txn: &Txn, finding: &mut Finding) {
+    let Some(cause) = txn.after.filter(|_| holder.holds(txn)) else { return };
+    let lacking = match model.txn(cause) {
+        Some(write) => (!holder.holds(write)).then(|| "that write".into()),
+        None => model.uncovered(holder, cause),
+    };
+    if let Some(lacking) = lacking {
+        let (holder, txn) = (holder.describe(model), model.describe(txn.id));
+        let cause = model.describe_write(cause);
+        finding
+            .violation(format_args!("{holder} has {txn}, made after {cause}, and lacks {lacking}"));
+    }
 }
 
 fn first_lacking<'a>(model: &'a Model, view: &View, stream: usize) -> Option<&'a Txn> {

@@ -77,7 +77,9 @@ impl Report {
             count("writes", outcome);
             if first.route != Route::Http {
                 count("writes over PostgreSQL", outcome);
-                (0..first.reruns)
+                first
+                    .conflicts
+                    .iter()
                     .for_each(|_| count("writes over PostgreSQL", "reruns after 40001"));
             }
             if first.reply.is_ok() {

@@ -15,7 +15,7 @@ use super::Finding;
 use crate::{
     history::Edit,
     model::{
-        Model,
+        Model, Txn,
         contest::{Edits, Effect, Known},
     },
     workload::hash,
@@ -84,11 +84,12 @@ fn check_series(model: &Model, edits: &Edits, finding: &mut Finding) {
             Effect::Update { a, b } => [a, b],
             _ => [true; 2],
         };
-        let is_older =
-            |id| model.txn(id).and_then(|it| it.stamp).is_some_and(|it| Some(it) < earlier.stamp);
-        if (overwritten[0] && is_older(a) || overwritten[1] && is_older(b))
-            && !(effect == Effect::Insert && edits.may_give_way(before))
-        {
+        let is_missed = |cell: &Txn| {
+            cell.stamp.is_some_and(|it| Some(it) < earlier.stamp)
+                && !(effect == Effect::Insert && edits.may_give_way(before, cell, txn))
+        };
+        let is_older = |id| model.txn(id).is_some_and(is_missed);
+        if overwritten[0] && is_older(a) || overwritten[1] && is_older(b) {
             let (txn, earlier) = (model.describe(txn.id), model.describe(earlier.id));
             finding.violation(format_args!("{txn} found a cell that {earlier} had overwritten"));
         }

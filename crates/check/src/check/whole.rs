@@ -5,6 +5,8 @@
 //! only if its first row does. A large transaction's rows are inserted together and deleted together, so all
 //! of those probed are there or none, and none only if a transaction that could delete them is held.
 //!
+//! A schema change and the row that its transaction inserts must show together.
+//!
 //! At a live query's boundary, each middle row must be joined to its last row. A reply that cannot be
 //! understood is not a whole result, and would hide from every other check, so it counts here.
 
@@ -31,6 +33,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    check_migrations(model, finding);
     let writes = model.txns().flat_map(|txn| &txn.attempts);
     let writes =
         writes.filter_map(|write| Some((write.node, write.sent, write.reply.as_ref().err()?)));
@@ -61,6 +64,28 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.needs(moving.count(), "reads while transactions were arriving");
     finding
         .note(large.iter().filter(|txn| model.endings[0].holds(txn)).count(), "large transactions");
+}
+
+fn check_migrations(model: &Model, finding: &mut Finding) {
+    let with_row: HashSet<_> =
+        model.migrations.iter().filter(|it| it.with_row).map(|it| it.id).collect();
+    let mut last_whole = None;
+    for holder in model.holders() {
+        let schema = holder.schema();
+        if last_whole == Some(schema) {
+            continue;
+        }
+        let changes = schema.changes.iter().filter(|id| with_row.contains(id));
+        let (changes, rows): (HashSet<_>, _) = (changes.collect(), schema.rows.iter().collect());
+        match changes.symmetric_difference(&rows).next() {
+            Some(id) => finding.violation(format_args!(
+                "{} has only one of schema change {id} and its row",
+                holder.describe(model)
+            )),
+            None => last_whole = Some(schema),
+        }
+    }
+    finding.note(model.endings[0].schema().rows.len(), "schema changes with a row");
 }
 
 fn check_view(model: &Model, view: &View, large: &[&Txn], finding: &mut Finding) {

@@ -120,7 +120,9 @@ impl Model {
                         perhaps = perhaps.max(earlier.tells(earlier.perhaps));
                     }
                 }
-                if edits.unknown.iter().any(|other| may_have_held(other)) {
+                let may_tell =
+                    |it: &&&Txn| !matches!(it.edit, Edit::SetA | Edit::SetB | Edit::SetBoth);
+                if edits.unknown.iter().filter(may_tell).any(|other| may_have_held(other)) {
                     perhaps = txn.stamp;
                 }
             }
@@ -130,14 +132,16 @@ impl Model {
 }
 
 impl Edits<'_> {
-    /// Whether an insert may have missed a delete that was stamped before it, so that an older
-    /// insert can take its place.
-    pub fn may_give_way(&self, insert: &Known) -> bool {
-        let missed = |it: &&Known| insert.surely < it.txn.stamp && it.txn.stamp < insert.txn.stamp;
+    /// Whether an insert may have given way to the older cell that `reader` found. That takes a delete
+    /// which the insert may have missed, and which the cell is no older than.
+    pub fn may_give_way(&self, insert: &Known, cell: &Txn, reader: &Txn) -> bool {
+        let missed = |it: &&Known| insert.surely < it.txn.stamp && it.txn.stamp <= cell.stamp;
+        let done = reader.attempts[reader.attempts.len() - 1].done;
         let deletes = |it: &Known| matches!(it.effect, Effect::Delete | Effect::DeleteAndInsert);
         let may_delete = |txn: &&Txn| {
             matches!(txn.edit, Edit::Delete | Edit::DeleteAndInsert)
-                && txn.stamp.is_none_or(|it| insert.surely < Some(it))
+                && txn.sent < done
+                && txn.stamp.is_none_or(|it| insert.surely < Some(it) && Some(it) <= cell.stamp)
         };
         self.known.iter().filter(missed).any(deletes) || self.unknown.iter().any(may_delete)
     }

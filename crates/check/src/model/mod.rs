@@ -1,6 +1,7 @@
 //! A history, arranged for the checks. Nothing here passes judgement.
 
 pub mod contest;
+mod cover;
 mod live;
 mod timeline;
 mod txn;
@@ -15,8 +16,8 @@ pub use txn::{Fate, Stamp, Txn};
 pub use view::{Ending, Holder, View};
 
 use crate::history::{
-    Boundary, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema, Settle,
-    Time, Via,
+    Boundary, Echo, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema,
+    Settle, Time, Via,
 };
 
 /// What somebody else did to the fleet for good, which the recorder could not see.
@@ -44,6 +45,9 @@ pub struct Model {
     pub failed_reads: Vec<(Read, Failure)>,
     pub boundaries: Vec<Boundary>,
     pub migrations: Vec<Migration>,
+    pub echoes: Vec<Echo>,
+    /// Where in `views` the answers of writes that changed nothing are.
+    unchanging: HashMap<Id, (NodeId, usize)>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
@@ -86,6 +90,7 @@ impl Model {
                 Event::Read(read) => model.add_read(read, &mut latest),
                 Event::Boundary(boundary) => model.boundaries.push(boundary),
                 Event::Migration(migration) => model.migrations.push(migration),
+                Event::Echo(echo) => model.echoes.push(echo),
                 Event::Settle(settle) => model.settles.push(settle),
                 Event::Contents(contents) => model.endings.push(Ending::new(contents)),
                 _ => {}
@@ -132,6 +137,7 @@ impl Model {
             views.last().filter(|_| read.via == Via::File).map_or(read.sent, |view| view.sent);
         let life = self.timeline.life(read.node, asked, read.done);
         if read.via != Via::File || self.timeline.undisturbed(read.node, asked, read.done) {
+            self.unchanging.extend(read.id.map(|id| (id, (read.node, views.len()))));
             views.push(View::new(&read, life, newest.clone(), seen, schema.clone()));
         }
     }

@@ -136,6 +136,16 @@ impl Timeline {
             .map(|fault| &fault.nodes[..])
     }
 
+    /// The fewest voters that any node listed between these times.
+    pub fn fewest_voters(&self, from: Time, to: Time) -> Option<usize> {
+        let of_node = |node| {
+            let before = self.statuses_of(node).filter(|status| status.at < from).last();
+            let during = self.statuses_of(node).filter(|status| (from..=to).contains(&status.at));
+            before.into_iter().chain(during).map(|status| status.voters)
+        };
+        (0..self.losses.len()).flat_map(of_node).filter(|&voters| voters > 0).min()
+    }
+
     /// When the node was first seen under each origin after its first.
     pub fn restarts(&self, node: NodeId) -> Vec<Time> {
         let running: Vec<_> =

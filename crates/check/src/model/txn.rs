@@ -37,6 +37,7 @@ pub struct Txn {
     pub large: bool,
     pub key: u32,
     pub edit: Edit,
+    pub after: Option<Id>,
     pub sent: Time,
     pub attempts: Vec<Write>,
     pub fate: Fate,
@@ -52,7 +53,7 @@ pub struct Txn {
 
 impl Txn {
     pub fn new(first: &Write) -> Txn {
-        let &Write { id, node, stream, large, key, edit, sent, .. } = first;
+        let &Write { id, node, stream, large, key, edit, after, sent, .. } = first;
         let (attempts, fate) = (Vec::new(), Fate::Refused);
         Txn {
             id,
@@ -61,6 +62,7 @@ impl Txn {
             large,
             key,
             edit,
+            after,
             sent,
             attempts,
             fate,

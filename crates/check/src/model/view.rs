@@ -22,6 +22,7 @@ pub struct View {
     pub done: Time,
     pub life: Option<Life>,
     pub after: Option<Id>,
+    pub id: Option<Id>,
     pub counted: usize,
     pub seen: Seen,
     /// Each stream's newest transactions, newest first, padded with 0.
@@ -38,8 +39,8 @@ impl View {
         seen: Seen,
         schema: Arc<Schema>,
     ) -> View {
-        let &Read { node, via, sent, done, after, counted, keys, .. } = read;
-        View { node, via, sent, done, life, after, counted, seen, newest, keys, schema }
+        let &Read { node, via, sent, done, after, id, counted, keys, .. } = read;
+        View { node, via, sent, done, life, after, id, counted, seen, newest, keys, schema }
     }
 
     pub fn newest_of(&self, stream: usize) -> [Id; NEWEST] {

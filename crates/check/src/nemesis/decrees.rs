@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::Nemesis;
-use crate::history::{FaultKind, NodeId};
+use crate::history::{Failure, FaultKind, NodeId};
 
 const RETIRED_WITHIN: Duration = Duration::from_secs(60);
 /// The target for markers to go.
@@ -19,11 +19,11 @@ const STALLED: Duration = Duration::from_secs(25);
 
 impl Nemesis<'_> {
     pub(super) fn retire(&mut self, node: NodeId) -> Result<()> {
-        let Some(member) = self.node(node).status.lock().unwrap().member.clone() else {
+        let Some(member) = self.node(node).admitted.lock().unwrap().clone() else {
             return Ok(());
         };
         self.note(FaultKind::Retire, &[node], self.recorder.log.now(), member.clone());
-        if !self.ask_to_retire(&member, false)? {
+        if self.ask_to_retire(&member, false)?.is_err() {
             self.retiring.push(member);
         }
         Ok(())
@@ -33,9 +33,7 @@ impl Nemesis<'_> {
     pub(super) fn finish_retirements(&mut self) -> Result<()> {
         while let Some(member) = self.retiring.pop() {
             let what = format!("retire member {member}");
-            self.await_decrees(&what, RETIRED_WITHIN, |nemesis| {
-                nemesis.ask_to_retire(&member, false)
-            })?;
+            self.await_decrees(&what, RETIRED_WITHIN, |nemesis| nemesis.retire_for_good(&member))?;
         }
         Ok(())
     }
@@ -66,7 +64,6 @@ impl Nemesis<'_> {
             ensure!(began.elapsed() < limit, "a healed fleet did not {what} in {limit:?}");
             if began.elapsed() > STALLED {
                 self.force_if_documented()?;
-                self.force_if_status_asks()?;
             }
             sleep(Duration::from_millis(200));
         }
@@ -91,40 +88,59 @@ impl Nemesis<'_> {
             .filter_map(|voter| voter["id"].as_str())
             .collect();
         let (3, &[lost]) = (voters.len(), &lost[..]) else { return Ok(()) };
-        let refusal = self.runtime.block_on(http.post(
-            &url,
-            &format!("/v1/members/{lost}/retire"),
-            &json!({}),
-            None,
-        ));
+        let refusal = self.post_retire(&url, lost, false);
         let began = self.recorder.log.now();
         if format!("{refusal:?}").contains("restarted and waiting")
-            && self.ask_to_retire(lost, true)?
+            && self.ask_to_retire(lost, true)?.is_ok()
         {
             self.note(FaultKind::Force, &[], began, lost.into());
         }
         Ok(())
     }
 
-    /// The manual: three members that were replaced together are retired only by force, and status names them.
-    fn force_if_status_asks(&mut self) -> Result<()> {
-        let Some(url) = self.bystander()? else { return Ok(()) };
-        let status = self.runtime.block_on(self.recorder.http.get(&url, "/v1/status"));
-        let warnings = status.map(|status| status["warnings"].to_string()).unwrap_or_default();
-        let advice = warnings.split_once("replaced together").and_then(|it| it.1.split('`').nth(1));
-        let ids = advice
-            .and_then(|it| it.strip_prefix("meshrow member retire ")?.strip_suffix(" --force"));
-        ids.into_iter()
-            .flat_map(str::split_whitespace)
-            .try_for_each(|id| self.ask_to_retire(id, true).map(drop))
+    /// Uses force only on a member that is refused for running, as one is once its cut heals.
+    fn retire_for_good(&mut self, member: &str) -> Result<bool> {
+        let began = self.recorder.log.now();
+        match self.ask_to_retire(member, false)? {
+            Err(Failure::Error { message, .. }) if message.contains("is running") => {
+                // Without a majority, force would also change the voters.
+                let Some(url) = self.bystander()? else { return Ok(false) };
+                if self.catch_up_on_decrees(&url).is_err() {
+                    return Ok(false);
+                }
+                let outcome = self.post_retire(&url, member, true);
+                self.note(FaultKind::Force, &[], began, member.into());
+                Ok(outcome.is_ok())
+            }
+            outcome => Ok(outcome.is_ok()),
+        }
     }
 
-    /// True once the member is certainly gone.
-    fn ask_to_retire(&mut self, member: &str, force: bool) -> Result<bool> {
-        let Some(url) = self.bystander()? else { return Ok(false) };
+    /// Succeeds once a member that has served is certainly gone.
+    pub(super) fn ask_to_retire(
+        &mut self,
+        member: &str,
+        force: bool,
+    ) -> Result<Result<(), Failure>> {
+        let Some(url) = self.bystander()? else { return Ok(Err(Failure::Unreachable)) };
+        let is_unknown = |failure: &Failure| failure.code() == "not_found";
+        Ok(match self.post_retire(&url, member, force) {
+            // The node may not have heard of the admission yet.
+            Err(failure) if is_unknown(&failure) => self.catch_up_on_decrees(&url).and_then(|()| {
+                self.post_retire(&url, member, force)
+                    .or_else(|it| if is_unknown(&it) { Ok(()) } else { Err(it) })
+            }),
+            outcome => outcome,
+        })
+    }
+
+    fn post_retire(&self, url: &str, member: &str, force: bool) -> Result<(), Failure> {
         let path = format!("/v1/members/{member}/retire?force={force}");
-        let reply = self.runtime.block_on(self.recorder.http.post(&url, &path, &json!({}), None));
-        Ok(reply.err().is_none_or(|failure| failure.code() == "not_found"))
+        self.runtime.block_on(self.recorder.http.post(url, &path, &json!({}), None)).map(drop)
+    }
+
+    fn catch_up_on_decrees(&self, url: &str) -> Result<(), Failure> {
+        self.runtime.block_on(self.recorder.http.get(url, "/v1/schema?agreed=true")).map(drop)
     }
 
     /// The URL of a running node that has lost nothing in this round.

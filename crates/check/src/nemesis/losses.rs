@@ -34,6 +34,10 @@ impl Nemesis<'_> {
         let old = matches!(fault, Lasting::CopiedDisk | Lasting::RolledBackDisk);
         let mut candidates = self.running()?;
         candidates.retain(|node| !self.victims.contains(node));
+        if matches!(fault, Lasting::RetireStopped | Lasting::RetireCutOff) {
+            // A joiner cannot be retired before it is admitted.
+            candidates.retain(|node| self.node(*node).admitted.lock().unwrap().is_some());
+        }
         // A voter's loss tests more, and the first nodes are the likeliest voters.
         let early = self.rng.bool();
         let best = |node: &NodeId| (old && !self.backups.contains_key(node), early && *node >= 7);
@@ -56,16 +60,22 @@ impl Nemesis<'_> {
         }
     }
 
-    fn wipe(&mut self, node: NodeId) -> Result<()> {
+    pub(super) fn wipe(&mut self, node: NodeId) -> Result<()> {
         self.kill(&[node])?;
         let target = self.node(node);
         let _closed = target.files.lock().unwrap();
         self.apply(FaultKind::Wipe, &[node], Verb::Wipe { names: self.names(&[node]), wait: None })
     }
 
+    /// Makes the node's writes strict until `on_strict` is cleared, and tells of each that is confirmed.
+    pub(super) fn write_strictly(&self, node: NodeId) -> mpsc::Receiver<()> {
+        let (sender, receiver) = mpsc::channel();
+        *self.node(node).on_strict.lock().unwrap() = Some(sender);
+        receiver
+    }
+
     fn destroy_after_strict(&mut self, node: NodeId) -> Result<()> {
-        let (target, (sender, receiver)) = (self.node(node), mpsc::channel());
-        *target.on_strict.lock().unwrap() = Some(sender);
+        let (target, receiver) = (self.node(node), self.write_strictly(node));
         let mut confirmed = receiver.recv_timeout(Duration::from_secs(3)).is_ok();
         if !confirmed {
             self.heal()?;
@@ -107,7 +117,7 @@ impl Nemesis<'_> {
         image
     }
 
-    fn restore(&mut self, node: NodeId, kind: FaultKind) -> Result<()> {
+    pub(super) fn restore(&mut self, node: NodeId, kind: FaultKind) -> Result<()> {
         let image = match self.backups.remove(&node) {
             Some(image) => image,
             None => self.image(node).inspect(|_| sleep(Duration::from_secs(2)))?,

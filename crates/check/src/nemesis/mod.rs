@@ -9,6 +9,7 @@ pub(crate) mod disks;
 mod faults;
 mod gap;
 mod losses;
+mod staged;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +25,7 @@ use tokio::runtime::Runtime;
 
 pub use faults::Passing;
 pub use losses::Lasting;
+pub use staged::Staged;
 
 use crate::{
     history::{Event, Fault, FaultKind, NodeId},
@@ -48,6 +50,9 @@ pub struct Schedule {
     /// the snapshots that follow. With 20,000 rows in each, 15 need a snapshot and 40 make versions spill
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub gap: usize,
+    /// Start each round with one of these histories, which random faults do not come upon
+    #[arg(long, value_delimiter = ',', value_name = "HISTORIES")]
+    pub staged: Vec<Staged>,
 }
 
 struct Deck<T> {
@@ -121,9 +126,16 @@ impl Nemesis<'_> {
         let end = Instant::now() + Duration::from_secs(schedule.duration);
         let (mut passing, mut lasting) =
             (Deck::new(&schedule.passing), Deck::new(&schedule.lasting));
+        let mut staged = schedule.staged.iter().cycle();
         sleep(Duration::from_secs(1));
         loop {
             self.back_up()?;
+            if let Some(&history) = staged.next() {
+                self.stage(history)?;
+                if !self.recover()? {
+                    return Ok(());
+                }
+            }
             if schedule.gap > 0 {
                 self.long_gap(schedule.gap)?;
                 // Otherwise the storm falls on nodes that are still catching up.
@@ -133,19 +145,27 @@ impl Nemesis<'_> {
                 }
             }
             self.storm(schedule.faults, &mut passing, &mut lasting)?;
-            self.restore_all()?;
-            self.finish_retirements()?;
-            if !self.runtime.block_on(self.recorder.settle(&self.present())) {
-                // More faults could now destroy a strict write's last copy, and would bury the evidence.
+            if !self.recover()? {
                 return Ok(());
             }
-            self.calm()?;
-            self.victims.clear();
-            self.away.clear();
             if Instant::now() > end {
                 return self.restore_all();
             }
         }
+    }
+
+    /// Heals the fleet, and waits until it agrees and has pruned. If it never agrees the run must end: more
+    /// faults could destroy a strict write's last copy, and would bury the evidence.
+    fn recover(&mut self) -> Result<bool> {
+        self.restore_all()?;
+        self.finish_retirements()?;
+        if !self.runtime.block_on(self.recorder.settle(&self.present())) {
+            return Ok(false);
+        }
+        self.calm()?;
+        self.victims.clear();
+        self.away.clear();
+        Ok(true)
     }
 
     fn storm(

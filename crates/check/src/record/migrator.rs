@@ -4,8 +4,12 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use serde_json::json;
 
-use super::{Recorder, postgres::Postgres};
-use crate::history::{Event, Failure, Migration};
+use super::{Node, Recorder, postgres::Postgres};
+use crate::{
+    history::{Echo, Event, Failure, Id, Migration},
+    http::malformed,
+    workload::Token,
+};
 
 /// Each change adds a column to one table, and SQLite allows 2,000.
 const MOST_CHANGES: usize = 900;
@@ -14,6 +18,7 @@ const POSTGRES_SHARE: f64 = 0.4;
 pub async fn run(recorder: Arc<Recorder>, client: usize) {
     let mut rng = recorder.rng(("migrator", client));
     let mut routes = recorder.rng(("migrator route", client));
+    let mut extras = recorder.rng(("migrator extras", client));
     let mut made = 0;
     while made < MOST_CHANGES && recorder.pace(recorder.load.schema_rate / 2.0, &mut rng).await {
         let nodes = recorder.nodes();
@@ -33,26 +38,57 @@ pub async fn run(recorder: Arc<Recorder>, client: usize) {
         let statements = recorder.workload.migration(id, &objects, &mut rng);
         let postgres = node.target.postgres.as_ref().filter(|_| routes.f64() < POSTGRES_SHARE);
         let sent = recorder.log.now();
+        let with_row = postgres.is_some() && extras.u8(..4) > 0;
         let note = |id, statements, reply| {
             let (node, done, postgres) = (node.id, recorder.log.now(), postgres.is_some());
-            let change = Migration { node, id, sent, done, statements, postgres, reply };
+            let change = Migration { node, id, sent, done, statements, postgres, with_row, reply };
             recorder.log.add(Event::Migration(change));
         };
+        let mut token = None;
         let reply = if let Some(url) = postgres {
             // A change that is rolled back is recorded as refused, and so must show nowhere.
             let undone = recorder.next_id();
             let detour =
                 ["SAVEPOINT a".into(), recorder.workload.signature(undone), "ROLLBACK TO a".into()];
-            let block = [&statements[..1], &detour, &statements[1..]].concat();
+            let mut block = [&statements[..1], &detour, &statements[1..]].concat();
+            block.extend(with_row.then(|| recorder.workload.migrated_row(id)));
             let refusal =
                 Failure::Error { code: "rolled_back".into(), message: String::new(), token: None };
             note(undone, detour.into(), Err(refusal));
             Postgres::default().migrate(url, &block).await
         } else {
-            let body = json!(statements);
-            recorder.http.post(url, "/v1/migrations?timeout=3", &body, None).await.map(drop)
+            post(&recorder, node, &statements, Some(id))
+                .await
+                .map(|given| token = Some((id, given)))
         };
-        note(id, statements, reply);
+        note(id, statements.clone(), reply);
         made += 1;
+
+        let other = &nodes[extras.usize(..nodes.len())];
+        match extras.u8(..4) {
+            0 if token.is_some() => echo(&recorder, other, &statements, token).await,
+            1 => echo(&recorder, other, &recorder.workload.schema(), None).await,
+            _ => {}
+        }
     }
+}
+
+async fn echo(recorder: &Recorder, node: &Node, statements: &[String], repeats: Option<Token>) {
+    let sent = recorder.log.now();
+    let reply = post(recorder, node, statements, repeats.as_ref().map(|(id, _)| *id)).await;
+    let done = recorder.log.now();
+    recorder.log.add(Event::Echo(Echo { node: node.id, sent, done, repeats, reply }));
+}
+
+/// Sends the statements under the key of change `id`, and gives the reply's token.
+async fn post(
+    recorder: &Recorder,
+    node: &Node,
+    statements: &[String],
+    id: Option<Id>,
+) -> Result<String, Failure> {
+    let key = id.map(|id| format!("{}{id}", recorder.workload.prefix));
+    let (url, body) = (&node.target.url, json!(statements));
+    let reply = recorder.http.post(url, "/v1/migrations?timeout=3", &body, key.as_deref()).await?;
+    reply["token"].as_str().map(String::from).ok_or_else(|| malformed("no token"))
 }

@@ -24,7 +24,7 @@ use tokio::{sync::RwLock, task::JoinSet, time::sleep};
 use crate::{
     history::{Event, Id, Log, NodeId, SECOND, Status},
     http::Http,
-    workload::Workload,
+    workload::{Token, Workload},
 };
 
 /// Longer than any wait that the manual allows a request of ours.
@@ -97,6 +97,8 @@ pub(crate) struct Node {
     /// Held while the SQLite file is open here, and while the directory is copied or replaced.
     pub files: Mutex<()>,
     pub status: Mutex<Status>,
+    /// The member that it was when it last served, and which the fleet has therefore admitted.
+    pub admitted: Mutex<Option<String>>,
     /// Makes the node's next transaction a large one.
     pub wants_large: AtomicBool,
     /// Makes the node's transactions strict, and hears when one is acknowledged.
@@ -117,7 +119,8 @@ pub(crate) struct Recorder {
     stopping: AtomicBool,
     last_id: AtomicU32,
     streams: AtomicUsize,
-    latest_token: Mutex<Option<(Id, String)>>,
+    /// The newest tokens of a write that changed rows, and of one that changed nothing.
+    latest_tokens: [Mutex<Option<Token>>; 2],
 }
 
 impl Recorder {
@@ -152,7 +155,7 @@ impl Recorder {
             stopping: AtomicBool::new(false),
             last_id: AtomicU32::new(0),
             streams: AtomicUsize::new(0),
-            latest_token: Mutex::default(),
+            latest_tokens: Default::default(),
         });
         recorder.create_tables(&targets).await?;
         targets.into_iter().for_each(|target| _ = recorder.add(target));
@@ -196,6 +199,7 @@ impl Recorder {
             target,
             files: Mutex::default(),
             status: Mutex::default(),
+            admitted: Mutex::default(),
             wants_large: AtomicBool::new(false),
             on_strict: Mutex::default(),
         });
@@ -230,6 +234,15 @@ impl Recorder {
 
     fn next_id(&self) -> Id {
         self.last_id.fetch_add(1, Relaxed) + 1
+    }
+
+    fn offer_token(&self, token: Token, changed: bool) {
+        *self.latest_tokens[usize::from(!changed)].lock().unwrap() = Some(token);
+    }
+
+    /// A new token of either kind, from any node.
+    fn latest_token(&self, rng: &mut fastrand::Rng) -> Option<Token> {
+        self.latest_tokens[rng.usize(..2)].lock().unwrap().clone()
     }
 
     /// The keys move on with time, so that a write in doubt clouds only a few.

@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     pin::{Pin, pin},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::{SinkExt, TryStreamExt};
@@ -20,21 +20,19 @@ use tokio_postgres::{
 
 use super::{PATIENCE, writer::Mode};
 use crate::{
-    history::{Failure, Id, Route, Via, Written},
+    history::{BLOCK_TRIES, Failure, Id, Route, Via, Written},
     http::malformed,
     workload::{Plan, Step, Workload},
 };
 
-/// A block that has met this many conflicts goes as one query string, which others cannot overtake.
-const BLOCK_TRIES: u32 = 3;
 /// A transaction's results all come from its first few statements.
 const STATEMENTS_WITH_RESULTS: usize = 3;
 
 #[derive(Default)]
 pub struct Postgres {
     session: Option<Session>,
-    /// How often the last write was run again after `40001`.
-    pub reruns: u32,
+    /// When the last write got each `40001`.
+    pub conflicts: Vec<Instant>,
     /// Whether a message that can commit is unanswered. Until then a broken connection writes nothing.
     committing: bool,
     /// Whether the last run's own `DELETE` of the contested row found none.
@@ -92,7 +90,7 @@ impl Postgres {
         timeout(PATIENCE, query).await.map_err(gave_up)?.map_err(failure)?
     }
 
-    /// Commits a block of DDL, sent one statement at a time.
+    /// Commits a block with DDL, sent one statement at a time.
     pub async fn migrate(&mut self, url: &str, statements: &[String]) -> Result<(), Failure> {
         self.committing = false;
         let block = async {
@@ -127,7 +125,7 @@ impl Postgres {
         plan: &Plan,
         mode: Mode,
     ) -> Result<Written, Failure> {
-        (self.reruns, self.committing) = (0, false);
+        (self.conflicts, self.committing) = (Vec::new(), false);
         let reply = timeout(PATIENCE, self.commit(url, workload, plan, mode)).await;
         self.outcome(reply).and_then(|token| written(token, &self.messages))
     }
@@ -156,6 +154,10 @@ impl Postgres {
         mode: Mode,
     ) -> Result<Option<String>, Error> {
         let session = self.session(url).await?;
+        if let Some((_, token)) = &plan.after {
+            session.client.batch_execute("SET statement_timeout = 1000").await?;
+            session.client.batch_execute(&format!("SET meshrow.after = '{token}'")).await?;
+        }
         let (strict, other_region, millis) = match mode {
             Mode::Plain => ("off", "off", 0),
             Mode::Strict => ("on", "off", 3000),
@@ -170,7 +172,8 @@ impl Postgres {
         loop {
             match self.run(&session.client, workload, plan).await {
                 Err(error) if self.was_overtaken(&error, plan) => {
-                    (self.reruns, self.committing) = (self.reruns + 1, false);
+                    self.conflicts.push(Instant::now());
+                    self.committing = false;
                     session.client.batch_execute("ROLLBACK").await?;
                 }
                 reply => break reply?,
@@ -206,7 +209,7 @@ impl Postgres {
             let statement = client.prepare(&sql).await?;
             self.committing = true;
             client.execute_raw(&statement, values).await?;
-        } else if plan.route == Route::Batch || self.reruns >= BLOCK_TRIES {
+        } else if plan.route == Route::Batch || self.conflicts.len() >= BLOCK_TRIES {
             self.committing = true;
             self.send(client, &workload.statements(plan).join("; ")).await?;
         } else {

@@ -11,10 +11,13 @@ use tokio::time::sleep;
 use super::{Node, Recorder, postgres::Postgres};
 use crate::{
     history::{Event, Failure, Id, Read, Schema, Seen, Status, Via},
-    workload::Probe,
+    http::malformed,
+    workload::{Probe, Token},
 };
 
 const POSTGRES: [Via; 4] = [Via::Postgres, Via::Postgres, Via::Copy, Via::Repeated];
+/// The members are listed at one status in this many.
+const MEMBERS_EVERY: usize = 5;
 
 pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut rng = recorder.rng(("reader", node.id));
@@ -22,18 +25,24 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut previous = Previous::default();
     let mut postgres = Postgres::default();
     let mut ways = recorder.rng(("way", node.id));
+    let mut tokens = recorder.rng(("token", node.id));
     let mut serving = false;
     while recorder.pace(rate, &mut rng).await {
         // The manual offers the file only while its node runs, so a file read follows an answer.
-        let via = match rng.u8(..4) {
+        let mut via = match rng.u8(..4) {
             0 if serving && node.target.file.is_some() => Via::File,
             1 if node.target.postgres.is_some() => POSTGRES[ways.usize(..POSTGRES.len())],
             _ => Via::Http,
         };
         let after = match via == Via::Http && serving && rng.u8(..20) == 0 {
-            true => recorder.latest_token.lock().unwrap().clone(),
+            true => recorder.latest_token(&mut tokens),
             false => None,
         };
+        if via == Via::Http && serving && after.is_none() && tokens.u8(..12) == 0 {
+            let strict = tokens.f64() < 2.5 * recorder.load.strict_share;
+            via = if strict { Via::StrictWrite } else { Via::Write };
+        }
+        let id = matches!(via, Via::Write | Via::StrictWrite).then(|| recorder.next_id());
         let keys = recorder.hot_keys();
         let counted = rng.usize(..recorder.streams.load(Relaxed).max(1));
         let sql = recorder.workload.probe(keys, counted);
@@ -44,6 +53,12 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
                 postgres.cell(node.target.postgres.as_deref().unwrap_or_default(), &sql, via).await
             }
             Via::Http => read_http(&recorder, &node, &sql, after.as_ref()).await,
+            Via::Write | Via::StrictWrite => {
+                read_in_write(&recorder, &node, &sql, via).await.map(|(text, token)| {
+                    id.into_iter().for_each(|id| recorder.offer_token((id, token.clone()), false));
+                    text
+                })
+            }
         };
         let done = recorder.log.now();
         let reply = text.and_then(|text| Probe::parse(&text)).map(|probe| previous.compress(probe));
@@ -55,6 +70,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
             sent,
             done,
             after,
+            id,
             keys,
             counted,
             reply,
@@ -66,11 +82,28 @@ async fn read_http(
     recorder: &Recorder,
     node: &Node,
     sql: &str,
-    after: Option<&(Id, String)>,
+    after: Option<&Token>,
 ) -> Result<String, Failure> {
     let params = after.map(|(_, token)| format!("?after={token}&timeout=0.5")).unwrap_or_default();
     let cell = recorder.http.cell(&node.target.url, &params, sql).await?;
     Ok(cell.as_str().unwrap_or_default().into())
+}
+
+/// Gives the answer and the write's token.
+async fn read_in_write(
+    recorder: &Recorder,
+    node: &Node,
+    sql: &str,
+    via: Via,
+) -> Result<(String, String), Failure> {
+    let params = if via == Via::StrictWrite { "strict=true&timeout=0.5" } else { "strict=false" };
+    let (path, body) =
+        (format!("/v1/transactions?{params}"), recorder.workload.changing_nothing(sql));
+    let reply = recorder.http.post(&node.target.url, &path, &body, None).await?;
+    match (reply["results"][1]["rows"][0][0].as_str(), reply["token"].as_str()) {
+        (Some(text), Some(token)) => Ok((text.into(), token.into())),
+        _ => Err(malformed("a write's reply lacks its rows or its token")),
+    }
 }
 
 async fn read_file(node: Arc<Node>, sql: String) -> Result<String, Failure> {
@@ -123,13 +156,23 @@ fn differences(old: &[Vec<Id>], new: &[Vec<Id>]) -> Vec<(usize, Vec<Id>)> {
 }
 
 pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
-    let mut since = 0;
-    while !recorder.stopping.load(Relaxed) {
+    let (mut since, mut voters) = (0, 0);
+    for round in (0..).take_while(|_| !recorder.stopping.load(Relaxed)) {
+        if round % MEMBERS_EVERY == 0
+            && let Ok(reply) = recorder.http.get(&node.target.url, "/v1/members").await
+        {
+            let members = reply["members"].as_array().into_iter().flatten();
+            voters = members.filter(|member| member["voter"] == true).count();
+        }
         let sent = recorder.log.now();
         let reply = recorder.http.get(&node.target.url, "/v1/status").await;
         if let Some(status) =
             reply.ok().and_then(|reply| serde_json::from_value::<Status>(reply).ok())
         {
+            let status = Status { voters, ..status };
+            if matches!(status.state.as_str(), "ready" | "alone") {
+                node.admitted.lock().unwrap().clone_from(&status.member);
+            }
             let mut last = node.status.lock().unwrap();
             if *last != status {
                 let at = recorder.log.now();

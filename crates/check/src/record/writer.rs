@@ -33,6 +33,8 @@ const POSTGRES: [Route; 6] = [
 ];
 const POSTGRES_SHARE: f64 = 0.3;
 const SLOW_SHARE: f64 = 0.02;
+/// The share of writes that are made after another's token.
+const AFTER_SHARE: f64 = 0.08;
 /// The share of strict writes that ask for a copy in another region.
 const OTHER_REGION_SHARE: f64 = 0.3;
 const BACK_OFF: Duration = Duration::from_millis(200);
@@ -71,6 +73,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
     let mut stream = Stream::new(&recorder);
     let (mut postgres, mut routes) =
         (Postgres::default(), recorder.rng(("route", node.id, client)));
+    let mut tokens = recorder.rng(("token", node.id, client));
     while recorder.pace(rate, &mut rng).await {
         let mut plan = plan(&recorder, &node, stream.number, &mut rng);
         if node.target.postgres.is_some() && routes.f64() < POSTGRES_SHARE {
@@ -83,6 +86,9 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
         plan.slow = routes.f64() < SLOW_SHARE && plan.route != Route::Statement;
         let awaited = node.on_strict.lock().unwrap().clone();
         let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
+        if tokens.f64() < AFTER_SHARE && awaited.is_none() && !plan.large && !plan.slow {
+            plan.after = recorder.latest_token(&mut tokens);
+        }
         let mode = match strict {
             true if node.target.region.is_some() && routes.f64() < OTHER_REGION_SHARE => {
                 Mode::OtherRegion
@@ -98,9 +104,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
         }
         let mut survives = stream.survives(&first);
         match &first.reply {
-            Ok(written) => {
-                *recorder.latest_token.lock().unwrap() = Some((plan.id, written.token.clone()))
-            }
+            Ok(written) => recorder.offer_token((plan.id, written.token.clone()), true),
             Err(failure) if failure.may_have_committed() && plan.route == Route::Http => {
                 survives &= retry(&recorder, &node, &plan, &mut stream).await;
             }
@@ -124,6 +128,7 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
         large: node.wants_large.swap(false, Relaxed) && recorder.load.large_rows > 0,
         slow: false,
         route: Route::Http,
+        after: None,
     }
 }
 
@@ -160,11 +165,11 @@ async fn attempt(
         return None;
     }
     let sent = recorder.log.now();
-    let (reply, reruns) = match node.target.postgres.as_ref().filter(|_| plan.route != Route::Http)
-    {
-        Some(url) => (postgres.write(url, &recorder.workload, plan, mode).await, postgres.reruns),
-        None => (post(recorder, node, plan, mode).await, 0),
+    let reply = match node.target.postgres.as_ref().filter(|_| plan.route != Route::Http) {
+        Some(url) => postgres.write(url, &recorder.workload, plan, mode).await,
+        None => post(recorder, node, plan, mode).await,
     };
+    let conflicts = postgres.conflicts.drain(..).map(|at| recorder.log.time_of(at)).collect();
     let shown = reply.as_ref().err().and_then(|failure| postgres.shown(plan, failure));
     let write = Write {
         node: node.id,
@@ -179,7 +184,8 @@ async fn attempt(
         key: plan.key,
         edit: plan.edit,
         route: plan.route,
-        reruns,
+        after: plan.after.as_ref().map(|(id, _)| *id),
+        conflicts,
         shown,
         reply,
     };
@@ -193,12 +199,15 @@ async fn post(
     plan: &Plan,
     mode: Mode,
 ) -> Result<Written, Failure> {
-    let path = match mode {
-        Mode::Plain => "/v1/transactions?strict=false",
-        Mode::Strict => "/v1/transactions?strict=true&timeout=3",
-        Mode::OtherRegion => "/v1/transactions?other_region=true&timeout=3",
+    let params = match mode {
+        Mode::Plain if plan.after.is_some() => "strict=false&timeout=1",
+        Mode::Plain => "strict=false",
+        Mode::Strict => "strict=true&timeout=3",
+        Mode::OtherRegion => "other_region=true&timeout=3",
     };
+    let after = plan.after.as_ref().map(|(_, token)| format!("&after={token}"));
+    let path = format!("/v1/transactions?{params}{}", after.unwrap_or_default());
     let body = recorder.workload.transaction(plan);
     let key = format!("{}{}", recorder.workload.prefix, plan.id);
-    Workload::written(&recorder.http.post(&node.target.url, path, &body, Some(&key)).await?)
+    Workload::written(&recorder.http.post(&node.target.url, &path, &body, Some(&key)).await?)
 }

@@ -61,7 +61,12 @@ impl Deleted {
         if self.retire && self.cut_off {
             let stranded = stage.status(absent, "/stranded")?;
             ensure!(stranded > 0, "the retired node shows no stranded writes");
-            stage.post(absent, "/v1/stranded/replay?force=true", &json!({}))?;
+            for force in [false, true] {
+                stage.post(absent, &format!("/v1/stranded/replay?force={force}"), &json!({}))?;
+                expect_only_kept(&stage, &stage.nodes)?;
+            }
+            let left = stage.status(absent, "/stranded")?;
+            ensure!(left == 0, "{left} stranded writes are left after a forced replay");
             stage.say(format_args!("replayed {stranded} stranded writes"));
         }
         stage.wait_for_no_markers(&stage.nodes)?;

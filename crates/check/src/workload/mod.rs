@@ -16,6 +16,7 @@
 //! stream `-1 - stream`, which reads count as `closed`.
 //!
 //! Each schema change adds a column to `changes`, so that table's columns are the node's order of changes.
+//! Some also insert their id into `migrated`, in the same transaction.
 
 mod steps;
 
@@ -43,6 +44,9 @@ pub struct Workload {
     pub large_rows: u32,
 }
 
+/// A write's id, and the token in its reply.
+pub type Token = (Id, String);
+
 pub struct Plan {
     pub stream: usize,
     pub id: Id,
@@ -51,6 +55,7 @@ pub struct Plan {
     pub large: bool,
     pub slow: bool,
     pub route: Route,
+    pub after: Option<Token>,
 }
 
 /// The answer to [`Workload::probe`].
@@ -64,6 +69,7 @@ pub struct Probe {
     pub large: Vec<(Id, u32)>,
     changes: Vec<Id>,
     definitions: String,
+    migrated: Vec<Id>,
 }
 
 impl Probe {
@@ -72,7 +78,8 @@ impl Probe {
     }
 
     pub fn schema(&self) -> Schema {
-        Schema { changes: self.changes.clone(), hash: hash(&self.definitions) }
+        let (changes, rows) = (self.changes.clone(), self.migrated.clone());
+        Schema { changes, hash: hash(&self.definitions), rows }
     }
 }
 
@@ -91,6 +98,7 @@ impl Workload {
             "once (id INTEGER PRIMARY KEY, stream INTEGER, touched INTEGER)",
             "large (id INTEGER, i INTEGER, filler BLOB, PRIMARY KEY (id, i))",
             "changes (k INTEGER PRIMARY KEY)",
+            "migrated (id INTEGER PRIMARY KEY)",
         ];
         tables.map(|table| format!("CREATE TABLE IF NOT EXISTS {}{table}", self.prefix)).into()
     }
@@ -227,9 +235,15 @@ impl Workload {
                (SELECT count(*) FROM {p}large WHERE id = n AND i IN ({probes})))) FROM l WHERE n IS NOT NULL)), \
              'changes', json((SELECT json_group_array(substr(name, 2) + 0) \
                FROM pragma_table_info('{p}changes') WHERE cid > 0)), \
+             'migrated', json((SELECT json_group_array(id) FROM {p}migrated)), \
              'definitions', (SELECT group_concat(sql, ';' ORDER BY name) FROM sqlite_schema \
                WHERE name GLOB '{p}*'))"
         )
+    }
+
+    /// A transaction that deletes a row which never exists, and then runs a query.
+    pub fn changing_nothing(&self, query: &str) -> Value {
+        json!([format!("DELETE FROM {}contest WHERE k = -1", self.prefix), query])
     }
 
     /// Joins a row from the middle of each recent transaction to its last.
@@ -275,6 +289,10 @@ impl Workload {
             (_, None) => format!("ALTER TABLE {p}contest ADD COLUMN x{id} INTEGER DEFAULT {id}"),
         };
         vec![self.signature(id), change]
+    }
+
+    pub fn migrated_row(&self, id: Id) -> String {
+        format!("INSERT INTO {}migrated VALUES ({id})", self.prefix)
     }
 
     pub fn signature(&self, id: Id) -> String {

@@ -1,10 +1,14 @@
 //! Each check against hand-made histories: bad ones that only it must catch, and near misses that it must pass.
 
 mod script;
+mod tokens;
+mod waits;
 
 use meshrow_check::{
     check::Promise::{self, *},
-    history::{Counters, Edit, Event, Failure, FaultKind, Id, SECOND, Seen, Status},
+    history::{
+        Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Status, Via,
+    },
 };
 use script::{Script, error, schema};
 

@@ -22,7 +22,7 @@ pub fn error(code: &str) -> Failure {
 }
 
 pub fn schema(changes: &[Id]) -> Schema {
-    Schema { changes: changes.into(), hash: 0 }
+    Schema { changes: changes.into(), ..Schema::default() }
 }
 
 impl Script {
@@ -45,7 +45,7 @@ impl Script {
         script
     }
 
-    fn span(&mut self) -> (Time, Time) {
+    pub fn span(&mut self) -> (Time, Time) {
         self.now += 1000;
         (self.now - 900, self.now)
     }
@@ -80,7 +80,8 @@ impl Script {
             key: 0,
             edit: Edit::SetA,
             route: Default::default(),
-            reruns: 0,
+            after: None,
+            conflicts: Vec::new(),
             shown: None,
             reply,
         };
@@ -124,6 +125,7 @@ impl Script {
             sent,
             done,
             after,
+            id: None,
             keys: (0, 0),
             counted: 0,
             reply,
@@ -132,9 +134,26 @@ impl Script {
 
     /// Makes the last read one of the file.
     pub fn through_the_file(&mut self) {
-        if let Some(Event::Read(read)) = self.events.last_mut() {
-            read.via = Via::File;
-        }
+        self.last_read().via = Via::File;
+    }
+
+    /// A write that changes nothing, and finds these transactions.
+    pub fn change_nothing(&mut self, node: NodeId, held: &[Id], via: Via) -> Id {
+        let id = self.writers.len() as Id;
+        self.writers.push(node);
+        self.read(node, held);
+        let read = self.last_read();
+        (read.via, read.id) = (via, Some(id));
+        id
+    }
+
+    pub fn last(&mut self) -> &mut Event {
+        self.events.last_mut().unwrap()
+    }
+
+    pub fn last_read(&mut self) -> &mut Read {
+        let Event::Read(read) = self.last() else { panic!("the last event is no read") };
+        read
     }
 
     pub fn migrate(&mut self, node: NodeId, id: Id, reply: Result<(), Failure>) {
@@ -146,6 +165,7 @@ impl Script {
             done,
             statements: Vec::new(),
             postgres: false,
+            with_row: false,
             reply,
         }));
     }

@@ -1,0 +1,34 @@
+//! How `local` times a transaction that ran more than once.
+
+use meshrow_check::history::Route;
+
+use super::*;
+
+#[test]
+fn only_a_blocks_first_conflicts_end_a_request_and_only_with_peers_in_reach() {
+    // The seconds that each try took.
+    let cases: [(Route, &[u64], bool, &[Promise]); 6] = [
+        (Route::Block, &[2, 2, 2, 2], false, &NONE),
+        (Route::Block, &[2, 2, 2, 2], true, &[Local]),
+        (Route::Block, &[6, 1], false, &[Local]),
+        (Route::Block, &[1, 6], false, &[Local]),
+        (Route::Block, &[1, 1, 1, 3, 3], false, &[Local]),
+        (Route::Batch, &[3, 3], false, &[Local]),
+    ];
+    for (route, tries, is_cut_off, broken) in cases {
+        let mut script = Script::new();
+        script.read(0, &[]);
+        if is_cut_off {
+            script.fault(FaultKind::Partition, &[0]);
+        }
+        let id = script.write_with(0, |write| {
+            (write.route, write.done) = (route, write.sent);
+            for seconds in tries {
+                write.done += seconds * SECOND;
+                write.conflicts.push(write.done);
+            }
+            write.conflicts.pop();
+        });
+        assert_eq!(script.end(&[id]), broken, "{route:?} {tries:?}");
+    }
+}

@@ -180,7 +180,8 @@ impl Postgres {
             }
         }
         let token = session.token().filter(|token| Some(token) != earlier.as_ref());
-        self.session = Some(session);
+        // `meshrow.after` would bind the session's later writes too.
+        self.session = Some(session).filter(|_| plan.after.is_none());
         Ok(token)
     }
 

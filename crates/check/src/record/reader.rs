@@ -26,7 +26,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut postgres = Postgres::default();
     let mut ways = recorder.rng(("way", node.id));
     let mut tokens = recorder.rng(("token", node.id));
-    let mut serving = false;
+    let (mut serving, mut got_token) = (false, false);
     while recorder.pace(rate, &mut rng).await {
         // The manual offers the file only while its node runs, so a file read follows an answer.
         let mut via = match rng.u8(..4) {
@@ -34,7 +34,9 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
             1 if node.target.postgres.is_some() => POSTGRES[ways.usize(..POSTGRES.len())],
             _ => Via::Http,
         };
-        let after = match via == Via::Http && serving && rng.u8(..20) == 0 {
+        // One that times out keeps the reader from other reads, so they come in runs that end there.
+        let again = got_token && tokens.u8(..5) > 0;
+        let after = match via == Via::Http && serving && (rng.u8(..20) == 0 || again) {
             true => recorder.latest_token(&mut tokens),
             false => None,
         };
@@ -63,6 +65,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         let done = recorder.log.now();
         let reply = text.and_then(|text| Probe::parse(&text)).map(|probe| previous.compress(probe));
         serving = reply.is_ok() && via != Via::File;
+        got_token = if via == Via::Http { serving && after.is_some() } else { got_token };
         let after = after.map(|(id, _)| id);
         recorder.log.add(Event::Read(Read {
             node: node.id,

@@ -71,6 +71,10 @@ pub struct Status {
     /// The format that the fleet writes. It rises once every member has been upgraded.
     #[serde(default)]
     pub format: u32,
+    /// How long ago the node last held all that a majority of the voters did. `None` if it has not
+    /// since it started.
+    #[serde(default)]
+    pub stale_seconds: Option<f64>,
     /// Delete markers held.
     pub markers: u64,
     /// Since the node started, the inserts that lost to a delete which they did not know of, though
@@ -301,4 +305,18 @@ pub struct StrandedOutcome {
 pub struct SkippedTransaction {
     pub token: String,
     pub reason: String,
+}
+
+/// How far a write has spread.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waited {
+    /// How many members were counted.
+    pub members: u64,
+    /// The names of those that have not confirmed that they can read it.
+    pub missing: Vec<String>,
+    /// Seconds that the wait took.
+    pub time: f64,
+    /// Present if too few had confirmed it when the time ran out.
+    #[serde(flatten)]
+    pub error: Option<crate::ApiError>,
 }

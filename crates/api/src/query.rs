@@ -19,6 +19,9 @@ pub enum QueryEvent {
         /// In a subscription, the last change that the rows include.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         change_id: Option<u64>,
+        /// Covers all that the rows show, absent rows included. `after=` takes it on any node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        token: Option<String>,
     },
     /// In a subscription: what happened, to which row, its cells, and the change's id.
     Change(ChangeKind, u64, Vec<Value>, u64),

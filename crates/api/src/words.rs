@@ -35,3 +35,12 @@ pub fn size(bytes: u64) -> String {
         _ => format!("{:.1} GB", bytes as f64 / 1e9),
     }
 }
+
+/// Reads `99%` or `0.99`. A bare `99` could mean either, and so is refused.
+pub fn share(text: &str) -> Option<f64> {
+    let share = match text.trim().strip_suffix('%') {
+        Some(percent) => percent.trim().parse::<f64>().ok()? / 100.0,
+        None => text.trim().parse().ok()?,
+    };
+    (share > 0.0 && share <= 1.0).then_some(share)
+}

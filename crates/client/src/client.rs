@@ -2,10 +2,10 @@ use std::time::Duration;
 
 use meshrow_api::{
     ApiError, Compacted, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
-    SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, WriteReply,
+    SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
-use reqwest::{RequestBuilder, Response, Url, header};
+use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
 use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
@@ -56,6 +56,17 @@ pub struct MigrationOptions {
     pub idempotency_key: Option<String>,
     /// Refuse the change unless the agreed schema has this version.
     pub if_version: Option<u64>,
+    /// In place of the node's time limit.
+    pub timeout: Option<Duration>,
+}
+
+/// Which members a wait is for.
+#[derive(Clone, Debug, Default)]
+pub struct WaitOptions {
+    /// The part of the members that is enough, above 0 and up to 1. By default all must have the write.
+    pub share: Option<f64>,
+    /// The names of members that do not count.
+    pub except: Vec<String>,
     /// In place of the node's time limit.
     pub timeout: Option<Duration>,
 }
@@ -209,6 +220,28 @@ impl Client {
         self.get("digest", SLOW).await
     }
 
+    /// Waits until every member can read the write with this token, and fails if one cannot in time.
+    pub async fn wait(&self, token: &str) -> Result<(), Error> {
+        let waited = self.wait_with(token, &WaitOptions::default()).await?;
+        waited.error.map_or(Ok(()), |error| Err(Error::Node { error, retry_after: None }))
+    }
+
+    /// [`wait`](Self::wait), for some of the members. Running out of time is no failure here: the
+    /// reply then has an `error`, beside the names of the members that are missing.
+    pub async fn wait_with(&self, token: &str, options: &WaitOptions) -> Result<Waited, Error> {
+        let settings = [
+            ("token", Some(token.to_owned())),
+            ("share", options.share.map(|share| share.to_string())),
+            ("except", (!options.except.is_empty()).then(|| options.except.join(","))),
+            timeout_setting(options.timeout),
+        ];
+        let request = self.http.get(self.url(&["wait"], &settings));
+        let patience = patience(options.timeout);
+        let is_answer =
+            |status: StatusCode| status.is_success() || status == StatusCode::GATEWAY_TIMEOUT;
+        self.json(self.send_for(is_answer, request.timeout(patience), patience).await?).await
+    }
+
     /// Scans and compares every member's contents.
     pub async fn verify(&self) -> Result<Verify, Error> {
         self.get("verify", SLOW).await
@@ -279,20 +312,32 @@ impl Client {
         request: RequestBuilder,
         patience: Duration,
     ) -> Result<T, Error> {
-        let response = self.send(request.timeout(patience), patience).await?;
+        self.json(self.send(request.timeout(patience), patience).await?).await
+    }
+
+    async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
         let body = response.bytes().await.map_err(|error| Error::transport(&self.base, &error))?;
         serde_json::from_slice(&body).map_err(|error| Error::reply(&self.base, error))
     }
 
     /// Gives the response if its status is a success.
     async fn send(&self, request: RequestBuilder, patience: Duration) -> Result<Response, Error> {
+        self.send_for(|status| status.is_success(), request, patience).await
+    }
+
+    async fn send_for(
+        &self,
+        is_wanted: impl FnOnce(StatusCode) -> bool,
+        request: RequestBuilder,
+        patience: Duration,
+    ) -> Result<Response, Error> {
         let transport = |error| Error::transport(&self.base, &error);
         let request = request
             .headers(self.token.iter().map(|it| (header::AUTHORIZATION, it.clone())).collect());
         let exchange = async {
             let response = request.send().await.map_err(transport)?;
             let status = response.status();
-            if status.is_success() {
+            if is_wanted(status) {
                 return Ok(response);
             }
             let retry_after = response.headers().get(header::RETRY_AFTER);

@@ -27,7 +27,7 @@ mod subscription;
 mod tls;
 
 pub use backup::Backup;
-pub use client::{Client, MigrationOptions, QueryOptions, WriteOptions};
+pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptions};
 pub use error::Error;
 pub use meshrow_api as api;
 pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};

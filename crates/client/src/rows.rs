@@ -9,12 +9,13 @@ pub struct Rows {
     lines: Lines,
     columns: Vec<String>,
     seconds: Option<f64>,
+    token: Option<String>,
 }
 
 impl Rows {
     pub(crate) async fn start(mut lines: Lines) -> Result<Self, Error> {
         match lines.next().await? {
-            QueryEvent::Columns(columns) => Ok(Self { lines, columns, seconds: None }),
+            QueryEvent::Columns(columns) => Ok(Self { lines, columns, seconds: None, token: None }),
             QueryEvent::Error(error) => Err(Error::Query(error)),
             _ => Err(Error::reply(lines.url(), "a result must start with its columns")),
         }
@@ -31,8 +32,8 @@ impl Rows {
         }
         match self.lines.next().await? {
             QueryEvent::Row(_, cells) => Ok(Some(cells)),
-            QueryEvent::EndOfQuery { time, .. } => {
-                self.seconds = Some(time);
+            QueryEvent::EndOfQuery { time, token, .. } => {
+                (self.seconds, self.token) = (Some(time), token);
                 self.lines.finish().await;
                 Ok(None)
             }
@@ -48,6 +49,12 @@ impl Rows {
             rows.push(row);
         }
         Ok(rows)
+    }
+
+    /// Covers all that the rows show, once the last one has been read. A write that is made `after`
+    /// it is never seen before them.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
     }
 
     /// How long the query took on the node, once its last row has been read.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Candidate;
-use crate::engine::{Channel, Want};
+use crate::engine::{Channel, Want, freshness, reach};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::token::Position;
@@ -69,6 +69,10 @@ pub enum Message {
         retired: bool,
     },
     Rival(Rival),
+    /// Asks for the receiver's `Position`, by which the sender learns how stale it is.
+    AskPosition(freshness::Question),
+    Position(freshness::Answer),
+    Reach(reach::Message),
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

@@ -67,6 +67,11 @@ impl<'a> Batch<'a> {
             let gone = self.replica.log.abandon();
             return Err(self.fail(error, gone));
         }
+        self.shared.about_to_show(|ledger| {
+            for txn in &self.txns {
+                ledger.apply(txn);
+            }
+        });
         if let Err(error) = self.replica.commit() {
             // The log has the batch, so recovery will bring it back.
             return Err(self.fail(error, false));

@@ -144,6 +144,12 @@ impl Disk {
         }
     }
 
+    /// A token that covers all that any read which has ended may have seen. There is none while
+    /// the storage has failed.
+    pub fn read_token(&self) -> Option<Arc<str>> {
+        self.shared.read_token()
+    }
+
     /// Looks at the ledger of what is committed. The writer waits meanwhile, so be brief.
     pub fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
         look(&self.shared.committed.lock().ledger)

@@ -214,7 +214,11 @@ impl Subscription {
             if let Some(query) = &self.query {
                 first.push(line(&QueryEvent::Columns(query.plan.columns.clone())));
                 first.extend(rows.clone().filter(|rows| wants_rows && !rows.is_empty()));
-                first.push(line(&QueryEvent::EndOfQuery { time, change_id: Some(last_id) }));
+                first.push(line(&QueryEvent::EndOfQuery {
+                    time,
+                    change_id: Some(last_id),
+                    token: None,
+                }));
             }
             // The client may have gone.
             let _ = reply.send((first, last_id));

@@ -16,6 +16,7 @@ mod status;
 mod stranded;
 mod target;
 mod verify;
+mod wait;
 mod watch;
 
 use std::process::ExitCode;
@@ -43,6 +44,8 @@ enum Command {
     Watch(watch::Args),
     /// Run statements as one transaction, or DDL as one schema change
     Exec(exec::Args),
+    /// Wait until the fleet's members can read a write
+    Wait(wait::Args),
     /// Show the schema, or make it match a file
     Schema(schema::Args),
     /// Show a node's state
@@ -74,6 +77,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Query(args) => query::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Exec(args) => exec::run(args),
+        Command::Wait(args) => wait::run(args),
         Command::Schema(args) => schema::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),

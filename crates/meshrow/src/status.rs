@@ -75,6 +75,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("regions", format!("{}{}", status.regions.len(), names("; short of nodes:", &troubled))),
         ("relay", relay.into()),
         ("lag", lag),
+        ("stale", status.stale_seconds.map_or("unknown".into(), |it| format!("{it:.1} s at most"))),
         ("backlog", count(status.backlog, "transaction")),
         ("markers", format!("{}, {pruned}{held_by}", status.markers)),
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),

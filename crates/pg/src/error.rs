@@ -35,6 +35,7 @@ pub(crate) mod state {
     pub const TOO_LARGE: &str = "54000";
     pub const CANCELLED: &str = "57014";
     pub const SHUTDOWN: &str = "57P01";
+    pub const NOT_READY: &str = "57P03";
 }
 
 /// SQLite has one code for most mistakes, so its words tell them apart.
@@ -169,7 +170,7 @@ impl From<ApiError> for Error {
             Code::Timeout => state::CANCELLED,
             Code::TokenTimeout => "55P03",
             Code::Overloaded => "53000",
-            Code::NotReady => "57P03",
+            Code::NotReady => state::NOT_READY,
             Code::NoMajority => "57000",
             Code::Unconfirmed => "08007",
             Code::UnknownOutcome => state::OUTCOME_UNKNOWN,

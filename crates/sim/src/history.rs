@@ -119,6 +119,7 @@ pub struct Acceptance {
 #[derive(Debug, Default)]
 pub struct History {
     pub acceptances: Vec<Acceptance>,
+    pub spread: crate::world::spread::Spread,
     pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<Stamp, Write>,
     /// By the digest of the sequence that each one ends.

@@ -68,6 +68,13 @@ impl Engine {
                 }
             }
             Message::Join(candidate) => self.on_join(steady, member, candidate),
+            Message::AskPosition(question) => {
+                if let Some(answer) = self.position_for(steady, question) {
+                    self.out.send(from, answer);
+                }
+            }
+            Message::Position(answer) => self.on_position(steady, member, answer),
+            Message::Reach(message) => self.on_reach(steady, from, message),
             Message::Hold(hold) => self.on_hold(steady, from, member, hold),
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Obstacle;
+use super::{Goal, Reached};
 use crate::control::{Card, Control, Decree};
 use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
@@ -159,6 +160,14 @@ pub enum Event {
         other_region: bool,
         timeout: Micros,
     },
+    /// Learn when enough members can read a write; answered by [`Action::Reached`].
+    Await {
+        request: u64,
+        goal: Goal,
+        timeout: Micros,
+    },
+    /// Nobody wants the answer to that request any more.
+    StopAwaiting(u64),
     /// Get a decree agreed; answered by [`Action::Decided`]. `request` must be below 2^63.
     Propose {
         request: u64,
@@ -240,6 +249,10 @@ pub enum Action {
         request: u64,
         confirmed: bool,
         holders: usize,
+    },
+    Reached {
+        request: u64,
+        reached: Reached,
     },
     /// On success the decree has this number and is committed on this node.
     Decided {

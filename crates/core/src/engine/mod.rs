@@ -10,6 +10,7 @@ mod clock;
 mod double;
 mod entry;
 mod frames;
+pub(crate) mod freshness;
 mod gate;
 mod inbox;
 mod io;
@@ -17,6 +18,7 @@ mod lifecycle;
 mod obstacle;
 mod outbox;
 mod pulls;
+pub(crate) mod reach;
 mod repair;
 mod seeds;
 mod serve;
@@ -32,6 +34,7 @@ use std::net::SocketAddr;
 use self::admissions::Admissions;
 use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
+use self::freshness::Freshness;
 use self::gate::Gate;
 use self::inbox::{Inbox, Way};
 pub use self::io::{
@@ -39,6 +42,8 @@ pub use self::io::{
 };
 pub use self::obstacle::Obstacle;
 use self::outbox::Outbox;
+use self::reach::Reach;
+pub use self::reach::{Goal, Reached};
 use self::repair::{Repair, Surroundings};
 use self::seeds::Seeds;
 use self::serve::Server;
@@ -91,6 +96,8 @@ pub struct Engine {
     server: Server,
     strain: Strain,
     strict: Strict,
+    reach: Reach,
+    freshness: Freshness,
     unshared: Unshared,
     council: Council,
     /// Council messages that overtook the news of their sender's joining, newest first.
@@ -145,6 +152,8 @@ impl Engine {
             server: Server::default(),
             strain: Strain::default(),
             strict: Strict::default(),
+            reach: Reach::default(),
+            freshness: Freshness::default(),
             unshared: Unshared::new(member, &ledger),
             council: Council::new(member, vote, rng.u64(..), &ledger),
             early: VecDeque::new(),
@@ -229,6 +238,7 @@ impl Engine {
                 self.repair.on_snapshot_ended(steady);
                 self.on_members_changed();
                 self.on_progress(now);
+                self.answer_reach(steady);
                 self.timers.exchange_now();
             }
             // Repair brings it again, and meanwhile nothing else must wait for it to commit.
@@ -239,6 +249,10 @@ impl Engine {
                 self.server.on_served(request, found, &mut self.out)
             }
             Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn, &mut self.out),
+            Event::Await { request, goal, timeout } => {
+                self.await_reach(steady, request, goal, timeout)
+            }
+            Event::StopAwaiting(request) => self.forget_reach(request),
             Event::Stopping => self.on_stopping(),
             Event::VoteSaved => self.council.on_vote_saved(),
             Event::Confirm { request, txn, found, other_region, timeout } => {
@@ -297,6 +311,12 @@ impl Engine {
         if due(self.strict.deadline()) {
             self.tick_strict(steady);
         }
+        if due(self.reach.deadline()) {
+            self.tick_reach(steady);
+        }
+        if self.freshness.deadline() <= steady {
+            self.tick_freshness(steady);
+        }
         if due(self.council_deadline()) {
             self.council.tick(steady, &self.durable);
         }
@@ -305,8 +325,14 @@ impl Engine {
 
     /// When to call [`Engine::tick`], on the steady clock. It may be in the past.
     pub fn deadline(&self) -> Micros {
-        let optional = [self.repair.deadline(), self.strict.deadline(), self.council_deadline()];
-        let fixed = self.overlay.deadline().min(self.timers.deadline());
+        let optional = [
+            self.repair.deadline(),
+            self.strict.deadline(),
+            self.council_deadline(),
+            self.reach.deadline(),
+        ];
+        let fixed =
+            self.overlay.deadline().min(self.timers.deadline()).min(self.freshness.deadline());
         optional.into_iter().flatten().fold(fixed, Micros::min)
     }
 
@@ -390,6 +416,7 @@ impl Engine {
             }
         }
         self.timers.on_commit(now.steady);
+        self.answer_reach(now.steady);
         self.inbox.on_committed(txns, &self.durable);
         if members_changed || !admitted.is_empty() {
             self.on_members_changed();

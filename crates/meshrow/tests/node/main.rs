@@ -31,6 +31,7 @@ mod retiring;
 mod schema_files;
 mod shapes;
 mod space;
+mod spread;
 mod stranded;
 mod strict;
 mod unit;

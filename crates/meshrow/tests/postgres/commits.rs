@@ -147,3 +147,18 @@ async fn no_insert_that_is_told_of_a_shutdown_is_stored() {
     assert!(stored.is_superset(&acknowledged));
     assert_eq!(stored.intersection(&refused).count(), 0, "of {} refused", refused.len());
 }
+
+#[tokio::test]
+async fn a_read_token_makes_another_node_wait_for_what_the_session_read() {
+    let (cluster, client) = Cluster::start(2).await;
+    let other = cluster.connect("n1").await;
+    cluster.fleet.partition("n1").unwrap();
+    cluster.connect("n0").await.batch_execute("DELETE FROM accounts").await.unwrap();
+    assert_eq!(text(&client, "SELECT count(*) FROM accounts").await, "0");
+    let after = format!("SET meshrow.after = '{}'", text(&client, "SHOW meshrow.read_token").await);
+    run(&other, &["SET statement_timeout = '300ms'"]).await;
+    assert_eq!(state(other.batch_execute(&after).await), "55P03");
+    cluster.fleet.heal().unwrap();
+    run(&other, &["SET statement_timeout = '2min'", &after]).await;
+    assert_eq!(text(&other, "SELECT count(*) FROM accounts").await, "0");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::{Channel, Event, Lane};
+use meshrow_core::engine::{Channel, Event, Goal, Lane, Reached};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::token::Position;
 use meshrow_disk::Notice;
@@ -67,6 +67,20 @@ impl Link {
         self.ask(move |running, reply| {
             let request = running.confirming.add(reply);
             running.handle(Event::Confirm { request, txn, found, other_region, timeout });
+        })
+        .await
+    }
+
+    pub async fn reach(&self, goal: Goal, timeout: Duration) -> Option<Reached> {
+        let timeout = timeout.as_micros() as Micros;
+        self.ask(move |running, reply| {
+            // Waits can be long, so those whose clients have gone must not add up.
+            let gone = running.reaching.replies.extract_if(|_, reply| reply.is_closed());
+            for (request, _) in gone.collect::<Vec<_>>() {
+                running.handle(Event::StopAwaiting(request));
+            }
+            let request = running.reaching.add(reply);
+            running.handle(Event::Await { request, goal, timeout });
         })
         .await
     }

@@ -6,10 +6,11 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane};
+use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
@@ -51,10 +52,15 @@ pub(crate) struct Running {
     clock: Clock,
     next_clock_warning: Micros,
     confirming: Waiting<(bool, usize)>,
+    reaching: Waiting<Reached>,
     deciding: Waiting<Result<u64, Refusal>>,
 }
 
 impl Running {
+    pub fn staleness(&self) -> Option<Duration> {
+        self.engine.staleness(self.clock.now().steady).map(Duration::from_micros)
+    }
+
     pub fn clock_warnings(&self) -> Vec<String> {
         clock::warnings(&self.engine, self.clock.steady())
     }
@@ -252,6 +258,7 @@ impl Host {
             clock: self.clock.clone(),
             next_clock_warning: 0,
             confirming: Waiting::new(),
+            reaching: Waiting::new(),
             deciding: Waiting::new(),
         });
         self.perform_all();
@@ -293,6 +300,9 @@ impl Host {
                 }
                 Some(Action::Confirmed { request, confirmed, holders }) => {
                     running.confirming.answer(request, (confirmed, holders));
+                }
+                Some(Action::Reached { request, reached }) => {
+                    running.reaching.answer(request, reached)
                 }
                 Some(Action::Decided { request, result }) => {
                     running.deciding.answer(request, result)

@@ -23,12 +23,17 @@ pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Res
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 15] {
+fn gauges(status: &Status) -> [Metric; 16] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
     let ready = matches!(status.state, State::Ready | State::Alone);
     [
         ("ready", "1 if the node answers reads and takes writes", ready.into()),
+        (
+            "stale_seconds",
+            "Time since it last held all that most voters did",
+            status.stale_seconds.unwrap_or(f64::INFINITY),
+        ),
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
         ("peers_up", "Other nodes that answer", up as f64),
         ("peers_down", "Other nodes that do not answer", (status.peers.len() - up) as f64),

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, QueryEvent, ValueRef};
+use meshrow_api::{ApiError, Code, ValueRef};
 use meshrow_store::{Column, RowSink, Spool};
 use serde::Serialize;
 
@@ -17,12 +17,17 @@ pub(super) struct Lines {
     started: Instant,
 }
 
-/// The borrowed twin of the `QueryEvent`s that carry data.
+/// The borrowed twin of the `QueryEvent`s of a query.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Line<'a> {
     Columns(Vec<&'a str>),
     Row(u64, &'a [ValueRef<'a>]),
+    Eoq {
+        time: f64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        token: Option<&'a str>,
+    },
 }
 
 impl Lines {
@@ -30,9 +35,9 @@ impl Lines {
         Self { spool, rows: 0, started: Instant::now() }
     }
 
-    pub fn finish(mut self) -> Result<Bytes, ApiError> {
+    pub fn finish(mut self, token: Option<&str>) -> Result<Bytes, ApiError> {
         let time = self.started.elapsed().as_secs_f64();
-        self.push(&QueryEvent::EndOfQuery { time, change_id: None })?;
+        self.push(&Line::Eoq { time, token })?;
         self.spool.finish().map_err(no_room)
     }
 

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use axum::http::Uri;
-use meshrow_api::{ApiError, Code};
+use meshrow_api::{ApiError, Code, words};
 use meshrow_core::token::Token;
 
 pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
@@ -13,7 +13,7 @@ pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
 impl<'a> Params<'a> {
     /// Refuses any name but the `known`: a misspelt `strict` must not pass for a plain write.
     pub fn of(uri: &'a Uri, known: &[&str]) -> Result<Self, ApiError> {
-        let pairs: Vec<_> = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect();
+        let Self(pairs) = Self::any(uri);
         match pairs.iter().find(|(name, _)| !known.contains(&name.as_ref())) {
             None => Ok(Self(pairs)),
             Some((name, _)) => Err(bad(format!(
@@ -22,6 +22,16 @@ impl<'a> Params<'a> {
                 known.join(", ")
             ))),
         }
+    }
+
+    /// Takes any name, as load balancers add their own to a health check.
+    pub fn any(uri: &'a Uri) -> Self {
+        Self(form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect())
+    }
+
+    /// Every value, repeated or separated by commas.
+    pub fn list(&self, name: &str) -> impl Iterator<Item = &str> {
+        self.all(name).flat_map(|values| values.split(','))
     }
 
     fn all(&self, name: &str) -> impl Iterator<Item = &str> {
@@ -54,19 +64,34 @@ impl<'a> Params<'a> {
         self.get(name, "a whole number", |text| text.parse().ok())
     }
 
-    /// Zero asks for as long as the node allows.
-    pub fn timeout(&self) -> Result<Option<Duration>, ApiError> {
-        self.get("timeout", "a number of seconds", |text| {
-            let timeout = Duration::try_from_secs_f64(text.parse().ok()?).ok()?;
-            Some(if timeout.is_zero() { Duration::MAX } else { timeout })
+    pub fn seconds(&self, name: &str) -> Result<Option<Duration>, ApiError> {
+        self.get(name, "a number of seconds", |it| {
+            Duration::try_from_secs_f64(it.parse().ok()?).ok()
         })
     }
 
-    /// Every token given as `after`, repeated or separated by commas.
-    pub fn after(&self) -> Result<Vec<Token>, ApiError> {
-        let tokens = self.all("after").flat_map(|tokens| tokens.split(','));
-        tokens.map(|token| Token::from_str(token).map_err(|error| bad(error.to_string()))).collect()
+    /// Zero asks for as long as the node allows.
+    pub fn timeout(&self) -> Result<Option<Duration>, ApiError> {
+        Ok(self.seconds("timeout")?.map(|it| if it.is_zero() { Duration::MAX } else { it }))
     }
+
+    pub fn share(&self) -> Result<Option<f64>, ApiError> {
+        self.get("share", "a fraction above 0 and up to 1, or a percentage", words::share)
+    }
+
+    pub fn token(&self) -> Result<Token, ApiError> {
+        let text = self.get("token", "", |text| Some(text.to_owned()))?;
+        parse_token(&text.ok_or_else(|| bad("`token` is missing".into()))?)
+    }
+
+    /// Every token given as `after`.
+    pub fn after(&self) -> Result<Vec<Token>, ApiError> {
+        self.list("after").map(parse_token).collect()
+    }
+}
+
+fn parse_token(text: &str) -> Result<Token, ApiError> {
+    Token::from_str(text).map_err(|error| bad(error.to_string()))
 }
 
 fn bad(message: String) -> ApiError {

@@ -17,7 +17,7 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
-use crate::{MigrationOptions, Node, ReadOptions, WriteOptions};
+use crate::{MigrationOptions, Node, ReadOptions, WaitOptions, WriteOptions};
 
 #[derive(Clone)]
 pub(super) struct App {
@@ -35,6 +35,7 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/subscriptions/{id}", get(live::resume))
         .route("/v1/updates/{table}", post(live::updates))
         .route("/v1/schema", get(schema))
+        .route("/v1/wait", get(wait))
         .route("/v1/health", get(health))
         .route("/v1/status", get(status))
         .route("/v1/backup", get(backup))
@@ -93,11 +94,13 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
 async fn query(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (mut statement, _room) = body::statement(body).await?;
-    let params = Params::of(&head.uri, &["after", "timeout"])?;
+    let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
+    let wants_token = params.flag("token")?.unwrap_or(true);
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
     let lines = app.node.query(statement, &options, Lines::new).await?;
-    Ok(reply::with_type(reply::NDJSON, lines.finish()?))
+    let token = wants_token.then(|| app.node.read_token()).flatten();
+    Ok(reply::with_type(reply::NDJSON, lines.finish(token.as_deref())?))
 }
 
 async fn schema(State(app): State<App>, uri: Uri) -> Reply {
@@ -110,8 +113,23 @@ async fn schema(State(app): State<App>, uri: Uri) -> Reply {
     Ok(json(&SchemaReply { statements, version: catalog.version }))
 }
 
-async fn health(State(app): State<App>) -> Reply {
-    Ok(json(&app.node.health()?))
+async fn health(State(app): State<App>, uri: Uri) -> Reply {
+    match Params::any(&uri).seconds("max_stale")? {
+        Some(max_stale) => Ok(json(&app.node.health_within(max_stale).await?)),
+        None => Ok(json(&app.node.health()?)),
+    }
+}
+
+async fn wait(State(app): State<App>, uri: Uri) -> Reply {
+    let params = Params::of(&uri, &["token", "share", "except", "timeout"])?;
+    let options = WaitOptions {
+        share: params.share()?.unwrap_or(1.0),
+        except: params.list("except").map(str::to_owned).collect(),
+        timeout: params.timeout()?,
+    };
+    let waited = app.node.wait(params.token()?, options).await?;
+    let status = if waited.error.is_some() { StatusCode::GATEWAY_TIMEOUT } else { StatusCode::OK };
+    Ok((status, json(&waited)).into_response())
 }
 
 async fn status(State(app): State<App>, uri: Uri) -> Result<Response, Failure> {

@@ -12,6 +12,7 @@ mod status;
 mod stranded;
 mod valve;
 mod verify;
+mod wait;
 mod write;
 
 use std::net::SocketAddr;
@@ -31,6 +32,7 @@ use tokio::task::JoinHandle;
 pub(crate) use self::handover::NOT_HANDED_OVER;
 pub use self::migrate::MigrationOptions;
 pub use self::read::ReadOptions;
+pub use self::wait::WaitOptions;
 pub use self::write::WriteOptions;
 use crate::config::Config;
 use crate::gate::Gate;
@@ -65,6 +67,7 @@ struct Shared {
     normaliser: normalise::Latest,
     reads: read::Reads,
     writes: write::Writes,
+    waits: wait::Waits,
     /// This node proposes one decree at a time, so that its own do not race each other.
     proposing: tokio::sync::Mutex<()>,
     /// The latest proposal's refusal, if it found no majority.
@@ -98,6 +101,7 @@ impl Node {
             normaliser: normalise::Latest::default(),
             reads: read::Reads::default(),
             writes: write::Writes::default(),
+            waits: wait::Waits::default(),
             proposing: tokio::sync::Mutex::default(),
             no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),

@@ -109,6 +109,7 @@ fn fleet_status(running: &Running, region: String) -> Status {
         holdings: holdings(ledger),
         decree: ledger.decree_number(),
         format: ledger.format(),
+        stale_seconds: running.staleness().map(|stale| stale.as_secs_f64()),
         prune_point: ledger.prune_point(),
         pruning_held_by: holders.map(|member| member.card.name.clone()).collect(),
         backlog: status.behind,

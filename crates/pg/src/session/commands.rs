@@ -125,6 +125,13 @@ impl Session {
     fn show(&self, name: &str) -> Result<String> {
         if name.eq_ignore_ascii_case(TOKEN) {
             Ok(self.token.clone())
+        } else if name.eq_ignore_ascii_case("meshrow.read_token") {
+            match self.server.node.read_token() {
+                Some(token) => Ok(token.to_string()),
+                None => {
+                    fail!(NOT_READY, "this node has no read token while its storage has failed")
+                }
+            }
         } else if name.eq_ignore_ascii_case("transaction_isolation") {
             Ok(self.isolation().name().to_owned())
         } else if name.eq_ignore_ascii_case("transaction_read_only") {

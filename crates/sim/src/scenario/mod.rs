@@ -126,6 +126,8 @@ impl Scenario {
             }
             if read {
                 self.world.read(host);
+                self.world.await_spread(host);
+                self.world.check_staleness(host);
             }
             if backup {
                 self.backups.push((host, self.world.disk(host).clone()));

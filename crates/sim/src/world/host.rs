@@ -241,6 +241,7 @@ impl World {
             Action::Confirmed { request, confirmed, .. } => {
                 self.on_confirmed(host, request, confirmed)
             }
+            Action::Reached { request, reached } => self.on_reached(host, request, &reached),
             Action::Decided { request, result } => self.on_decided(host, request, result),
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.on_transfer_frame(host, from, &payload)

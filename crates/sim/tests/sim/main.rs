@@ -10,5 +10,6 @@ mod jams;
 mod late_writes;
 mod latecomers;
 mod seeds;
+mod spread;
 mod stage;
 mod voters;

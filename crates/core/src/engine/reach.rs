@@ -1,0 +1,272 @@
+//! Learning which members can read a write.
+//!
+//! The asker sends the token to one member of each region, which passes it on and gathers the
+//! answers. A member answers once it holds the token, so nobody polls. The asker repeats the question
+//! for those that it has not heard of, each time through another gatherer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Action, Engine};
+use crate::ids::{MILLI, MemberId, Micros, SECOND, Stamp};
+use crate::ledger::Awaited;
+use crate::token::{Position, Token};
+use crate::wire;
+
+/// Longer than a round trip across the world.
+const RETRY: Micros = 400 * MILLI;
+/// A gatherer that lacks some answers sends those that it has after this long.
+const LINGER: Micros = 10 * MILLI;
+/// An asker that still cares has asked again by then.
+const LIFE: Micros = 3 * RETRY;
+/// The most members that one gatherer asks.
+const GROUP: usize = 32;
+const MAX_QUESTIONS: usize = 4096;
+const LONGEST_RETRY: Micros = SECOND;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks whether the receiver holds this token, and which of `others` do.
+    Ask {
+        ticket: u64,
+        write: Option<Stamp>,
+        found: Option<Position>,
+        others: Vec<MemberId>,
+    },
+    Held {
+        ticket: u64,
+        by: Vec<MemberId>,
+    },
+}
+
+/// What a client waits for.
+#[derive(Clone, Debug)]
+pub struct Goal {
+    pub token: Token,
+    /// How many in a million of the members must hold it.
+    pub millionths: u32,
+    /// The names of members that do not count.
+    pub except: BTreeSet<String>,
+}
+
+/// How far a write has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reached {
+    pub is_enough: bool,
+    /// How many members count.
+    pub members: usize,
+    /// Those that have not said that they hold it.
+    pub missing: Vec<MemberId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Reach {
+    /// This node's own, by ticket.
+    waits: BTreeMap<u64, Wait>,
+    /// By ticket and asker, who is `None` if that is this node.
+    questions: BTreeMap<(u64, Option<SocketAddr>), Question>,
+}
+
+#[derive(Debug)]
+struct Wait {
+    request: u64,
+    goal: Goal,
+    held: BTreeSet<MemberId>,
+    /// Of the members as they were at the last round.
+    missing: BTreeSet<MemberId>,
+    members: usize,
+    rounds: usize,
+    ask_at: Micros,
+    expires: Micros,
+}
+
+#[derive(Debug)]
+struct Question {
+    /// Present until this node holds it.
+    token: Option<Awaited>,
+    /// The members that this node has asked in turn, and not heard from.
+    awaited: BTreeSet<MemberId>,
+    unsent: Vec<MemberId>,
+    send_at: Option<Micros>,
+    expires: Micros,
+}
+
+impl Reach {
+    pub fn deadline(&self) -> Option<Micros> {
+        let waits = self.waits.values().map(|wait| wait.ask_at.min(wait.expires));
+        waits.chain(self.questions.values().map(|it| it.send_at.unwrap_or(it.expires))).min()
+    }
+}
+
+impl Wait {
+    fn is_enough(&self) -> bool {
+        let held = (self.members - self.missing.len()) as u64;
+        held * 1_000_000 >= self.members as u64 * u64::from(self.goal.millionths)
+    }
+}
+
+impl Question {
+    fn add(&mut self, now: Micros, member: MemberId) {
+        self.unsent.push(member);
+        let is_last = self.token.is_none() && self.awaited.is_empty();
+        self.send_at = Some(if is_last { now } else { self.send_at.unwrap_or(now + LINGER) });
+    }
+}
+
+impl Engine {
+    pub(super) fn await_reach(&mut self, now: Micros, request: u64, goal: Goal, timeout: Micros) {
+        let (held, missing) = Default::default();
+        let expires = now.saturating_add(timeout);
+        let wait =
+            Wait { request, goal, held, missing, members: 0, rounds: 0, ask_at: now, expires };
+        self.reach.waits.insert(self.origin.0.wrapping_add(request), wait);
+        self.tick_reach(now);
+    }
+
+    pub(super) fn forget_reach(&mut self, request: u64) {
+        self.reach.waits.remove(&self.origin.0.wrapping_add(request));
+    }
+
+    pub(super) fn tick_reach(&mut self, now: Micros) {
+        let due = self.reach.waits.iter().filter(|(_, it)| it.ask_at.min(it.expires) <= now);
+        for ticket in due.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
+            self.ask_round(now, ticket);
+        }
+        self.answer_reach(now);
+    }
+
+    fn ask_round(&mut self, now: Micros, ticket: u64) {
+        let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
+        let counted =
+            self.durable.members().filter(|it| !wait.goal.except.contains(&it.1.card.name));
+        let mut regions = BTreeMap::<&str, Vec<MemberId>>::new();
+        (wait.members, wait.missing) = (0, BTreeSet::new());
+        for (id, member) in counted {
+            wait.members += 1;
+            if !wait.held.contains(&id) && wait.missing.insert(id) && id != self.member {
+                regions.entry(&member.card.region).or_default().push(id);
+            }
+        }
+        if wait.is_enough() || wait.expires <= now {
+            return self.end_wait(wait);
+        }
+        let groups = regions.values().flat_map(|region| region.chunks(GROUP));
+        let asks: Vec<_> = groups.filter_map(|group| self.gatherer(&wait, group)).collect();
+        for (gatherer, others) in asks {
+            self.ask(gatherer, ticket, &wait.goal.token, others);
+        }
+        if wait.missing.contains(&self.member) {
+            self.take_question(now, (ticket, None), wait.goal.token.clone(), Vec::new());
+        }
+        wait.ask_at = now + if wait.rounds < 4 { RETRY } else { LONGEST_RETRY };
+        wait.rounds += 1;
+        self.reach.waits.insert(ticket, wait);
+    }
+
+    /// Who is to ask a group in this round, and whom it must ask. In the first round it is the same
+    /// member for every wait, so that its connections stay open.
+    fn gatherer(&self, wait: &Wait, group: &[MemberId]) -> Option<(MemberId, Vec<MemberId>)> {
+        let address = |id: &MemberId| Some(self.durable.member(*id)?.card.address);
+        let is_alive = |id: &&MemberId| address(id).is_some_and(|at| self.overlay.is_alive(at));
+        let alive: Vec<_> = group.iter().filter(is_alive).collect();
+        let choices = match alive.is_empty() {
+            // A member that has answered may reach those that this node cannot.
+            _ if wait.rounds % 3 == 2 && !wait.held.is_empty() => wait.held.iter().collect(),
+            true => group.iter().collect(),
+            false => alive,
+        };
+        let turn = (self.member.0 as usize).wrapping_add(wait.rounds) % choices.len();
+        let chosen =
+            Some(*choices[turn]).filter(|id| *id != self.member).unwrap_or(*group.first()?);
+        Some((chosen, group.iter().copied().filter(|id| *id != chosen).collect()))
+    }
+
+    fn ask(&mut self, member: MemberId, ticket: u64, token: &Token, others: Vec<MemberId>) {
+        let Some(member) = self.durable.member(member) else { return };
+        let ask = Message::Ask { ticket, write: token.write, found: token.found.clone(), others };
+        self.out.send(member.card.address, wire::Message::Reach(ask));
+    }
+
+    fn end_wait(&mut self, wait: Wait) {
+        let (is_enough, members) = (wait.is_enough(), wait.members);
+        let reached = Reached { is_enough, members, missing: wait.missing.into_iter().collect() };
+        self.out.act(Action::Reached { request: wait.request, reached });
+    }
+
+    pub(super) fn on_reach(&mut self, now: Micros, from: SocketAddr, message: Message) {
+        match message {
+            Message::Ask { ticket, write, found, mut others } => {
+                others.truncate(GROUP);
+                self.take_question(now, (ticket, Some(from)), Token { write, found }, others);
+            }
+            Message::Held { ticket, by } => {
+                let same_ticket = self.reach.questions.range_mut((ticket, None)..);
+                for (_, question) in same_ticket.take_while(|(key, _)| key.0 == ticket) {
+                    for member in &by {
+                        if question.awaited.remove(member) {
+                            question.add(now, *member);
+                        }
+                    }
+                }
+                self.count_holders(ticket, by);
+            }
+        }
+        self.answer_reach(now);
+    }
+
+    fn take_question(
+        &mut self,
+        now: Micros,
+        key: (u64, Option<SocketAddr>),
+        token: Token,
+        others: Vec<MemberId>,
+    ) {
+        if self.reach.questions.len() >= MAX_QUESTIONS {
+            return;
+        }
+        others.iter().for_each(|other| self.ask(*other, key.0, &token, Vec::new()));
+        let question = self.reach.questions.entry(key).or_insert_with(|| Question {
+            token: None,
+            awaited: BTreeSet::new(),
+            unsent: Vec::new(),
+            send_at: None,
+            expires: 0,
+        });
+        (question.token, question.expires) = (Some(Awaited::new(token)), now + LIFE);
+        question.awaited.extend(others);
+    }
+
+    fn count_holders(&mut self, ticket: u64, holders: Vec<MemberId>) {
+        let Some(wait) = self.reach.waits.get_mut(&ticket) else { return };
+        for member in holders {
+            wait.held.extend(wait.missing.take(&member));
+        }
+        // The next round ends it, unless members have joined.
+        if wait.is_enough() {
+            wait.ask_at = 0;
+        }
+    }
+
+    /// Sends the answers that are due. It costs nothing while nobody waits.
+    pub(super) fn answer_reach(&mut self, now: Micros) {
+        let (is_ready, mut answers) = (self.is_ready(), Vec::new());
+        self.reach.questions.retain(|key, question| {
+            if question.token.take_if(|it| is_ready && it.is_held_by(&self.durable)).is_some() {
+                question.add(now, self.member);
+            }
+            if question.send_at.take_if(|at| *at <= now).is_some() {
+                answers.push((*key, std::mem::take(&mut question.unsent)));
+            }
+            let is_open = question.token.is_some() || !question.awaited.is_empty();
+            question.send_at.is_some() || is_open && now < question.expires
+        });
+        for ((ticket, asker), by) in answers {
+            match asker {
+                Some(to) => self.out.send(to, wire::Message::Reach(Message::Held { ticket, by })),
+                None => self.count_holders(ticket, by),
+            }
+        }
+    }
+}

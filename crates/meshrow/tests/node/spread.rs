@@ -1,0 +1,86 @@
+//! Read tokens, `wait` and `stale_seconds`.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Http, TestFleet, eventually};
+
+fn read_token(node: &Http, params: &str, sql: &str) -> Value {
+    let reply = node.query(params, sql);
+    assert_eq!(reply.status, 200, "{}", reply.body);
+    reply.body.lines().last().unwrap().parse::<Value>().unwrap()["eoq"]["token"].clone()
+}
+
+#[test]
+fn the_token_of_a_query_covers_its_rows_and_those_that_were_absent() {
+    let fleet = TestFleet::up(3, 1);
+    let token = fleet.n(0).write("INSERT INTO items VALUES (1, 'a')").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    fleet.partition("n2").unwrap();
+    let token = fleet.n(0).write("DELETE FROM items").token();
+    let token = read_token(&fleet.n(1), &format!("after={token}"), "SELECT * FROM items");
+    let after = format!("after={}&timeout=0.3", token.as_str().unwrap());
+    fleet.n(2).query(&after, "SELECT * FROM items").refused(504, "token_timeout", "did not reach");
+    fleet.n(2).write_with(&after, "DELETE FROM items").refused(
+        504,
+        "token_timeout",
+        "did not reach",
+    );
+    assert_eq!(read_token(&fleet.n(1), "token=false", "SELECT 1"), Value::Null);
+
+    fleet.kill("n1").unwrap();
+    fleet.heal().unwrap();
+    assert_eq!(fleet.n(2).rows_after(token.as_str().unwrap(), "SELECT * FROM items"), json!([]));
+}
+
+#[test]
+fn a_wait_counts_every_member_and_names_those_that_lack_the_write() {
+    let fleet = TestFleet::up(6, 3);
+    let node = fleet.n(0);
+    let wait = |token: &str, params: &str| node.get(&format!("/v1/wait?token={token}&{params}"));
+    let token = node.write("INSERT INTO items VALUES (1, 'a')").token();
+    assert_eq!(wait(&token, "timeout=60").ok()["missing"], json!([]));
+    assert!(fleet.all().iter().all(|node| node.count() == 1));
+
+    fleet.partition("n4").unwrap();
+    let token = node.write("UPDATE items SET value = 'b'").token();
+    assert_eq!(wait(&token, "except=n4&timeout=60").ok()["members"], 5);
+    assert_eq!(wait(&token, "share=80%25&timeout=60").ok()["missing"], json!(["n4"]));
+    let refusal = wait(&token, "timeout=4").refused(504, "token_timeout", "1 of 6 members");
+    assert_eq!(refusal["missing"], json!(["n4"]));
+    wait(&token, "except=n44").refused(400, "bad_request", "n44");
+    wait(&token, "share=99").refused(400, "bad_request", "percentage");
+
+    let cli = |args: &[&str]| {
+        Command::new(BINARY).args(["wait", &token, "--url", &node.url]).args(args).output().unwrap()
+    };
+    let refused = cli(&["--timeout", "4"]);
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains(": n4"));
+    fleet.heal().unwrap();
+    assert!(
+        String::from_utf8_lossy(&cli(&["--timeout", "60"]).stdout).starts_with("6 of 6 members")
+    );
+    assert_eq!(fleet.n(4).rows("SELECT value FROM items"), json!([["b"]]));
+}
+
+#[test]
+fn a_node_that_is_cut_off_fails_max_stale_and_its_peers_do_not() {
+    let fleet = TestFleet::up(3, 1);
+    let is_fresh = |index| fleet.n(index).get("/v1/health?max_stale=3").status == 200;
+    eventually("all are voters", || fleet.n(0).members().iter().all(|it| it["voter"] == true));
+    eventually("all are fresh", || (0..3).all(is_fresh));
+    fleet.partition("n2").unwrap();
+    eventually("it is stale", || fleet.n(2).status()["stale_seconds"].as_f64() > Some(5.0));
+    fleet.n(2).get("/v1/health?max_stale=5").refused(503, "not_ready", "stale");
+    fleet.n(2).get("/v1/health").ok();
+    eventually("the others are fresh", || (0..2).all(is_fresh));
+
+    fleet.kill("n2").unwrap();
+    fleet.start("n2").unwrap();
+    fleet.n(2).await_health();
+    fleet.n(2).get("/v1/health?max_stale=3600").refused(503, "not_ready", "since it started");
+    assert!(fleet.n(2).get("/metrics").body.to_lowercase().contains("meshrow_stale_seconds inf"));
+    fleet.heal().unwrap();
+    eventually("it is fresh again", || is_fresh(2));
+}

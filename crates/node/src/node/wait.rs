@@ -1,0 +1,100 @@
+//! How far a write has spread, and how far behind the fleet this node may be.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshrow_api::words::count;
+use meshrow_api::{ApiError, Code, Health, Waited};
+use meshrow_core::engine::Goal;
+use meshrow_core::token::Token;
+use tokio::sync::Semaphore;
+
+use super::status::by_name;
+use super::{Node, allowed};
+use crate::host::Running;
+
+const WAIT_TIME: Duration = Duration::from_secs(30);
+const MAX_WAITS: usize = 1024;
+/// How many members an error names.
+const NAMED: usize = 20;
+
+pub(super) struct Waits(Semaphore);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_WAITS))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct WaitOptions {
+    /// The part of the members that must hold the write, above 0 and up to 1.
+    pub share: f64,
+    /// The names of members that do not count.
+    pub except: BTreeSet<String>,
+    pub timeout: Option<Duration>,
+}
+
+impl Node {
+    /// Waits until enough members can read all that the token covers.
+    pub async fn wait(&self, token: Token, options: WaitOptions) -> Result<Waited, ApiError> {
+        let (started, WaitOptions { share, except, timeout }) = (Instant::now(), options);
+        self.readers()?;
+        self.check_except(&except)?;
+        let _slot = self.0.waits.0.try_acquire().map_err(|_| {
+            ApiError::new(Code::Overloaded, format!("{MAX_WAITS} waits are running already"))
+        })?;
+        let goal = Goal { token, millionths: ((share * 1e6).round() as u32).max(1), except };
+        let timeout = allowed(timeout, WAIT_TIME);
+        let reached = self.0.engine.reach(goal, timeout).await.ok_or_else(|| self.not_ready())?;
+        let mut missing: Vec<_> = self.0.disk.with_ledger(|ledger| {
+            let name = |id| ledger.member(id).map_or(id.to_string(), |it| it.card.name.clone());
+            reached.missing.into_iter().map(name).collect()
+        });
+        missing.sort_by(|a, b| by_name(a).cmp(&by_name(b)));
+        let (members, time) = (reached.members as u64, started.elapsed().as_secs_f64());
+        let error = (!reached.is_enough).then(|| {
+            let more = missing.len().saturating_sub(NAMED);
+            let names = missing[..missing.len() - more].join(", ");
+            let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+            let (lacking, all) = (missing.len(), count(members, "member"));
+            let message = format!(
+                "{lacking} of {all} did not confirm the write within {timeout:?}: {names}{more}"
+            );
+            ApiError::new(Code::TokenTimeout, message)
+        });
+        Ok(Waited { members, missing, time, error })
+    }
+
+    /// A misspelt name must not pass for a member that was left out.
+    fn check_except(&self, except: &BTreeSet<String>) -> Result<(), ApiError> {
+        let mistake = self.0.disk.with_ledger(|ledger| {
+            let names = || ledger.members().map(|(_, member)| &member.card.name);
+            match except.iter().find(|name| names().all(|known| known != *name)) {
+                Some(name) => Some(format!("`except` names {name:?}, which is not a member")),
+                None if names().all(|name| except.contains(name)) => {
+                    Some("`except` leaves out every member".into())
+                }
+                None => None,
+            }
+        });
+        mistake.map_or(Ok(()), |mistake| Err(ApiError::new(Code::BadRequest, mistake)))
+    }
+
+    /// Like [`health`](Self::health), but it also fails if the node is staler than `max_stale`.
+    pub async fn health_within(&self, max_stale: Duration) -> Result<Health, ApiError> {
+        let health = self.health()?;
+        let why = match self.0.engine.inspect(Running::staleness).await.flatten() {
+            Some(stale) if stale <= max_stale => return Ok(health),
+            Some(stale) => format!("it is {stale:.1?} stale"),
+            None => "it has not caught up with a majority of the voters since it started".into(),
+        };
+        Err(ApiError::new(Code::NotReady, format!("this node may lack recent writes: {why}")))
+    }
+
+    /// A token that covers all that any read which has ended on this node may have seen.
+    pub fn read_token(&self) -> Option<Arc<str>> {
+        self.0.disk.read_token()
+    }
+}

@@ -1,0 +1,113 @@
+//! What nodes say of how far a write has spread and of how stale they are, checked against every
+//! node's tables.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meshrow_core::engine::{Event, Goal, Reached};
+use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
+use meshrow_core::token::Token;
+
+use super::World;
+use crate::history::{End, Holdings, holdings, lacking};
+use crate::network::Host;
+use crate::verdict::Check;
+
+const WAIT_TIME: Micros = 3 * SECOND;
+const SAMPLES: usize = 32;
+
+#[derive(Debug, Default)]
+pub struct Spread {
+    /// By request: the token, and the runs that were up when it was made.
+    waits: BTreeMap<u64, (Token, Vec<(Host, OriginId)>)>,
+    /// Newest first.
+    samples: VecDeque<Sample>,
+    /// How the latest wait ended, and when.
+    pub last_wait: Option<(Reached, Micros)>,
+}
+
+/// What each running node held at one moment.
+#[derive(Debug)]
+struct Sample {
+    at: Micros,
+    held: Vec<(Host, OriginId, Holdings)>,
+}
+
+impl World {
+    fn runs(&self) -> Vec<(Host, OriginId)> {
+        let run = |host: Host| Some((host, self.machines[host].run.as_ref()?.origin));
+        self.hosts().filter_map(run).collect()
+    }
+
+    /// The member that this run is, if it still answers and no other disk is that member too.
+    fn sole_member(&self, host: Host, origin: OriginId) -> Option<MemberId> {
+        self.machines[host]
+            .run
+            .as_ref()
+            .filter(|run| run.origin == origin && self.answers(host))?;
+        let member = self.disk(host).member;
+        let twins = self.living().into_iter().filter(|other| self.disk(*other).member == member);
+        (twins.count() == 1).then_some(member)
+    }
+
+    /// Has a host wait until every member holds all that it holds now.
+    pub fn await_spread(&mut self, host: Host) {
+        if !self.answers(host) {
+            return;
+        }
+        let (request, token) = (self.next_serial(), Token::from(self.disk(host).ledger.position()));
+        let runs = self.runs();
+        self.history.spread.waits.insert(request, (token.clone(), runs));
+        let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
+        self.notify(host, Event::Await { request, goal, timeout: WAIT_TIME });
+    }
+
+    pub(super) fn on_reached(&mut self, host: Host, request: u64, reached: &Reached) {
+        let Some((token, runs)) = self.history.spread.waits.remove(&request) else {
+            return self.violate(Check::Tokens, format!("n{host} ended a wait twice"));
+        };
+        self.count(if reached.is_enough { "wait: reached all" } else { "wait: timed out" });
+        self.history.spread.last_wait = Some((reached.clone(), self.now()));
+        let counted: Vec<_> = self.run_mut(host).engine.ledger().members().map(|it| it.0).collect();
+        let untrue = runs.into_iter().find(|&(other, origin)| {
+            let is_claimed = |id| counted.contains(&id) && !reached.missing.contains(&id);
+            self.sole_member(other, origin).is_some_and(is_claimed)
+                && !self.disk(other).ledger.covers(&token)
+        });
+        if let Some((other, _)) = untrue {
+            self.violate(Check::Tokens, format!("n{host} says that n{other} holds what it lacks"));
+        }
+    }
+
+    /// Checks that a host is no staler than it says.
+    pub fn check_staleness(&mut self, host: Host) {
+        let held = |(host, origin)| (host, origin, holdings(&self.disk(host).tables, End::First));
+        let sample = Sample { at: self.now(), held: self.runs().into_iter().map(held).collect() };
+        self.history.spread.samples.truncate(SAMPLES - 1);
+        self.history.spread.samples.push_front(sample);
+        let Some(stale) = self.staleness(host) else { return };
+        let (ledger, fresh_at) = (&self.disk(host).ledger, self.now() - stale);
+        let sample = self.history.spread.samples.iter().find(|sample| sample.at < fresh_at);
+        // While the voters change, the claim may rest on either set.
+        let agrees = |(other, _)| self.disk(other).ledger.voters() == ledger.voters();
+        let Some(sample) = sample.filter(|_| self.runs().into_iter().all(agrees)) else { return };
+        let own = holdings(&self.disk(host).tables, End::First);
+        let is_ahead = |(other, origin, held): &&(Host, OriginId, Holdings)| {
+            let mut held = held.clone();
+            self.history.drop_sealed_off(&mut held, ledger.latest_digest());
+            self.sole_member(*other, *origin).is_some_and(|id| ledger.voters().contains(&id))
+                && lacking(&own, &held).is_some()
+        };
+        let (ahead, voters) = (sample.held.iter().filter(is_ahead).count(), ledger.voters().len());
+        self.count("staleness: checked");
+        if voters - ahead <= voters / 2 {
+            let detail =
+                format!("n{host} says {stale} µs stale, and lacks what {ahead} voters held then");
+            self.violate(Check::Tokens, detail);
+        }
+    }
+
+    pub fn staleness(&mut self, host: Host) -> Option<Micros> {
+        let now = self.answers(host).then(|| self.clocks(host))?;
+        self.run_mut(host).engine.staleness(now.steady)
+    }
+}

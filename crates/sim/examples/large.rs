@@ -6,7 +6,7 @@ use std::env;
 use std::error::Error;
 
 use meshrow_core::ids::{MILLI, Micros, SECOND};
-use meshrow_core::wire::{Standing, Summary};
+use meshrow_core::wire::{Envelope, Message, Standing, Summary};
 use meshrow_sim::network::Host;
 use meshrow_sim::verdict::Violation;
 use meshrow_sim::world::{Mode, Settings, Statement, World};
@@ -32,6 +32,7 @@ fn play(nodes: usize, seed: u64) -> Result<(), Violation> {
     change_schema(world, "a schema change")?;
     prune(world, "the first marker goes")?;
     prune(world, "another goes")?;
+    wait(world)?;
 
     let mut victims: Vec<Host> = (SEEDS..nodes).collect();
     world.rng.shuffle(&mut victims);
@@ -67,6 +68,44 @@ fn time(world: &mut World, what: &str, done: impl Fn(&World) -> bool) -> Result<
         world.run(STEP)?;
     }
     println!("{what:44}{:8.1} s", (world.now() - began) as f64 / 1e6);
+    Ok(())
+}
+
+/// Times `wait` from several regions, just after every node has written.
+fn wait(world: &mut World) -> Result<(), Violation> {
+    for host in world.hosts() {
+        world.write(host, vec![Statement::Upsert(1, host as i64)], Mode::Local);
+    }
+    world.run(2 * SECOND)?;
+    for host in world.hosts().step_by(7).take(6) {
+        world.write(host, vec![Statement::Upsert(1, 0)], Mode::Local);
+        let written = world.disk(host).ledger.position();
+        while world.disk(host).ledger.position() == written {
+            world.run(MILLI / 10)?;
+        }
+        let began = world.now();
+        world.tap = Some(Vec::new());
+        world.await_spread(host);
+        world.run(SECOND)?;
+        let sent = world.tap.take().unwrap_or_default().into_iter().map(|(_, frame)| frame);
+        let is_asked = |frame: &_| {
+            matches!(Envelope::decode(frame).map(|it| it.message), Ok(Message::Reach(_)))
+        };
+        let sizes: Vec<_> = sent.filter(|frame| is_asked(&frame[..])).map(|it| it.len()).collect();
+        let regions = meshrow_geo::regions();
+        let home = &regions[host % regions.len()].name;
+        let farthest = regions.iter().filter_map(|it| meshrow_geo::delay(home, &it.name)).max();
+        if let Some((reached, at)) = world.history.spread.last_wait.take() {
+            println!(
+                "a wait in {home}: {} ms, for a round trip of {:.0?}; {} missing; {} messages, {} bytes",
+                (at - began) / MILLI,
+                2 * farthest.unwrap_or_default(),
+                reached.missing.len(),
+                sizes.len(),
+                sizes.iter().sum::<usize>()
+            );
+        }
+    }
     Ok(())
 }
 

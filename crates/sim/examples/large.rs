@@ -94,7 +94,7 @@ fn wait(world: &mut World) -> Result<(), Violation> {
         let sizes: Vec<_> = sent.filter(|frame| is_asked(&frame[..])).map(|it| it.len()).collect();
         let regions = meshrow_geo::regions();
         let home = &regions[host % regions.len()].name;
-        let farthest = regions.iter().filter_map(|it| meshrow_geo::delay(home, &it.name)).max();
+        let farthest = regions.iter().filter_map(|it| meshrow_geo::delay(home, it.name)).max();
         if let Some((reached, at)) = world.history.spread.last_wait.take() {
             println!(
                 "a wait in {home}: {} ms, for a round trip of {:.0?}; {} missing; {} messages, {} bytes",

@@ -29,6 +29,11 @@ impl Envelope {
         postcard::to_stdvec(self).expect("a message always encodes").into()
     }
 
+    /// The bytes that every frame of this sender starts with.
+    pub fn prefix(sender: (FleetId, MemberId)) -> Vec<u8> {
+        postcard::to_stdvec(&sender).expect("ids always encode")
+    }
+
     pub fn decode(frame: &[u8]) -> Result<Self, postcard::Error> {
         postcard::from_bytes(frame)
     }

@@ -19,6 +19,21 @@ pub struct Counters {
     pub refused: u64,
     /// Connections open now, in and out.
     pub connections: u64,
+    pub datagrams_in: u64,
+    pub datagrams_out: u64,
+    /// UDP payload, probes and reports included.
+    pub datagram_bytes_in: u64,
+    pub datagram_bytes_out: u64,
+    /// System calls that sent datagrams.
+    pub datagram_writes: u64,
+    /// Datagrams that were altered, came twice or belong to no session.
+    pub datagrams_refused: u64,
+    /// Frames that were meant for a datagram and went by TCP.
+    pub frames_diverted: u64,
+    /// Peers that get this node's datagrams now.
+    pub udp_peers: u64,
+    /// Connected peers that do not answer them.
+    pub tcp_only_peers: u64,
 }
 
 #[derive(Default)]
@@ -32,10 +47,17 @@ pub(crate) struct Tally {
     pub dials: Count,
     pub refused: Count,
     pub connections: Count,
+    pub datagrams_in: Count,
+    pub datagrams_out: Count,
+    pub datagram_bytes_in: Count,
+    pub datagram_bytes_out: Count,
+    pub datagram_writes: Count,
+    pub datagrams_refused: Count,
+    pub frames_diverted: Count,
 }
 
 impl Tally {
-    pub fn read(&self) -> Counters {
+    pub fn read(&self, (udp_peers, tcp_only_peers): (u64, u64)) -> Counters {
         Counters {
             bytes_in: self.bytes_in.get(),
             bytes_out: self.bytes_out.get(),
@@ -46,6 +68,15 @@ impl Tally {
             dials: self.dials.get(),
             refused: self.refused.get(),
             connections: self.connections.get(),
+            datagrams_in: self.datagrams_in.get(),
+            datagrams_out: self.datagrams_out.get(),
+            datagram_bytes_in: self.datagram_bytes_in.get(),
+            datagram_bytes_out: self.datagram_bytes_out.get(),
+            datagram_writes: self.datagram_writes.get(),
+            datagrams_refused: self.datagrams_refused.get(),
+            frames_diverted: self.frames_diverted.get(),
+            udp_peers,
+            tcp_only_peers,
         }
     }
 }

@@ -1,15 +1,15 @@
-//! Reads the live connections from other regions, all together and only when the caller asks.
+//! Reads datagrams, and the live connections from other regions.
 //!
-//! A relay gets a thousand small frames a second from them, and waking for a frame costs several
-//! times what reading it does. So these sockets are kept out of the runtime's sight, in a poll set
-//! of their own, and the caller decides whether they may wake it.
+//! A relay gets a thousand small frames a second from other regions, and waking for a frame costs
+//! several times what reading it does. So their sockets are kept out of the runtime's sight, in a
+//! poll set of their own, and the caller decides whether they may wake it.
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
     future::pending,
     io,
-    net::{SocketAddr, TcpStream},
+    net::{SocketAddr, TcpStream, UdpSocket},
     os::fd::OwnedFd,
     sync::{Arc, Mutex},
     time::Duration,
@@ -32,6 +32,7 @@ use tokio::{
 use crate::{
     Event, Lane,
     counters::Tally,
+    datagram::{Buffers, Datagrams},
     handshake::Hello,
     inbox::LANE_LIMIT,
     lock,
@@ -42,6 +43,10 @@ use crate::{
 
 /// The most sockets that one look reads.
 const SOCKETS_A_LOOK: usize = 256;
+/// The most times that one look reads a UDP socket, so that a flood cannot hold the thread.
+const READS_A_LOOK: usize = 16;
+/// Stands for the UDP socket in the poll set, where the connections have their streams' ids.
+const DATAGRAMS: u64 = 0;
 const NO_WAIT: Option<&Timespec> = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
 
 /// The connections, by their stream. A new one replaces the last at once, which keeps frames in order.
@@ -113,13 +118,18 @@ impl Sockets {
 /// Frames that were read, until they are due. Only link shaping makes that later than at once.
 #[derive(Default)]
 struct Held {
-    frames: BinaryHeap<Reverse<(Instant, u64, SocketAddr, Bytes)>>,
+    /// The last field tells whether it came in a datagram.
+    frames: BinaryHeap<Reverse<(Instant, u64, SocketAddr, Bytes, bool)>>,
     count: u64,
     bytes: usize,
 }
 
 pub(crate) struct Reader {
     sockets: Arc<Sockets>,
+    datagrams: Arc<Datagrams>,
+    /// Datagrams from this node's own region, which always wake it.
+    near: AsyncFd<Arc<UdpSocket>>,
+    buffers: Buffers,
     /// A poll set with only the sockets' set in it, as a one-shot. It is all that the runtime sees.
     bell: AsyncFd<OwnedFd>,
     armed: bool,
@@ -133,14 +143,24 @@ pub(crate) struct Reader {
 }
 
 #[allow(unsafe_code)]
-pub(crate) fn open(tally: Arc<Tally>) -> io::Result<(Arc<Sockets>, Reader)> {
+pub(crate) fn open(
+    datagrams: Arc<Datagrams>,
+    tally: Arc<Tally>,
+) -> io::Result<(Arc<Sockets>, Reader)> {
     let (poll, bell) = (epoll::create(CreateFlags::CLOEXEC)?, epoll::create(CreateFlags::CLOEXEC)?);
     epoll::add(&bell, &poll, EventData::new_u64(0), EventFlags::ONESHOT)?;
+    epoll::add(&poll, &datagrams.patient, EventData::new_u64(DATAGRAMS), EventFlags::IN)?;
     let sockets = Arc::new(Sockets { poll, connections: Mutex::default() });
     let reader = Reader {
         sockets: sockets.clone(),
         // SAFETY: the `AsyncFd` owns the `OwnedFd`, which stays open and is never replaced.
         bell: unsafe { AsyncFd::register_with_interest(bell, Interest::READABLE) }?,
+        // SAFETY: the same holds for the socket.
+        near: unsafe {
+            AsyncFd::register_with_interest(datagrams.urgent.clone(), Interest::READABLE)
+        }?,
+        datagrams,
+        buffers: Buffers::default(),
         armed: false,
         looked: false,
         ready: Vec::with_capacity(SOCKETS_A_LOOK),
@@ -155,8 +175,15 @@ pub(crate) fn open(tally: Arc<Tally>) -> io::Result<(Arc<Sockets>, Reader)> {
 impl Reader {
     /// The next frame that is due.
     pub fn next(&mut self) -> Option<Event> {
-        if !self.looked && self.held.has_room() && !self.is_bell_silent() {
-            self.look();
+        if !self.looked && self.held.has_room() {
+            // `WouldBlock` makes the runtime forget that the socket was readable.
+            let _ = self.near.try_io(Interest::READABLE, |socket| {
+                let more = self.held.read(&self.datagrams, socket, &mut self.buffers);
+                if more { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+            });
+            if !self.is_bell_silent() {
+                self.look();
+            }
         }
         let event = self.held.pop(Instant::now());
         self.looked = event.is_some() && !self.held.frames.is_empty();
@@ -179,9 +206,15 @@ impl Reader {
         };
         tokio::select! {
             biased;
+            near = self.near.readable(), if has_room => near.map(drop),
             rung = self.bell.readable(), if has_room => rung.map(drop),
             due = due => due,
         }
+    }
+
+    /// Like [`Self::wait`], but only for a datagram from this region.
+    pub async fn wait_near(&self) -> io::Result<()> {
+        if self.held.has_room() { self.near.readable().await.map(drop) } else { pending().await }
     }
 
     /// Whether the sockets are known to have nothing. A bell that has rung must be armed again.
@@ -203,6 +236,9 @@ impl Reader {
         let _ = epoll::wait(&self.sockets.poll, spare_capacity(&mut self.ready), NO_WAIT);
         let mut connections = lock(&self.sockets.connections);
         for id in self.ready.iter().map(|event| event.data.u64()) {
+            if id == DATAGRAMS {
+                self.held.read(&self.datagrams, &self.datagrams.patient, &mut self.buffers);
+            }
             let Some(connection) = connections.get_mut(&id) else { continue };
             let end = connection.drain(&mut self.decoded, &mut self.held, &self.tally);
             if let Some(end) = end
@@ -243,7 +279,7 @@ impl Connection {
             self.read_at = Instant::now();
             let shaped = self.shaped.as_ref().map(|path| path.due(length, self.read_at, age));
             self.last_due = self.last_due.max(shaped.unwrap_or(self.read_at));
-            frames.drain(..).for_each(|frame| held.push(self.last_due, self.from, frame));
+            frames.drain(..).for_each(|frame| held.push(self.last_due, self.from, frame, false));
         }
         None
     }
@@ -254,16 +290,27 @@ impl Held {
         self.bytes < LANE_LIMIT
     }
 
-    fn push(&mut self, due: Instant, from: SocketAddr, frame: Bytes) {
+    /// Returns whether more datagrams may wait.
+    fn read(&mut self, datagrams: &Datagrams, socket: &UdpSocket, buffers: &mut Buffers) -> bool {
+        (0..READS_A_LOOK).all(|_| {
+            datagrams.read(socket, buffers, |due, from, frame| self.push(due, from, frame, true))
+        })
+    }
+
+    fn push(&mut self, due: Instant, from: SocketAddr, frame: Bytes, is_datagram: bool) {
         self.count += 1;
         self.bytes += frame.len() + FRAME_OVERHEAD;
-        self.frames.push(Reverse((due, self.count, from, frame)));
+        self.frames.push(Reverse((due, self.count, from, frame, is_datagram)));
     }
 
     fn pop(&mut self, now: Instant) -> Option<Event> {
         self.frames.peek().filter(|Reverse((due, ..))| *due <= now)?;
-        let Reverse((_, _, from, bytes)) = self.frames.pop()?;
+        let Reverse((_, _, from, bytes, is_datagram)) = self.frames.pop()?;
         self.bytes -= bytes.len() + FRAME_OVERHEAD;
-        Some(Event::Frame { from, lane: Lane::Live, bytes })
+        Some(Event::Frame {
+            from,
+            lane: if is_datagram { Lane::Datagram } else { Lane::Live },
+            bytes,
+        })
     }
 }

@@ -9,7 +9,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{Lane, Secret, Shared, counters::Tally, record};
+use crate::{Lane, Secret, Shared, counters::Tally, datagram::Offer, record};
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
 /// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
@@ -35,13 +35,15 @@ impl Identity {
 
 /// The dialler's first record. A recording of the first handshake message can be replayed and this cannot, so
 /// the listener trusts nothing until it arrives.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub advertised: SocketAddr,
     pub lane: Lane,
     /// The same for a connection and those that replace it.
     pub stream: u64,
     pub identity: Identity,
+    /// On the live lane. The listener answers with two bytes: its name for the session.
+    pub datagrams: Option<Offer>,
 }
 
 #[derive(Debug, thiserror::Error)]

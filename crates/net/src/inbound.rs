@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use tokio::{
-    io::{AsyncRead, ReadBuf},
+    io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{TcpListener, TcpStream},
     sync::oneshot,
     task::JoinSet,
@@ -114,6 +114,7 @@ async fn admit(
     };
     match result {
         Ok((cipher, mut hello)) => {
+            hello.lane = hello.lane.connection();
             if hello.advertised.ip().is_unspecified() {
                 hello.advertised.set_ip(remote.ip().to_canonical());
             }
@@ -139,7 +140,14 @@ async fn read_frames(
     hello: &Hello,
 ) -> io::Result<()> {
     let patience = 2 * shared.timeouts.idle;
-    let path = shared.links.as_ref().map(|links| links.path_to(hello.identity.clone()));
+    let path = || shared.path_to(&hello.identity);
+    let offer = hello.datagrams.as_ref();
+    let session = offer.and_then(|offer| shared.datagrams.accept(hello.advertised, offer, path()));
+    if let Some(session) = &session {
+        // A dialler that has gone may still have left frames to read.
+        let _ = stream.write_all(&session.id.to_be_bytes()).await;
+    }
+    let path = path();
     if shared.identity.is_far(&hello.identity, hello.lane) {
         return shared.far.keep(stream.into_std()?, decoder, hello, path, patience).await;
     }

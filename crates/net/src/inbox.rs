@@ -49,7 +49,7 @@ impl Inbox {
         }
     }
 
-    /// Needs no room of its own: each report follows a frame that the caller sent.
+    /// Needs no room of its own: a route reports at most once for each attempt to connect.
     pub fn report_unreachable(&self, addr: SocketAddr) {
         let _ = self.queues[Lane::Live as usize].send(Event::Unreachable(addr));
     }
@@ -69,8 +69,19 @@ impl Events {
     /// Like [`recv`](Self::recv), but live frames from other regions do not wake the thread. They
     /// wait for [`try_recv`](Self::try_recv), which takes many for the price of one.
     pub async fn recv_near(&mut self) -> Option<Event> {
-        let event = next_queued(&mut self.queues, &[Lane::Live, Lane::Bulk]).await;
-        event.inspect(|event| self.release(event))
+        loop {
+            tokio::select! {
+                biased;
+                event = next_queued(&mut self.queues, &[Lane::Live, Lane::Bulk]) => {
+                    return event.inspect(|event| self.release(event));
+                }
+                waited = self.far.wait_near() => waited.ok()?,
+            }
+            if let Some(event) = self.far.next() {
+                return Some(event);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     /// The next event, if one is waiting.

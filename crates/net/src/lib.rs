@@ -1,11 +1,13 @@
-//! Carries frames between peers over TCP, authenticated and encrypted with Noise under the fleet secret.
+//! Carries frames between peers over TCP and UDP, authenticated and encrypted under the fleet secret.
 //!
 //! A connection goes one way and serves one [`Lane`], so bulk bytes never sit ahead of live ones, not even
 //! in a kernel buffer. [`Transport::send`] dials on demand and is best-effort: frames of one lane arrive in
 //! order and at most once, and when a connection fails its queue is discarded and the sender gets
-//! [`Event::Unreachable`]. Repairing the loss is the protocol's job.
+//! [`Event::Unreachable`]. Repairing the loss is the protocol's job. A live connection also sets up a session
+//! for [`Lane::Datagram`].
 
 mod counters;
+mod datagram;
 mod far;
 mod handshake;
 mod inbound;
@@ -21,7 +23,10 @@ use std::{
     hash::RandomState,
     io,
     net::SocketAddr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -31,19 +36,25 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpSocket, runtime::Handle, task::JoinSet};
 
 pub use counters::Counters;
+pub use datagram::MAX_DATAGRAM_FRAME;
 pub use handshake::WIRE_VERSION;
 pub use inbox::{Event, Events};
 pub use secret::{EmptySecret, Secret};
 pub use shaping::Links;
 
 use crate::{
-    counters::Tally, handshake::Identity, inbox::Inbox, log_limit::LogLimit, outbox::Outbox,
+    counters::Tally, datagram::Datagrams, handshake::Identity, inbox::Inbox, log_limit::LogLimit,
+    outbox::Outbox,
 };
 
 /// The largest frame, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
 /// The longest node name or region, in bytes.
 const MAX_LABEL: usize = 255;
+/// The longest prefix that datagrams leave off.
+const MAX_PREFIX: usize = 64;
+/// A frame that was meant for a datagram is dropped rather than wait behind this many bytes.
+const MAX_DIVERTED: usize = 2 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,9 +63,17 @@ pub enum Lane {
     Live,
     /// Catch-up traffic.
     Bulk,
+    /// Frames that may be lost or overtaken. They take the live lane if they exceed
+    /// [`MAX_DATAGRAM_FRAME`], or while the path is new, blocked or congested.
+    Datagram,
 }
 
 impl Lane {
+    /// The lane whose connection and queues this one uses.
+    fn connection(self) -> Lane {
+        if self == Lane::Bulk { Lane::Bulk } else { Lane::Live }
+    }
+
     /// Lets other tasks run after each bulk record. Tokio alone would allow milliseconds of them in a row.
     async fn give_way(self) {
         if self == Lane::Bulk {
@@ -104,12 +123,21 @@ struct Shared {
     links: Option<Links>,
     timeouts: Timeouts,
     outbox: Outbox,
+    has_queued: AtomicBool,
     inbox: Inbox,
     far: Arc<far::Sockets>,
+    datagrams: Arc<Datagrams>,
     tally: Arc<Tally>,
     log_limit: LogLimit,
     stream_ids: RandomState,
     refusal: Mutex<Option<(SocketAddr, String)>>,
+}
+
+impl Shared {
+    /// The shaped way to a peer, if links are shaped.
+    fn path_to(&self, peer: &Identity) -> Option<shaping::Path> {
+        self.links.as_ref().map(|links| links.path_to(peer.clone()))
+    }
 }
 
 /// How long the transport waits. Only tests have a reason to change these.
@@ -158,7 +186,11 @@ impl Transport {
         let fail = |cause| BindError::Listen { addr: listen, cause };
         let (listener, bound) = listen_on(listen).map_err(fail)?;
         let tally = Arc::<Tally>::default();
-        let (far, reader) = far::open(tally.clone()).map_err(fail)?;
+        let datagrams = Datagrams::bind(bound, links.is_some(), tally.clone()).map_err(fail)?;
+        let datagrams = Arc::new(datagrams);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(datagrams.clone().keep_time(shaping::FineTimer::new().map_err(fail)?));
+        let (far, reader) = far::open(datagrams.clone(), tally.clone()).map_err(fail)?;
         let (inbox, events) = inbox::channel(reader);
         let shared = Arc::new(Shared {
             identity: Identity { name, region },
@@ -168,14 +200,15 @@ impl Transport {
             links,
             timeouts,
             outbox: Outbox::default(),
+            has_queued: AtomicBool::new(false),
             inbox,
             far,
+            datagrams,
             tally,
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
             refusal: Mutex::default(),
         });
-        let mut tasks = JoinSet::new();
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
         Ok((
             Transport { shared, tasks: Arc::new(Mutex::new(tasks)), runtime: Handle::current() },
@@ -184,15 +217,25 @@ impl Transport {
     }
 
     /// Queues a frame without blocking. Returns false, and drops the frame, if the queue is full or the frame
-    /// is larger than [`MAX_FRAME`]. Frames queued before the caller next yields leave in one write.
+    /// is larger than [`MAX_FRAME`]. Frames queued before the caller next yields leave in one write,
+    /// except for datagrams, which leave together at the next [`flush`](Self::flush).
     pub fn send(&self, to: SocketAddr, lane: Lane, frame: Bytes) -> bool {
-        let route = outbox::Route { to, lane };
-        match self.shared.outbox.push(route, frame) {
-            Ok(None) => true,
-            Ok(Some(wake)) => {
-                let mut tasks = lock(&self.tasks);
-                while tasks.try_join_next().is_some() {}
-                tasks.spawn_on(outbound::serve(self.shared.clone(), route, wake), &self.runtime);
+        let Shared { datagrams, outbox, tally, .. } = &*self.shared;
+        let route = outbox::Route { to, lane: lane.connection() };
+        if lane == Lane::Datagram {
+            if datagrams.send(to, &frame) {
+                return true;
+            }
+            tally.frames_diverted.add(1);
+        }
+        let queued = match lane == Lane::Datagram && outbox.queued(route) > MAX_DIVERTED {
+            true => Err(outbox::Dropped::RouteFull),
+            false => outbox.push(route, frame),
+        };
+        match queued {
+            Ok(new) => {
+                self.shared.has_queued.store(true, Relaxed);
+                new.into_iter().for_each(|wake| self.serve(route, wake));
                 true
             }
             Err(reason) => {
@@ -203,9 +246,37 @@ impl Transport {
         }
     }
 
+    /// Sends the datagrams that [`send`](Self::send) has sealed, in one system call. Returns whether
+    /// frames were queued for TCP since the last call, which leave only when the caller yields.
+    pub fn flush(&self) -> bool {
+        self.shared.datagrams.flush();
+        self.shared.has_queued.swap(false, Relaxed)
+    }
+
+    /// Keeps sessions with these peers ready from now on, and dials again when one breaks. Those of
+    /// the last call close once they are unused.
+    pub fn keep_open(&self, peers: &[SocketAddr]) {
+        self.shared
+            .outbox
+            .keep(peers)
+            .into_iter()
+            .for_each(|(route, wake)| self.serve(route, wake));
+    }
+
+    /// Names the bytes that this node's frames start with. Later sessions send them only once.
+    pub fn set_prefix(&self, prefix: &[u8]) {
+        self.shared.datagrams.set_prefix(prefix[..prefix.len().min(MAX_PREFIX)].to_vec());
+    }
+
+    fn serve(&self, route: outbox::Route, wake: Arc<tokio::sync::Notify>) {
+        let mut tasks = lock(&self.tasks);
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn_on(outbound::serve(self.shared.clone(), route, wake), &self.runtime);
+    }
+
     /// Bytes that wait to be sent to one peer.
     pub fn queued(&self, to: SocketAddr, lane: Lane) -> usize {
-        self.shared.outbox.queued(outbox::Route { to, lane })
+        self.shared.outbox.queued(outbox::Route { to, lane: lane.connection() })
     }
 
     /// Bytes that wait to be sent to all peers together.
@@ -214,7 +285,7 @@ impl Transport {
     }
 
     pub fn counters(&self) -> Counters {
-        self.shared.tally.read()
+        self.shared.tally.read(self.shared.datagrams.paths())
     }
 
     pub fn local_addr(&self) -> SocketAddr {

@@ -1,4 +1,4 @@
-//! One task for each peer and lane: dials when frames wait, writes them, and dials again after a failure.
+//! One task for each peer and lane: dials when it is wanted, writes frames, and dials again after a failure.
 
 use std::{hash::BuildHasher, io, pin::pin, sync::Arc, time::Duration};
 
@@ -8,14 +8,15 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpStream, tcp::WriteHalf},
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
-    Shared,
+    Lane, Shared,
+    datagram::Offer,
     handshake::{self, HandshakeError, Hello, Identity},
     lock,
-    outbox::Route,
+    outbox::{Batch, Route},
     record,
     shaping::{DelayLine, Path},
     socket_for,
@@ -23,14 +24,16 @@ use crate::{
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A kept connection for which no frame waits backs off this many times as long.
+const UNHURRIED: u32 = 3;
 /// Unsent bytes that the kernel may hold. The rest waits in the outbox, where the caller can see it.
 const KERNEL_BACKLOG: u32 = 128 << 10;
 
 pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) {
     let mut sender = Sender { shared: &shared, route, wake: &wake, path: None };
-    let mut backoff = FIRST_BACKOFF;
+    let (mut backoff, mut redial_at) = (FIRST_BACKOFF, Instant::now());
     loop {
-        if sender.wait_for_frames().await {
+        if sender.wait_until_wanted(redial_at).await {
             let started = Instant::now();
             if let Err(error) = sender.connect_and_send().await {
                 sender.give_up(&error);
@@ -41,6 +44,7 @@ pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) 
                     MAX_BACKOFF.min(2 * backoff)
                 };
                 sleep(backoff.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+                redial_at = Instant::now() + UNHURRIED * backoff;
                 continue;
             }
         }
@@ -59,24 +63,36 @@ struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    /// Returns false if none came within the idle time.
-    async fn wait_for_frames(&self) -> bool {
-        let frames = async {
-            while self.shared.outbox.queued(self.route) == 0 {
-                self.wake.notified().await;
+    /// Waits for a frame, or until `redial_at` if the route is kept. Returns false after the idle time.
+    async fn wait_until_wanted(&self, redial_at: Instant) -> bool {
+        let (outbox, give_up) = (&self.shared.outbox, Instant::now() + self.shared.timeouts.idle);
+        while outbox.queued(self.route) == 0 {
+            let until = if outbox.is_kept(self.route) { redial_at } else { give_up };
+            if timeout_at(until, self.wake.notified()).await.is_err() {
+                return outbox.is_kept(self.route);
             }
-        };
-        timeout(self.shared.timeouts.idle, frames).await.is_ok()
+        }
+        true
     }
 
-    /// Returns `Ok` once the connection has been idle for long enough to close.
+    /// Returns `Ok` once the connection has been idle for long enough to close, or its key is worn out.
     async fn connect_and_send(&mut self) -> Result<(), HandshakeError> {
+        let offer = (self.route.lane == Lane::Live).then(|| self.shared.datagrams.offer());
+        let offer = offer.transpose()?;
         // Boxed, so that the handshake's state is freed and does not stay part of the task.
-        let (mut stream, cipher) = Box::pin(self.open()).await?;
+        let (mut stream, cipher, peer) = Box::pin(self.open(offer.clone())).await?;
         let _open = self.shared.tally.connections.hold();
         let (mut reader, writer) = stream.split();
         let closed = async {
-            // A listener says nothing after the handshake, so any outcome of a read is the end.
+            let (shared, mut _session) = (self.shared, None);
+            if let Some(offer) = offer
+                && let Ok(id) = reader.read_u16().await
+            {
+                let is_far = shared.identity.is_far(&peer, Lane::Live);
+                _session =
+                    shared.datagrams.start(self.route.to, offer, id, is_far, shared.path_to(&peer));
+            }
+            // A listener says nothing more, so any outcome of a read is the end.
             let error = reader.read(&mut [0]).await.err();
             let error = error.unwrap_or_else(|| io::Error::other("it closed the connection"));
             if let Some(path) = &self.path {
@@ -91,27 +107,34 @@ impl Sender<'_> {
         }
     }
 
-    async fn open(&mut self) -> Result<(TcpStream, TransportState), HandshakeError> {
+    async fn open(
+        &mut self,
+        offer: Option<Offer>,
+    ) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
         let (started, patience) = (Instant::now(), self.shared.timeouts.connect);
         if let Some(path) = &self.path {
             path.carry_connect(patience).await?;
         }
-        let (stream, cipher, peer) = self.dial().await?;
-        if let Some(links) = &self.shared.links {
-            self.path.insert(links.path_to(peer)).carry_handshake(started, patience).await?;
+        let (stream, cipher, peer) = self.dial(offer).await?;
+        if let Some(path) = self.shared.path_to(&peer) {
+            self.path.insert(path).carry_handshake(started, patience).await?;
         }
         self.shared.tally.dials.add(1);
         lock(&self.shared.refusal).take_if(|(peer, _)| *peer == self.route.to);
-        Ok((stream, cipher))
+        Ok((stream, cipher, peer))
     }
 
-    async fn dial(&self) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
+    async fn dial(
+        &self,
+        datagrams: Option<Offer>,
+    ) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
         let Shared { timeouts, tally, secrets, .. } = self.shared;
         let hello = Hello {
             advertised: self.shared.advertised,
             lane: self.route.lane,
             stream: self.shared.stream_ids.hash_one(self.route),
             identity: self.shared.identity.clone(),
+            datagrams,
         };
         for secret in secrets {
             let mut stream = self.connect().await?;
@@ -153,8 +176,9 @@ impl Sender<'_> {
     async fn pump(&self, mut sink: Sink<'_>, mut cipher: TransportState) -> io::Result<()> {
         let Shared { outbox, tally, timeouts, .. } = self.shared;
         let mut idle = pin!(sleep(timeouts.idle));
+        let mut keepalive = None;
         loop {
-            while let Some(batch) = outbox.take(self.route) {
+            while let Some(batch) = keepalive.take().or_else(|| outbox.take(self.route)) {
                 let record =
                     record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
                 tally.writes.add(1);
@@ -166,13 +190,26 @@ impl Sender<'_> {
                 }
                 self.route.lane.give_way().await;
             }
+            if self.route.lane == Lane::Live && self.shared.datagrams.needs_new_key(self.route.to) {
+                return Ok(());
+            }
             idle.as_mut().reset(Instant::now() + timeouts.idle);
             tokio::select! {
-                biased;
-                () = self.wake.notified() => {}
-                () = &mut idle => return Ok(()),
-            }
+                            biased;
+                            () = self.wake.notified() => {}
+                            () = &mut idle => match self.is_still_needed() {
+            true => keepalive = Some(Batch::default()),
+            false => return Ok(()),
+            },
+                        }
         }
+    }
+
+    /// Whether a connection that carried nothing for the idle time should stay.
+    fn is_still_needed(&self) -> bool {
+        let Shared { datagrams, outbox, .. } = self.shared;
+        self.route.lane == Lane::Live
+            && (datagrams.take_used(self.route.to) || outbox.is_kept(self.route))
     }
 
     fn give_up(&self, error: &HandshakeError) {

@@ -1,7 +1,7 @@
 //! Bounded queues of frames that wait to be sent.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     net::SocketAddr,
     sync::{Arc, Mutex},
 };
@@ -63,6 +63,8 @@ struct Queue {
     bytes: usize,
     /// Whether the first frame's length, and part of its bytes, have been taken.
     head_started: bool,
+    /// The connection stays open even when nothing is sent.
+    is_kept: bool,
     wake: Arc<Notify>,
 }
 
@@ -93,6 +95,28 @@ impl Outbox {
         Ok(held.is_none().then(|| queue.wake.clone()))
     }
 
+    /// Keeps the live routes to these peers and no others. Returns the new ones, as [`Self::push`] does.
+    pub fn keep(&self, peers: &[SocketAddr]) -> Vec<(Route, Arc<Notify>)> {
+        let routes = &mut lock(&self.0).routes;
+        let mut wanted: HashSet<_> =
+            peers.iter().map(|&to| Route { to, lane: Lane::Live }).collect();
+        for (route, queue) in routes.iter_mut() {
+            let was_kept = std::mem::replace(&mut queue.is_kept, wanted.remove(route));
+            if queue.is_kept && !was_kept {
+                queue.wake.notify_one();
+            }
+        }
+        let add = |route| {
+            let queue = routes.entry(route).or_insert(Queue { is_kept: true, ..Queue::default() });
+            (route, queue.wake.clone())
+        };
+        wanted.into_iter().map(add).collect()
+    }
+
+    pub fn is_kept(&self, route: Route) -> bool {
+        lock(&self.0).routes.get(&route).is_some_and(|queue| queue.is_kept)
+    }
+
     /// Takes as much as fits in one record, or `None` if nothing waits.
     pub fn take(&self, route: Route) -> Option<Batch> {
         let Queues { routes, lane_bytes } = &mut *lock(&self.0);
@@ -112,10 +136,11 @@ impl Outbox {
         std::mem::take(&mut queue.frames).len()
     }
 
-    /// Forgets a route unless frames wait on it. After `true`, its task must end.
+    /// Forgets a route unless it is kept or frames wait on it. After `true`, its task must end.
     pub fn remove_if_empty(&self, route: Route) -> bool {
         let routes = &mut lock(&self.0).routes;
-        let empty = routes.get(&route).is_none_or(|queue| queue.frames.is_empty());
+        let empty =
+            routes.get(&route).is_none_or(|queue| queue.frames.is_empty() && !queue.is_kept);
         if empty {
             routes.remove(&route);
         }
@@ -127,7 +152,7 @@ impl Outbox {
     }
 
     pub fn queued_total(&self, lane: Lane) -> usize {
-        lock(&self.0).lane_bytes[lane as usize]
+        lock(&self.0).lane_bytes[lane.connection() as usize]
     }
 }
 

@@ -35,10 +35,14 @@ impl Secret {
 
     /// The text of a new random secret: 256 bits in hexadecimal.
     pub fn generate_text() -> std::io::Result<String> {
-        let random = ring::rand::generate::<[u8; 32]>(&ring::rand::SystemRandom::new())
-            .map_err(|_| std::io::Error::other("the system has no source of random numbers"))?;
-        Ok(random.expose().iter().map(|byte| format!("{byte:02x}")).collect())
+        Ok(random()?.iter().map(|byte| format!("{byte:02x}")).collect())
     }
+}
+
+pub(crate) fn random() -> std::io::Result<[u8; 32]> {
+    let random = ring::rand::generate::<[u8; 32]>(&ring::rand::SystemRandom::new())
+        .map_err(|_| std::io::Error::other("the system has no source of random numbers"))?;
+    Ok(random.expose())
 }
 
 impl fmt::Debug for Secret {

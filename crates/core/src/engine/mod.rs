@@ -342,6 +342,11 @@ impl Engine {
         self.overlay.rests_until(now)
     }
 
+    /// Whom this node's envelopes name.
+    pub fn sender(&self) -> (FleetId, MemberId) {
+        (self.out.fleet, self.member)
+    }
+
     pub fn poll(&mut self) -> Option<Action> {
         self.out.poll()
     }

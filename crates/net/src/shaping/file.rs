@@ -24,6 +24,10 @@ pub struct LinksFile {
     pub jitter_ms: f64,
     /// Packets lost between regions.
     pub loss_percent: f64,
+    /// Packets lost inside a region.
+    pub local_loss_percent: f64,
+    /// Loses every datagram, as a firewall that lets only TCP through does.
+    pub block_udp: bool,
     /// A node's link, each way. 0 means no cap.
     pub link_mbit: f64,
     /// The part of the link that may cross regions. 0 means no cap.
@@ -70,6 +74,8 @@ impl Default for LinksFile {
             unknown_delay_ms: 50.0,
             jitter_ms: 0.0,
             loss_percent: 0.0,
+            local_loss_percent: 0.0,
+            block_udp: false,
             link_mbit: meshrow_geo::LINK_MBIT,
             wan_mbit: meshrow_geo::WAN_MBIT,
             cuts: Vec::new(),
@@ -101,6 +107,7 @@ impl LinksFile {
             ("unknown_delay_ms", self.unknown_delay_ms, MAX_MS),
             ("jitter_ms", self.jitter_ms, MAX_MS),
             ("loss_percent", self.loss_percent, 100.0),
+            ("local_loss_percent", self.local_loss_percent, 100.0),
         ] {
             require(
                 (0.0..=most).contains(&value),

@@ -153,6 +153,7 @@ mod tests {
             wan_mbit: None,
             cut_out: false,
             cut_in: false,
+            blocks_udp: false,
         };
         let mut rng = fastrand::Rng::with_seed(1);
         for (bytes, expected) in [(100, 800..1200), (10 * PACKET, 9000..10_200)] {

@@ -6,6 +6,7 @@
 
 pub(crate) mod arrival;
 mod bandwidth;
+mod datagrams;
 mod file;
 mod line;
 
@@ -68,6 +69,7 @@ struct Conditions {
     wan_mbit: Option<f64>,
     cut_out: bool,
     cut_in: bool,
+    blocks_udp: bool,
 }
 
 impl Links {
@@ -140,11 +142,12 @@ impl State {
         Conditions {
             delay: file.delay(own, peer),
             jitter: Duration::from_secs_f64(if wan { file.jitter_ms / 1000.0 } else { 0.0 }),
-            loss: if wan { file.loss_percent / 100.0 } else { 0.0 },
+            loss: if wan { file.loss_percent } else { file.local_loss_percent } / 100.0,
             link_mbit: file.link_mbit,
             wan_mbit: wan.then_some(file.wan_mbit),
             cut_out: file.is_cut(own, peer),
             cut_in: file.is_cut(peer, own),
+            blocks_udp: file.block_udp,
         }
     }
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached};
-use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, Transport};
@@ -26,6 +27,7 @@ use crate::{Node, Seed};
 /// Inputs handled before the transport's tasks get the thread, to send what those produced.
 const BATCH: usize = 128;
 const BATCH_BYTES: usize = 256 << 10;
+const _: () = assert!(meshrow_core::engine::MAX_DATAGRAM_FRAME == meshrow_net::MAX_DATAGRAM_FRAME);
 const WARNING_GAP: Micros = 5 * SECOND;
 const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 
@@ -38,8 +40,8 @@ pub(crate) struct Host {
     /// `None` while the directory is not open.
     running: Option<Running>,
     next_warning: Micros,
-    /// The transport has frames to write, and needs the thread for that.
-    has_sent: bool,
+    /// The sender whose envelope the transport was last told of.
+    prefix: Option<(FleetId, MemberId)>,
 }
 
 /// One engine, from the opening of the directory until a storage error or the end.
@@ -112,16 +114,7 @@ impl<T> Waiting<T> {
 impl Host {
     pub fn new(node: Node, transport: Transport, card: Card, clock: Clock) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
-        Self {
-            node,
-            transport,
-            card,
-            clock,
-            seeds,
-            running: None,
-            next_warning: 0,
-            has_sent: false,
-        }
+        Self { node, transport, card, clock, seeds, running: None, next_warning: 0, prefix: None }
     }
 
     /// Runs until it is dropped, or the kernel refuses it a timer.
@@ -144,7 +137,7 @@ impl Host {
             let drained = self.drain(&mut frames, &mut inputs);
             (deadline, rest) = self.tick().unwrap_or((Micros::MAX, None));
             rest = rest.filter(|_| drained);
-            if std::mem::take(&mut self.has_sent) || !drained {
+            if self.transport.flush() || !drained {
                 tokio::task::yield_now().await;
             }
         }
@@ -180,6 +173,9 @@ impl Host {
             self.perform_all();
         }
         let engine = &self.running.as_ref()?.engine;
+        if self.prefix.replace(engine.sender()) != Some(engine.sender()) {
+            self.transport.set_prefix(&Envelope::prefix(engine.sender()));
+        }
         self.node.set_conditions(engine.is_alone(), engine.is_overloaded());
         Some((engine.deadline(), engine.rests_until(now.steady)))
     }
@@ -289,11 +285,13 @@ impl Host {
                 None => {}
                 Some(Action::Send { to, lane, frame }) => {
                     let lane = match lane {
-                        Lane::Live | Lane::Datagram => meshrow_net::Lane::Live,
+                        Lane::Live => meshrow_net::Lane::Live,
+                        Lane::Datagram => meshrow_net::Lane::Datagram,
                         Lane::Bulk => meshrow_net::Lane::Bulk,
                     };
-                    self.has_sent |= self.transport.send(to, lane, frame);
+                    self.transport.send(to, lane, frame);
                 }
+                Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
                 Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
                 Some(Action::Hindered(obstacle)) => {
                     self.node.change_gate(|gate| gate.hindered(obstacle));

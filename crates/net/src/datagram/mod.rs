@@ -1,0 +1,355 @@
+//! Frames in UDP datagrams, which may be lost or overtaken and never hold each other up.
+//!
+//! A session belongs to a live connection: its key is sent in that handshake, and it ends with that
+//! connection. So a peer's death or restart is noticed as it always is, and there is always a way
+//! round for what the session cannot take.
+
+mod packet;
+mod session;
+mod socket;
+mod window;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    future::pending,
+    io,
+    net::{SocketAddr, UdpSocket},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{sync::Notify, time::Instant};
+
+use self::{
+    packet::{Header, Kind},
+    session::{Receiving, Sending},
+};
+pub(crate) use self::{session::Offer, socket::Buffers};
+use crate::{
+    counters::Tally,
+    lock,
+    shaping::{FineTimer, Path},
+};
+
+/// The largest frame that goes in a datagram. With its headers it fits an MTU of 1,280.
+pub const MAX_DATAGRAM_FRAME: usize = 1200;
+/// Probes that fall due within this time share a wake-up.
+const PROBE_GRAIN: Duration = Duration::from_millis(50);
+/// The wait for room in a full socket, and the most datagrams that may wait.
+const FULL_PAUSE: Duration = Duration::from_micros(500);
+const MOST_WAITING: usize = 8192;
+
+type Addressed = (SocketAddr, Vec<u8>);
+
+pub(crate) struct Datagrams {
+    /// Gets what comes from this region, and sends everything.
+    pub urgent: Arc<UdpSocket>,
+    /// Gets the rest.
+    pub patient: UdpSocket,
+    state: Mutex<State>,
+    /// Tells [`Self::keep_time`] that something is due sooner.
+    sooner: Notify,
+    tally: Arc<Tally>,
+}
+
+#[derive(Default)]
+struct State {
+    outgoing: HashMap<u16, Outgoing>,
+    by_address: HashMap<SocketAddr, u16>,
+    incoming: HashMap<u16, Incoming>,
+    prefix: Vec<u8>,
+    queue: Queue,
+    probes_at: Option<Instant>,
+    /// When [`Datagrams::keep_time`] wakes next.
+    alarm: Option<Instant>,
+}
+
+struct Outgoing {
+    to: SocketAddr,
+    end: Sending,
+    path: Option<Path>,
+    was_used: bool,
+}
+
+struct Incoming {
+    from: SocketAddr,
+    end: Receiving,
+    path: Option<Path>,
+}
+
+/// Sealed datagrams that have not left yet.
+#[derive(Default)]
+struct Queue {
+    ready: Vec<Addressed>,
+    /// Held back by link shaping or a full socket.
+    later: BTreeMap<Instant, Vec<Addressed>>,
+}
+
+/// One end of a session, which is forgotten when this is dropped.
+pub(crate) struct Session<'a> {
+    datagrams: &'a Datagrams,
+    pub id: u16,
+    is_outgoing: bool,
+}
+
+impl Datagrams {
+    pub fn bind(addr: SocketAddr, is_shaped: bool, tally: Arc<Tally>) -> io::Result<Datagrams> {
+        let [urgent, patient] = socket::bind(addr, is_shaped).or_else(|error| {
+            tracing::warn!(%addr, %error, "cannot use the peer port for UDP, so peers will use TCP");
+            socket::bind(SocketAddr::new(addr.ip(), 0), is_shaped)
+        })?;
+        let (state, sooner) = (Mutex::default(), Notify::new());
+        Ok(Datagrams { urgent: Arc::new(urgent), patient, state, sooner, tally })
+    }
+
+    pub fn set_prefix(&self, prefix: Vec<u8>) {
+        lock(&self.state).prefix = prefix;
+    }
+
+    pub fn offer(&self) -> io::Result<Offer> {
+        Ok(Offer { key: crate::secret::random()?, prefix: lock(&self.state).prefix.clone() })
+    }
+
+    /// Takes up a dialler's offer.
+    pub fn accept(
+        &self,
+        from: SocketAddr,
+        offer: &Offer,
+        path: Option<Path>,
+    ) -> Option<Session<'_>> {
+        let incoming = &mut lock(&self.state).incoming;
+        let id = free_id(incoming)?;
+        incoming.insert(id, Incoming { from, end: Receiving::new(offer), path });
+        Some(Session { datagrams: self, id, is_outgoing: false })
+    }
+
+    /// Starts probing a listener that took up the offer under the name `peer_id`.
+    pub fn start(
+        &self,
+        to: SocketAddr,
+        offer: Offer,
+        peer_id: u16,
+        is_far: bool,
+        path: Option<Path>,
+    ) -> Option<Session<'_>> {
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        let id = free_id(&state.outgoing)?;
+        let mut end = Sending::new(offer, id, peer_id, is_far, now);
+        state.queue.push(to, end.probe(now), path.as_ref(), now, &self.tally);
+        state.probes_at = earlier(state.probes_at, end.window.probe_at());
+        state.outgoing.insert(id, Outgoing { to, end, path, was_used: false });
+        state.by_address.insert(to, id);
+        self.flush_in(state);
+        Some(Session { datagrams: self, id, is_outgoing: true })
+    }
+
+    /// Seals a frame for the next [`Self::flush`]. Returns false if it must go another way.
+    pub fn send(&self, to: SocketAddr, frame: &[u8]) -> bool {
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        let session = state.by_address.get(&to).and_then(|id| state.outgoing.get_mut(id));
+        let Some(session) = session.filter(|_| frame.len() <= MAX_DATAGRAM_FRAME) else {
+            return false;
+        };
+        let Some(packet) = session.end.seal(frame, now) else { return false };
+        session.was_used = true;
+        self.tally.frames_out.add(1);
+        state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
+        state.probes_at = earlier(state.probes_at, session.end.window.probe_at());
+        true
+    }
+
+    pub fn flush(&self) {
+        self.flush_in(&mut lock(&self.state));
+    }
+
+    /// Whether the session with this peer sent frames since the last call.
+    pub fn take_used(&self, to: SocketAddr) -> bool {
+        lock(&self.state).session_with(to).is_some_and(|it| std::mem::take(&mut it.was_used))
+    }
+
+    pub fn needs_new_key(&self, to: SocketAddr) -> bool {
+        lock(&self.state).session_with(to).is_some_and(|it| it.end.is_worn_out())
+    }
+
+    /// How many outgoing sessions carry datagrams, and how many get no answer.
+    pub fn paths(&self) -> (u64, u64) {
+        let outgoing = &lock(&self.state).outgoing;
+        let open = outgoing.values().filter(|session| session.end.window.is_open()).count();
+        (open as u64, (outgoing.len() - open) as u64)
+    }
+
+    /// Reads once, and passes on each frame with the time when it is due and its sender. Returns
+    /// whether more may wait.
+    pub fn read(
+        &self,
+        socket: &UdpSocket,
+        buffers: &mut Buffers,
+        mut deliver: impl FnMut(Instant, SocketAddr, Bytes),
+    ) -> bool {
+        let (state, mut now) = (&mut *lock(&self.state), None);
+        let more = buffers.read(socket, |packet, age| {
+            let now = *now.get_or_insert_with(Instant::now);
+            if state.receive(packet, now, age, &self.tally, &mut deliver).is_some() {
+                self.tally.datagrams_in.add(1);
+                self.tally.datagram_bytes_in.add(packet.len());
+            } else {
+                self.tally.datagrams_refused.add(1);
+            }
+        });
+        self.flush_in(state);
+        more
+    }
+
+    /// Sends probes and held datagrams as they fall due. It ends only with the runtime.
+    pub async fn keep_time(self: Arc<Self>, timer: FineTimer) {
+        loop {
+            let alarm = self.send_due();
+            let due = async {
+                match alarm {
+                    Some(alarm) => timer.sleep_until(alarm).await,
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.sooner.notified() => {}
+                slept = due => if slept.is_err() { return },
+            }
+        }
+    }
+
+    fn send_due(&self) -> Option<Instant> {
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        while let Some(first) = state.queue.later.first_entry().filter(|it| *it.key() <= now) {
+            state.queue.ready.append(&mut first.remove());
+        }
+        if state.probes_at.take_if(|at| *at <= now).is_some() {
+            for Outgoing { to, end, path, .. } in state.outgoing.values_mut() {
+                if end.window.probe_at().is_some_and(|at| at <= now) {
+                    state.queue.push(*to, end.probe(now), path.as_ref(), now, &self.tally);
+                }
+                state.probes_at = earlier(state.probes_at, end.window.probe_at());
+            }
+            state.probes_at = state.probes_at.map(|at| at.max(now + PROBE_GRAIN));
+        }
+        self.write(&mut state.queue);
+        state.alarm = state.next_due();
+        state.alarm
+    }
+
+    fn flush_in(&self, state: &mut State) {
+        self.write(&mut state.queue);
+        let alarm = earlier(state.alarm, state.next_due());
+        if std::mem::replace(&mut state.alarm, alarm) != alarm {
+            self.sooner.notify_one();
+        }
+    }
+
+    fn write(&self, Queue { ready, later }: &mut Queue) {
+        if ready.is_empty() {
+            return;
+        }
+        self.tally.datagram_writes.add(1);
+        ready.drain(..socket::send(&self.urgent, ready));
+        if !ready.is_empty() {
+            ready.truncate(MOST_WAITING.saturating_sub(later.values().map(Vec::len).sum()));
+            later.entry(Instant::now() + FULL_PAUSE).or_default().append(ready);
+        }
+    }
+}
+
+impl State {
+    fn session_with(&mut self, to: SocketAddr) -> Option<&mut Outgoing> {
+        self.outgoing.get_mut(self.by_address.get(&to)?)
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        earlier(self.probes_at, self.queue.later.keys().next().copied())
+    }
+
+    /// Gives `None` for a datagram that is not of a session, or came before.
+    fn receive(
+        &mut self,
+        packet: &mut [u8],
+        now: Instant,
+        age: Duration,
+        tally: &Tally,
+        deliver: &mut impl FnMut(Instant, SocketAddr, Bytes),
+    ) -> Option<()> {
+        let header = Header::read(packet)?;
+        if header.kind == Kind::Report {
+            let end = &mut self.outgoing.get_mut(&header.session)?.end;
+            end.on_report(header, packet, now)?;
+            self.probes_at = earlier(self.probes_at, end.window.probe_at());
+            return Some(());
+        }
+        let Incoming { from, end, path } = self.incoming.get_mut(&header.session)?;
+        let due = path.as_ref().map_or(Some(now), |path| path.arrival(packet.len(), now, age));
+        let Some(due) = due else { return Some(()) };
+        let opened = end.open(header, packet)?;
+        if let Some(report) = opened.report {
+            let leaves =
+                path.as_ref().map_or(Some(now), |path| path.answer(report.len(), now, due));
+            self.queue.hold(*from, report, leaves, now, tally);
+        }
+        if let Some(frame) = opened.frame {
+            tally.frames_in.add(1);
+            deliver(due, *from, frame);
+        }
+        Some(())
+    }
+}
+
+impl Queue {
+    fn push(
+        &mut self,
+        to: SocketAddr,
+        packet: Vec<u8>,
+        path: Option<&Path>,
+        now: Instant,
+        tally: &Tally,
+    ) {
+        let leaves = path.map_or(Some(now), |path| path.departure(packet.len(), now));
+        self.hold(to, packet, leaves, now, tally);
+    }
+
+    /// A datagram that never leaves is one that link shaping loses.
+    fn hold(
+        &mut self,
+        to: SocketAddr,
+        packet: Vec<u8>,
+        leaves: Option<Instant>,
+        now: Instant,
+        tally: &Tally,
+    ) {
+        tally.datagrams_out.add(1);
+        tally.datagram_bytes_out.add(packet.len());
+        match leaves {
+            Some(at) if at <= now => self.ready.push((to, packet)),
+            Some(at) => self.later.entry(at).or_default().push((to, packet)),
+            None => {}
+        }
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let state = &mut *lock(&self.datagrams.state);
+        if !self.is_outgoing {
+            state.incoming.remove(&self.id);
+        } else if let Some(session) = state.outgoing.remove(&self.id) {
+            state.by_address.remove(&session.to);
+        }
+    }
+}
+
+/// It starts anywhere, so that datagrams for a node's last run seldom name a session of this one.
+fn free_id<T>(sessions: &HashMap<u16, T>) -> Option<u16> {
+    let start = fastrand::u16(..);
+    (0..=u16::MAX).map(|step| start.wrapping_add(step)).find(|id| !sessions.contains_key(id))
+}
+
+fn earlier(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
+    a.into_iter().chain(b).min()
+}

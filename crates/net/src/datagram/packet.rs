@@ -1,0 +1,169 @@
+//! One datagram: a header of five bytes, then its text, encrypted with AES-GCM, and a tag.
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+pub(super) const HEADER: usize = 5;
+pub(super) const TAG: usize = 16;
+/// What fits an MTU of 1,280 after the headers of IPv6 and UDP.
+pub(super) const MAX_PACKET: usize = 1280 - 40 - 8;
+/// The first byte's top bit, by which the kernel chooses the socket that gets the datagram.
+pub(super) const PATIENT_BIT: u32 = 7;
+/// The low bits of a datagram's number that are sent.
+const NUMBER_BITS: u32 = 20;
+const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
+/// How far a datagram may be overtaken before it counts as a replay.
+const REPLAY_WORDS: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Frame,
+    /// A frame, and a request for a report.
+    Ask,
+    /// Only a request for a report.
+    Probe,
+    /// How many datagrams have come. It goes the other way, under the number of the request.
+    Report,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Header {
+    /// It need not wake a receiver that rests.
+    pub patient: bool,
+    /// The session's prefix was left off the frame.
+    pub shortened: bool,
+    pub kind: Kind,
+    /// As received, only the low bits.
+    pub number: u64,
+    /// The receiver's name for the session.
+    pub session: u16,
+}
+
+impl Header {
+    pub fn read(packet: &[u8]) -> Option<Header> {
+        let &[first, middle, last, high, low] = packet.first_chunk()?;
+        let kinds = [Kind::Frame, Kind::Ask, Kind::Probe, Kind::Report];
+        Some(Header {
+            patient: first >> PATIENT_BIT == 1,
+            shortened: first & 0x40 != 0,
+            kind: kinds[usize::from(first >> 4 & 3)],
+            number: u64::from(u32::from_be_bytes([0, first, middle, last])) & NUMBER_MASK,
+            session: u16::from_be_bytes([high, low]),
+        })
+    }
+
+    /// Restores the number's high bits: it is the one nearest to `expected`.
+    pub fn near(self, expected: u64) -> Header {
+        let least = expected.saturating_sub(NUMBER_MASK / 2);
+        Header { number: least + (self.number.wrapping_sub(least) & NUMBER_MASK), ..self }
+    }
+
+    fn bytes(self) -> [u8; HEADER] {
+        let [.., first, middle, last] = (self.number & NUMBER_MASK).to_be_bytes();
+        let flags = u8::from(self.patient) << PATIENT_BIT
+            | u8::from(self.shortened) << 6
+            | (self.kind as u8) << 4;
+        let [high, low] = self.session.to_be_bytes();
+        [flags | first, middle, last, high, low]
+    }
+
+    /// Never repeats under one key: a number is sent once, and answered at most once.
+    fn nonce(self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[0] = u8::from(self.kind == Kind::Report);
+        nonce[4..].copy_from_slice(&self.number.to_be_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+pub(super) struct Cipher(Box<LessSafeKey>);
+
+impl Cipher {
+    pub fn new(key: &[u8; 32]) -> Cipher {
+        let key = UnboundKey::new(&AES_256_GCM, key).expect("the key has the right length");
+        Cipher(Box::new(LessSafeKey::new(key)))
+    }
+
+    /// The datagram whose text is these two parts.
+    pub fn seal(&self, header: Header, head: &[u8], body: &[u8]) -> Vec<u8> {
+        let mut packet = Vec::with_capacity(HEADER + head.len() + body.len() + TAG);
+        [&header.bytes(), head, body].iter().for_each(|part| packet.extend_from_slice(part));
+        let (plain, text) = packet.split_at_mut(HEADER);
+        let tag = self.0.seal_in_place_separate_tag(header.nonce(), Aad::from(plain), text);
+        packet.extend_from_slice(tag.expect("a datagram is short enough").as_ref());
+        packet
+    }
+
+    /// The text, unless the datagram was altered or has another key or number.
+    pub fn open<'a>(&self, header: Header, packet: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (plain, text) = packet.split_at_mut_checked(HEADER)?;
+        self.0.open_in_place(header.nonce(), Aad::from(plain), text).ok().map(|text| &*text)
+    }
+}
+
+/// The numbers that have come, as a ring of bits below the highest.
+#[derive(Default)]
+pub(super) struct Seen {
+    pub highest: u64,
+    words: [u64; REPLAY_WORDS],
+}
+
+impl Seen {
+    /// Returns false if the number came before, or is too old to tell.
+    pub fn insert(&mut self, number: u64) -> bool {
+        let (word, top, length) = (number / 64, self.highest / 64, REPLAY_WORDS as u64);
+        if word + length <= top {
+            return false;
+        }
+        for passed in (top + 1..=word).take(REPLAY_WORDS) {
+            self.words[(passed % length) as usize] = 0;
+        }
+        self.highest = self.highest.max(number);
+        let (word, bit) = (&mut self.words[(word % length) as usize], 1 << (number % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    fn header(number: u64) -> Header {
+        Header { patient: true, shortened: false, kind: Kind::Ask, number, session: 513 }
+    }
+
+    #[test]
+    fn a_datagram_opens_only_unchanged_and_under_its_own_key_and_number() {
+        let (cipher, number) = (Cipher::new(&[1; 32]), (5 << NUMBER_BITS) + 3);
+        let sealed = cipher.seal(header(number), b"he", b"llo");
+        let open = |cipher: &Cipher, mut packet: Vec<u8>, expected| {
+            let header = Header::read(&packet)?.near(expected);
+            cipher.open(header, &mut packet).map(<[u8]>::to_vec)
+        };
+        for expected in [number - 500_000, number - 4, number, number + 500_000] {
+            assert_eq!(open(&cipher, sealed.clone(), expected).unwrap(), b"hello");
+        }
+        assert_eq!(open(&cipher, sealed.clone(), number + (1 << NUMBER_BITS)), None);
+        assert_eq!(open(&Cipher::new(&[2; 32]), sealed.clone(), number), None);
+        for bit in 0..8 * sealed.len() {
+            let mut altered = sealed.clone();
+            altered[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(open(&cipher, altered, number), None, "bit {bit}");
+            assert_eq!(open(&cipher, sealed[..bit / 8].to_vec(), number), None);
+        }
+    }
+
+    #[test]
+    fn no_number_is_taken_twice_and_none_is_refused_for_mild_reordering() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut seen, mut model, mut front) = (Seen::default(), HashSet::new(), 0u64);
+        for _ in 0..200_000 {
+            front += if rng.u16(..1000) == 0 { rng.u64(..5000) } else { rng.u64(..2) };
+            let number = front.saturating_sub(rng.u64(..1500));
+            let (is_recent, is_new) = (number + 900 > seen.highest, model.insert(number));
+            let taken = seen.insert(number);
+            assert!(if is_recent { taken == is_new } else { is_new || !taken }, "{number}");
+        }
+    }
+}

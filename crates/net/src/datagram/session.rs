@@ -1,0 +1,153 @@
+//! The two ends of a session: datagrams that go one way under one key, and the reports on them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{
+    packet::{Cipher, HEADER, Header, Kind, MAX_PACKET, Seen, TAG},
+    window::{Report, Window},
+};
+
+/// A key is replaced after this many datagrams, well inside the limit of AES-GCM.
+const KEY_LIFE: u64 = 1 << 27;
+/// A request for a report starts with the sender's own name for the session.
+const ASK: usize = 2;
+
+/// What a dialler tells the listener, inside the handshake.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub key: [u8; 32],
+    /// The bytes that the dialler's frames usually start with, and that are then not sent.
+    pub prefix: Vec<u8>,
+}
+
+pub(super) struct Sending {
+    pub window: Window,
+    /// The name that reports bring back.
+    own_id: u16,
+    peer_id: u16,
+    is_far: bool,
+    cipher: Cipher,
+    prefix: Vec<u8>,
+    next: u64,
+}
+
+impl Sending {
+    pub fn new(offer: Offer, own_id: u16, peer_id: u16, is_far: bool, now: Instant) -> Sending {
+        let (window, cipher) = (Window::new(now), Cipher::new(&offer.key));
+        Sending { window, own_id, peer_id, is_far, cipher, prefix: offer.prefix, next: 0 }
+    }
+
+    pub fn is_worn_out(&self) -> bool {
+        self.next >= KEY_LIFE
+    }
+
+    /// The frame's datagram, if the window has room for it.
+    pub fn seal(&mut self, frame: &[u8], now: Instant) -> Option<Vec<u8>> {
+        let rest = frame.strip_prefix(&self.prefix[..]);
+        let body = rest.unwrap_or(frame);
+        let asks = self.window.book(self.next, HEADER + body.len() + TAG, now)?;
+        Some(self.packet(if asks { Kind::Ask } else { Kind::Frame }, rest.is_some(), body))
+    }
+
+    /// A path that is not open must show that it takes the largest datagram.
+    pub fn probe(&mut self, now: Instant) -> Vec<u8> {
+        self.window.probe(self.next, now);
+        let padding = [0; MAX_PACKET - HEADER - ASK - TAG];
+        self.packet(Kind::Probe, false, if self.window.is_open() { &[] } else { &padding })
+    }
+
+    pub fn on_report(&mut self, header: Header, packet: &mut [u8], now: Instant) -> Option<()> {
+        let header = header.near(self.next);
+        let (highest, received) = self.cipher.open(header, packet)?.split_first_chunk()?;
+        let highest = u32::from_be_bytes(*highest);
+        let received = u32::from_be_bytes(*received.first_chunk()?);
+        self.window.on_report(header.number, Report { highest, received }, now);
+        Some(())
+    }
+
+    fn packet(&mut self, kind: Kind, shortened: bool, body: &[u8]) -> Vec<u8> {
+        let (number, session) = (self.next, self.peer_id);
+        self.next += 1;
+        let header = Header { patient: self.is_far, shortened, kind, number, session };
+        let own_id = self.own_id.to_be_bytes();
+        self.cipher.seal(header, if kind == Kind::Frame { &[] } else { &own_id }, body)
+    }
+}
+
+pub(super) struct Receiving {
+    cipher: Cipher,
+    prefix: Vec<u8>,
+    seen: Seen,
+    received: u32,
+}
+
+/// What a datagram held.
+pub(super) struct Opened {
+    pub frame: Option<Bytes>,
+    /// The datagram to send back.
+    pub report: Option<Vec<u8>>,
+}
+
+impl Receiving {
+    pub fn new(offer: &Offer) -> Receiving {
+        let (cipher, prefix) = (Cipher::new(&offer.key), offer.prefix.clone());
+        Receiving { cipher, prefix, seen: Seen::default(), received: 0 }
+    }
+
+    /// Gives `None` for a forgery or a replay.
+    pub fn open(&mut self, header: Header, packet: &mut [u8]) -> Option<Opened> {
+        let header = header.near(self.seen.highest);
+        let mut text = self.cipher.open(header, packet)?;
+        if !self.seen.insert(header.number) {
+            return None;
+        }
+        self.received = self.received.wrapping_add(1);
+        let mut report = None;
+        if header.kind != Kind::Frame {
+            let (session, rest) = text.split_first_chunk::<ASK>()?;
+            let (kind, session) = (Kind::Report, u16::from_be_bytes(*session));
+            let header = Header { patient: true, shortened: false, kind, session, ..header };
+            let counts = [self.seen.highest as u32, self.received].map(u32::to_be_bytes);
+            (report, text) = (Some(self.cipher.seal(header, &counts[0], &counts[1])), rest);
+        }
+        let prefix = if header.shortened { &self.prefix[..] } else { &[] };
+        let frame = (header.kind != Kind::Probe).then(|| [prefix, text].concat().into());
+        Some(Opened { frame, report })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_DATAGRAM_FRAME;
+
+    fn open(receiving: &mut Receiving, mut packet: Vec<u8>) -> Option<Opened> {
+        receiving.open(Header::read(&packet)?, &mut packet)
+    }
+
+    #[test]
+    fn frames_pass_once_each_after_a_probe_is_answered() {
+        let (offer, now) = (Offer { key: [7; 32], prefix: b"from me: ".to_vec() }, Instant::now());
+        let mut receiving = Receiving::new(&offer);
+        let mut sending = Sending::new(offer, 1, 2, false, now);
+        assert_eq!(sending.seal(b"early", now), None);
+        let probe = sending.probe(now);
+        assert_eq!(probe.len(), MAX_PACKET);
+        let mut report = open(&mut receiving, probe.clone()).unwrap().report.unwrap();
+        assert!(open(&mut receiving, probe).is_none(), "a second answer would repeat a nonce");
+        sending.on_report(Header::read(&report).unwrap(), &mut report, now).unwrap();
+
+        let large = vec![1; MAX_DATAGRAM_FRAME];
+        let frames = [&b"from me: hello"[..], b"from another", b""].into_iter();
+        let frames: Vec<_> = frames.chain(std::iter::repeat_n(&large[..], 50)).collect();
+        let packets: Vec<_> = frames.iter().map(|it| sending.seal(it, now).unwrap()).collect();
+        assert_eq!(packets[0].len(), "hello".len() + 21);
+        for (frame, packet) in frames.iter().zip(packets).rev() {
+            assert!(packet.len() <= MAX_PACKET);
+            assert_eq!(open(&mut receiving, packet.clone()).unwrap().frame.unwrap(), frame);
+            assert!(open(&mut receiving, packet).is_none());
+        }
+    }
+}

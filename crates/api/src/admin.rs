@@ -173,7 +173,7 @@ pub struct Lag {
     pub p99_ms: u64,
 }
 
-/// Totals since the process started, except the sizes `rss_anon_bytes` and `db_bytes`.
+/// Totals since the process started, except `rss_anon_bytes`, `db_bytes` and the counts of peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
@@ -183,6 +183,13 @@ pub struct Counters {
     pub peer_bytes_out: u64,
     pub peer_frames_in: u64,
     pub peer_frames_out: u64,
+    pub datagrams_in: u64,
+    pub datagrams_out: u64,
+    /// Frames that were meant for a datagram and went by TCP.
+    pub frames_diverted: u64,
+    /// Peers that get this node's datagrams now, and connected peers that do not answer them.
+    pub udp_peers: u64,
+    pub tcp_only_peers: u64,
     /// Transactions, or pieces of one, that peers pushed since the node last opened its directory.
     pub pushes: u64,
     pub duplicate_pushes: u64,

@@ -50,6 +50,7 @@ impl Bench<'_> {
             name: "n".into(),
             region: region.into(),
             secrets,
+            key: meshrow_net::Key::generate()?,
             links,
         })
         .await?)

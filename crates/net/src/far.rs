@@ -115,11 +115,13 @@ impl Sockets {
     }
 }
 
+/// When it is due, its place in the order of reading, its sender, its bytes and its lane.
+type HeldFrame = (Instant, u64, SocketAddr, Bytes, Lane);
+
 /// Frames that were read, until they are due. Only link shaping makes that later than at once.
 #[derive(Default)]
 struct Held {
-    /// The last field tells whether it came in a datagram.
-    frames: BinaryHeap<Reverse<(Instant, u64, SocketAddr, Bytes, bool)>>,
+    frames: BinaryHeap<Reverse<HeldFrame>>,
     count: u64,
     bytes: usize,
 }
@@ -279,7 +281,9 @@ impl Connection {
             self.read_at = Instant::now();
             let shaped = self.shaped.as_ref().map(|path| path.due(length, self.read_at, age));
             self.last_due = self.last_due.max(shaped.unwrap_or(self.read_at));
-            frames.drain(..).for_each(|frame| held.push(self.last_due, self.from, frame, false));
+            frames
+                .drain(..)
+                .for_each(|frame| held.push(self.last_due, self.from, frame, Lane::Live));
         }
         None
     }
@@ -293,24 +297,22 @@ impl Held {
     /// Returns whether more datagrams may wait.
     fn read(&mut self, datagrams: &Datagrams, socket: &UdpSocket, buffers: &mut Buffers) -> bool {
         (0..READS_A_LOOK).all(|_| {
-            datagrams.read(socket, buffers, |due, from, frame| self.push(due, from, frame, true))
+            datagrams.read(socket, buffers, |due, from, frame| {
+                self.push(due, from, frame, Lane::Datagram)
+            })
         })
     }
 
-    fn push(&mut self, due: Instant, from: SocketAddr, frame: Bytes, is_datagram: bool) {
+    fn push(&mut self, due: Instant, from: SocketAddr, frame: Bytes, lane: Lane) {
         self.count += 1;
         self.bytes += frame.len() + FRAME_OVERHEAD;
-        self.frames.push(Reverse((due, self.count, from, frame, is_datagram)));
+        self.frames.push(Reverse((due, self.count, from, frame, lane)));
     }
 
     fn pop(&mut self, now: Instant) -> Option<Event> {
         self.frames.peek().filter(|Reverse((due, ..))| *due <= now)?;
-        let Reverse((_, _, from, bytes, is_datagram)) = self.frames.pop()?;
+        let Reverse((_, _, from, bytes, lane)) = self.frames.pop()?;
         self.bytes -= bytes.len() + FRAME_OVERHEAD;
-        Some(Event::Frame {
-            from,
-            lane: if is_datagram { Lane::Datagram } else { Lane::Live },
-            bytes,
-        })
+        Some(Event::Frame { from, lane, bytes })
     }
 }

@@ -1,4 +1,5 @@
-//! Opens a connection: a versioned preamble, a Noise handshake under the fleet secret, then the dialler's hello.
+//! Opens a connection: a versioned preamble, then a Noise handshake under the fleet secret, in which
+//! each side proves its own key.
 
 use std::{io, net::SocketAddr};
 
@@ -9,13 +10,13 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{Lane, Secret, Shared, counters::Tally, datagram::Offer, record};
+use crate::{Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer};
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
 /// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
 pub const WIRE_VERSION: u8 = 6;
 const PREAMBLE: [u8; 5] = [b'M', b'R', b'O', b'W', WIRE_VERSION];
-const NOISE: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+const NOISE: &str = "Noise_XXpsk0_25519_AESGCM_SHA256";
 /// The largest message of the handshake.
 const MAX_MESSAGE: usize = 1024;
 
@@ -33,7 +34,7 @@ impl Identity {
     }
 }
 
-/// The dialler's first record. A recording of the first handshake message can be replayed and this cannot, so
+/// The text of the handshake's last message. A recording of the first can be replayed and this cannot, so
 /// the listener trusts nothing until it arrives.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -89,12 +90,12 @@ impl From<postcard::Error> for HandshakeError {
 /// The dialler's side. Returns the cipher for its records and who answered.
 pub(crate) async fn initiate(
     stream: &mut TcpStream,
-    tally: &Tally,
+    shared: &Shared,
     secret: &Secret,
     hello: &Hello,
 ) -> Result<(TransportState, Identity), HandshakeError> {
-    let mut wire = Wire { stream, tally };
-    let mut noise = builder(secret)?.build_initiator()?;
+    let mut wire = Wire { stream, tally: &shared.tally };
+    let mut noise = builder(secret, &shared.key)?.build_initiator()?;
     wire.write_opening(&noise_message(&mut noise, &[])?).await?;
     wire.read_preamble().await?;
     let answer = wire.read_message().await?;
@@ -104,18 +105,17 @@ pub(crate) async fn initiate(
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&answer, &mut payload)?;
     let peer = postcard::from_bytes(&payload[..length])?;
-    let mut cipher = noise.into_transport_mode()?;
-    wire.write(&record::seal(&mut cipher, &postcard::to_stdvec(hello)?)?).await?;
-    Ok((cipher, peer))
+    wire.write(&with_length(&noise_message(&mut noise, &postcard::to_stdvec(hello)?)?)).await?;
+    Ok((noise.into_transport_mode()?, peer))
 }
 
 /// The listener's side. A refused dialler gets the preamble and an empty message, and nothing else.
 pub(crate) async fn respond(
     stream: &mut TcpStream,
     shared: &Shared,
-) -> Result<(TransportState, Hello), HandshakeError> {
+) -> Result<(TransportState, Hello, PublicKey), HandshakeError> {
     let mut wire = Wire { stream, tally: &shared.tally };
-    let mut noise = match wire.read_opening(&shared.secrets).await {
+    let mut noise = match wire.read_opening(shared).await {
         Ok(noise) => noise,
         Err(error @ HandshakeError::Io(_)) => return Err(error),
         Err(refusal) => {
@@ -125,15 +125,20 @@ pub(crate) async fn respond(
     };
     wire.write_opening(&noise_message(&mut noise, &postcard::to_stdvec(&shared.identity)?)?)
         .await?;
-    let mut cipher = noise.into_transport_mode()?;
-    let record = wire.read_message().await?;
+    let last = wire.read_message().await?;
     let mut payload = vec![0; MAX_MESSAGE];
-    let length = cipher.read_message(&record, &mut payload)?;
-    Ok((cipher, postcard::from_bytes(&payload[..length])?))
+    let length = noise.read_message(&last, &mut payload)?;
+    let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
+    let key = PublicKey(key.ok_or(HandshakeError::Malformed)?);
+    Ok((noise.into_transport_mode()?, postcard::from_bytes(&payload[..length])?, key))
 }
 
-fn builder(secret: &Secret) -> Result<Builder<'_>, snow::Error> {
-    Builder::new(NOISE.parse()?).prologue(&PREAMBLE)?.psk(0, &secret.0)
+fn with_length(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes(), message].concat()
+}
+
+fn builder<'a>(secret: &'a Secret, key: &'a Key) -> Result<Builder<'a>, snow::Error> {
+    Builder::new(NOISE.parse()?).prologue(&PREAMBLE)?.local_private_key(&key.0)?.psk(0, &secret.0)
 }
 
 fn noise_message(noise: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, snow::Error> {
@@ -151,11 +156,11 @@ struct Wire<'a> {
 
 impl Wire<'_> {
     /// Reads the dialler's first message and finds the secret it was made with.
-    async fn read_opening(&mut self, secrets: &[Secret]) -> Result<HandshakeState, HandshakeError> {
+    async fn read_opening(&mut self, shared: &Shared) -> Result<HandshakeState, HandshakeError> {
         self.read_preamble().await?;
         let message = self.read_message().await?;
-        for secret in secrets {
-            let mut noise = builder(secret)?.build_responder()?;
+        for secret in &shared.secrets {
+            let mut noise = builder(secret, &shared.key)?.build_responder()?;
             if noise.read_message(&message, &mut []).is_ok() {
                 return Ok(noise);
             }
@@ -194,7 +199,7 @@ impl Wire<'_> {
     }
 
     async fn write_opening(&mut self, message: &[u8]) -> io::Result<()> {
-        self.write(&[&PREAMBLE[..], &(message.len() as u16).to_be_bytes(), message].concat()).await
+        self.write(&[&PREAMBLE[..], &with_length(message)].concat()).await
     }
 
     async fn read(&mut self, buffer: &mut [u8]) -> io::Result<()> {

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    Shared,
+    PublicKey, Shared,
     handshake::{self, Hello},
     lock,
     record::Decoder,
@@ -79,13 +79,14 @@ async fn serve(
     evicted: oneshot::Receiver<()>,
 ) {
     // Boxed, so that the handshake's state is freed and does not stay part of the task.
-    let Some((decoder, hello)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
+    let Some((decoder, hello, key)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
     else {
         return shared.tally.refused.add(1);
     };
     let _open = shared.tally.connections.hold();
     let (lease, replaced) = oneshot::channel();
     lock(&streams).insert(hello.stream, lease);
+    lock(&shared.peer_keys).insert(hello.stream, (hello.advertised, key));
     tokio::select! {
         biased;
         _ = replaced => return,
@@ -99,6 +100,7 @@ async fn serve(
     let mut streams = lock(&streams);
     if streams.get(&hello.stream).is_some_and(Lease::is_closed) {
         streams.remove(&hello.stream);
+        lock(&shared.peer_keys).remove(&hello.stream);
     }
 }
 
@@ -107,18 +109,18 @@ async fn admit(
     stream: &mut TcpStream,
     remote: SocketAddr,
     evicted: oneshot::Receiver<()>,
-) -> Option<(Decoder, Hello)> {
+) -> Option<(Decoder, Hello, PublicKey)> {
     let result = tokio::select! {
         result = timeout(shared.timeouts.handshake, handshake::respond(stream, shared)) => result.ok()?,
         _ = evicted => return None,
     };
     match result {
-        Ok((cipher, mut hello)) => {
+        Ok((cipher, mut hello, key)) => {
             hello.lane = hello.lane.connection();
             if hello.advertised.ip().is_unspecified() {
                 hello.advertised.set_ip(remote.ip().to_canonical());
             }
-            Some((Decoder::new(cipher), hello))
+            Some((Decoder::new(cipher), hello, key))
         }
         Err(error) => {
             if let Some(heading) = error.heading() {

@@ -12,6 +12,7 @@ mod far;
 mod handshake;
 mod inbound;
 mod inbox;
+mod key;
 mod log_limit;
 mod outbound;
 mod outbox;
@@ -20,6 +21,7 @@ mod secret;
 pub mod shaping;
 
 use std::{
+    collections::HashMap,
     hash::RandomState,
     io,
     net::SocketAddr,
@@ -39,6 +41,7 @@ pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;
 pub use handshake::WIRE_VERSION;
 pub use inbox::{Event, Events};
+pub use key::{Key, PublicKey};
 pub use secret::{EmptySecret, Secret};
 pub use shaping::Links;
 
@@ -57,7 +60,7 @@ const MAX_PREFIX: usize = 64;
 const MAX_DIVERTED: usize = 2 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// New changes and everything else that someone is waiting for.
     Live,
@@ -92,6 +95,7 @@ pub struct Config {
     pub region: String,
     /// Peers holding any of these are accepted. Dialling tries them in order.
     pub secrets: Vec<Secret>,
+    pub key: Key,
     /// Link shaping, for stand-in fleets only.
     pub links: Option<Links>,
 }
@@ -120,6 +124,9 @@ struct Shared {
     bound: SocketAddr,
     advertised: SocketAddr,
     secrets: Vec<Secret>,
+    key: Key,
+    /// Who dialled each stream that is open: its advertised address, and the key that it proved.
+    peer_keys: Mutex<HashMap<u64, (SocketAddr, PublicKey)>>,
     links: Option<Links>,
     timeouts: Timeouts,
     outbox: Outbox,
@@ -175,7 +182,7 @@ impl Transport {
         config: Config,
         timeouts: Timeouts,
     ) -> Result<(Transport, Events), BindError> {
-        let Config { listen, advertise, name, region, secrets, links } = config;
+        let Config { listen, advertise, name, region, secrets, key, links } = config;
         if secrets.is_empty() {
             return Err(BindError::NoSecret);
         }
@@ -197,6 +204,8 @@ impl Transport {
             bound,
             advertised: advertise.unwrap_or(bound),
             secrets,
+            key,
+            peer_keys: Mutex::default(),
             links,
             timeouts,
             outbox: Outbox::default(),
@@ -294,6 +303,11 @@ impl Transport {
 
     pub fn advertised(&self) -> SocketAddr {
         self.shared.advertised
+    }
+
+    /// The key that the peer with this advertised address proved, while it has a connection to this node.
+    pub fn key_of(&self, peer: SocketAddr) -> Option<PublicKey> {
+        lock(&self.shared.peer_keys).values().find(|it| it.0 == peer).map(|it| it.1)
     }
 
     /// The latest refusal by a peer (another secret or wire version), until that peer accepts this node.

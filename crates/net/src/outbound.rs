@@ -128,7 +128,7 @@ impl Sender<'_> {
         &self,
         datagrams: Option<Offer>,
     ) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
-        let Shared { timeouts, tally, secrets, .. } = self.shared;
+        let Shared { timeouts, secrets, .. } = self.shared;
         let hello = Hello {
             advertised: self.shared.advertised,
             lane: self.route.lane,
@@ -140,7 +140,7 @@ impl Sender<'_> {
             let mut stream = self.connect().await?;
             let handshake = timeout(
                 timeouts.handshake,
-                handshake::initiate(&mut stream, tally, secret, &hello),
+                handshake::initiate(&mut stream, self.shared, secret, &hello),
             );
             match handshake.await.map_err(io::Error::from)? {
                 Err(HandshakeError::WrongSecret) => {}

@@ -102,9 +102,11 @@ async fn a_kept_peers_first_frames_are_datagrams_in_one_system_call_with_21_byte
 #[tokio::test]
 async fn what_is_too_large_or_too_much_goes_by_tcp_and_nothing_is_lost() {
     let (mut a, mut b) = pair("iad").await;
+    a.send(&b, Lane::Datagram, numbered(0, MAX_DATAGRAM_FRAME));
+    assert_eq!(receive(1, &mut a, &mut b).await, [(Lane::Datagram, 0)]);
     a.send(&b, Lane::Datagram, numbered(0, MAX_DATAGRAM_FRAME + 1));
     assert_eq!(receive(1, &mut a, &mut b).await, [(Lane::Live, 0)]);
-    (0..1000).for_each(|number| a.send(&b, Lane::Datagram, numbered(number, MAX_DATAGRAM_FRAME)));
+    (0..1000).for_each(|number| a.send(&b, Lane::Datagram, numbered(number, 1200)));
     let frames = receive(1000, &mut a, &mut b).await;
     assert!(frames.iter().filter(|it| it.0 == Lane::Datagram).count() <= 105);
     send_until(Lane::Datagram, &mut a, &mut b).await;
@@ -183,6 +185,18 @@ async fn a_kept_session_outlasts_the_idle_time_and_comes_back_after_a_restart() 
 
     a.transport.keep_open(&[]);
     peer::eventually(|| a.transport.counters().connections == 0).await;
+}
+
+#[tokio::test]
+async fn a_listener_learns_each_diallers_own_key() {
+    let mut listener = Peer::bind(config("listener", "iad")).await;
+    for name in ["a", "b"] {
+        let config = config(name, "fra");
+        let (key, dialler) = (config.key.public(), Peer::bind(config).await);
+        assert_eq!(listener.transport.key_of(dialler.addr), None);
+        dialler.reach(&mut listener).await;
+        assert_eq!(listener.transport.key_of(dialler.addr), Some(key));
+    }
 }
 
 #[tokio::test]

@@ -87,6 +87,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         name: config.name.clone(),
         region: config.region.clone(),
         secrets: secret::load(&config)?,
+        key: secret::own_key(&config)?,
         links,
     })
     .await?;

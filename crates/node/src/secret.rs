@@ -1,13 +1,13 @@
-//! The secret that a node keeps in its directory when none is given to it.
+//! The secret that a node keeps in its directory when none is given to it, and its own key.
 
 use std::collections::HashSet;
 use std::fs::{self, File, OpenOptions};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use meshrow_net::Secret;
+use meshrow_net::{Key, Secret};
 
 use crate::config::{Config, read_text};
 
@@ -75,16 +75,32 @@ pub(crate) fn provide(config: &Config) -> Result<()> {
     if config.secret.is_some() || path.exists() {
         return Ok(());
     }
-    let write = || {
-        let draft = path.with_extension("new");
-        let mut file =
-            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        writeln!(file, "{}", Secret::generate_text()?)?;
-        file.sync_all()?;
-        fs::rename(draft, &path)?;
-        File::open(&config.dir)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    let text = format!("{}\n", Secret::generate_text()?);
+    save(config, &path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The directory's key, which is made at the first start. A full disk does not stop a start.
+pub(crate) fn own_key(config: &Config) -> Result<Key> {
+    let path = config.dir.join("key");
+    if let Some(bytes) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
+        return Ok(Key(bytes));
+    }
+    let key = Key::generate()?;
+    if let Err(error) = save(config, &path, &key.0) {
+        tracing::warn!(%error, path = %path.display(), "cannot save this node's key");
+    }
+    Ok(key)
+}
+
+/// Writes a file whole, for its owner alone.
+fn save(config: &Config, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(&config.dir)?.sync_all()
 }
 
 #[cfg(test)]

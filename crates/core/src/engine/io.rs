@@ -45,15 +45,16 @@ pub struct Now {
     pub wall: Micros,
 }
 
-/// The largest frame that fits one datagram, with its envelope.
-pub const MAX_DATAGRAM_FRAME: usize = 1200;
+/// The largest frame that goes in datagrams, with its envelope. It takes one for each 1,200 bytes,
+/// and is lost with any of them.
+pub const MAX_DATAGRAM_FRAME: usize = 4800;
 
 /// How a frame travels to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Live,
     Bulk,
-    /// Alone in a datagram, so it may be lost or overtaken, and never holds up another. It takes the
+    /// In datagrams of its own, so it may be lost or overtaken, and never holds up another. It takes the
     /// live lane if it exceeds [`MAX_DATAGRAM_FRAME`], or while the path is blocked or congested.
     Datagram,
 }

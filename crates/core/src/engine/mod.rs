@@ -343,7 +343,7 @@ impl Engine {
     }
 
     /// Whom this node's envelopes name.
-    pub fn sender(&self) -> (FleetId, MemberId) {
+    pub fn sender(&self) -> (crate::ids::FleetId, MemberId) {
         (self.out.fleet, self.member)
     }
 

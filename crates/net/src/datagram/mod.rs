@@ -5,6 +5,7 @@
 //! round for what the session cannot take.
 
 mod packet;
+mod parts;
 mod session;
 mod socket;
 mod window;
@@ -32,8 +33,8 @@ use crate::{
     shaping::{FineTimer, Path},
 };
 
-/// The largest frame that goes in a datagram. With its headers it fits an MTU of 1,280.
-pub const MAX_DATAGRAM_FRAME: usize = 1200;
+/// The largest frame that goes in datagrams. It takes one for each 1,200 bytes.
+pub const MAX_DATAGRAM_FRAME: usize = parts::MOST_PARTS * parts::PART;
 /// Probes that fall due within this time share a wake-up.
 const PROBE_GRAIN: Duration = Duration::from_millis(50);
 /// The wait for room in a full socket, and the most datagrams that may wait.
@@ -151,10 +152,12 @@ impl Datagrams {
         let Some(session) = session.filter(|_| frame.len() <= MAX_DATAGRAM_FRAME) else {
             return false;
         };
-        let Some(packet) = session.end.seal(frame, now) else { return false };
+        let Some(packets) = session.end.seal(frame, now) else { return false };
         session.was_used = true;
         self.tally.frames_out.add(1);
-        state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
+        for packet in packets {
+            state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
+        }
         state.probes_at = earlier(state.probes_at, session.end.window.probe_at());
         true
     }

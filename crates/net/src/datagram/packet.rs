@@ -9,7 +9,7 @@ pub(super) const MAX_PACKET: usize = 1280 - 40 - 8;
 /// The first byte's top bit, by which the kernel chooses the socket that gets the datagram.
 pub(super) const PATIENT_BIT: u32 = 7;
 /// The low bits of a datagram's number that are sent.
-const NUMBER_BITS: u32 = 20;
+const NUMBER_BITS: u32 = 19;
 const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
 /// How far a datagram may be overtaken before it counts as a replay.
 const REPLAY_WORDS: usize = 16;
@@ -32,6 +32,8 @@ pub(super) struct Header {
     /// The session's prefix was left off the frame.
     pub shortened: bool,
     pub kind: Kind,
+    /// It holds one of a frame's several parts.
+    pub is_part: bool,
     /// As received, only the low bits.
     pub number: u64,
     /// The receiver's name for the session.
@@ -46,6 +48,7 @@ impl Header {
             patient: first >> PATIENT_BIT == 1,
             shortened: first & 0x40 != 0,
             kind: kinds[usize::from(first >> 4 & 3)],
+            is_part: first & 8 != 0,
             number: u64::from(u32::from_be_bytes([0, first, middle, last])) & NUMBER_MASK,
             session: u16::from_be_bytes([high, low]),
         })
@@ -61,7 +64,8 @@ impl Header {
         let [.., first, middle, last] = (self.number & NUMBER_MASK).to_be_bytes();
         let flags = u8::from(self.patient) << PATIENT_BIT
             | u8::from(self.shortened) << 6
-            | (self.kind as u8) << 4;
+            | (self.kind as u8) << 4
+            | u8::from(self.is_part) << 3;
         let [high, low] = self.session.to_be_bytes();
         [flags | first, middle, last, high, low]
     }
@@ -83,7 +87,7 @@ impl Cipher {
         Cipher(Box::new(LessSafeKey::new(key)))
     }
 
-    /// The datagram whose text is these two parts.
+    /// The datagram whose text is `head` and then `body`.
     pub fn seal(&self, header: Header, head: &[u8], body: &[u8]) -> Vec<u8> {
         let mut packet = Vec::with_capacity(HEADER + head.len() + body.len() + TAG);
         [&header.bytes(), head, body].iter().for_each(|part| packet.extend_from_slice(part));
@@ -130,7 +134,14 @@ mod tests {
     use super::*;
 
     fn header(number: u64) -> Header {
-        Header { patient: true, shortened: false, kind: Kind::Ask, number, session: 513 }
+        Header {
+            patient: true,
+            shortened: false,
+            kind: Kind::Ask,
+            is_part: true,
+            number,
+            session: 513,
+        }
     }
 
     #[test]
@@ -141,7 +152,7 @@ mod tests {
             let header = Header::read(&packet)?.near(expected);
             cipher.open(header, &mut packet).map(<[u8]>::to_vec)
         };
-        for expected in [number - 500_000, number - 4, number, number + 500_000] {
+        for expected in [number - 250_000, number - 4, number, number + 250_000] {
             assert_eq!(open(&cipher, sealed.clone(), expected).unwrap(), b"hello");
         }
         assert_eq!(open(&cipher, sealed.clone(), number + (1 << NUMBER_BITS)), None);

@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::{
     packet::{Cipher, HEADER, Header, Kind, MAX_PACKET, Seen, TAG},
+    parts::{PART, Parts, label},
     window::{Report, Window},
 };
 
@@ -13,6 +14,7 @@ use super::{
 const KEY_LIFE: u64 = 1 << 27;
 /// A request for a report starts with the sender's own name for the session.
 const ASK: usize = 2;
+const IP_AND_UDP: usize = 28;
 
 /// What a dialler tells the listener, inside the handshake.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,19 +45,26 @@ impl Sending {
         self.next >= KEY_LIFE
     }
 
-    /// The frame's datagram, if the window has room for it.
-    pub fn seal(&mut self, frame: &[u8], now: Instant) -> Option<Vec<u8>> {
+    /// The frame's datagrams, if the window has room for them.
+    pub fn seal(&mut self, frame: &[u8], now: Instant) -> Option<Vec<Vec<u8>>> {
         let rest = frame.strip_prefix(&self.prefix[..]);
         let body = rest.unwrap_or(frame);
-        let asks = self.window.book(self.next, HEADER + body.len() + TAG, now)?;
-        Some(self.packet(if asks { Kind::Ask } else { Kind::Frame }, rest.is_some(), body))
+        let count = body.len().div_ceil(PART).max(1);
+        let bytes = body.len() + count * (IP_AND_UDP + HEADER + TAG);
+        let asks = self.window.book(self.next + count as u64 - 1, bytes, now)?;
+        let packet = |index| {
+            let kind = if asks && index + 1 == count { Kind::Ask } else { Kind::Frame };
+            let part = &body[index * PART..body.len().min((index + 1) * PART)];
+            self.packet(kind, rest.is_some(), (count > 1).then(|| label(index, count)), part)
+        };
+        Some((0..count).map(packet).collect())
     }
 
     /// A path that is not open must show that it takes the largest datagram.
     pub fn probe(&mut self, now: Instant) -> Vec<u8> {
         self.window.probe(self.next, now);
         let padding = [0; MAX_PACKET - HEADER - ASK - TAG];
-        self.packet(Kind::Probe, false, if self.window.is_open() { &[] } else { &padding })
+        self.packet(Kind::Probe, false, None, if self.window.is_open() { &[] } else { &padding })
     }
 
     pub fn on_report(&mut self, header: Header, packet: &mut [u8], now: Instant) -> Option<()> {
@@ -67,12 +76,21 @@ impl Sending {
         Some(())
     }
 
-    fn packet(&mut self, kind: Kind, shortened: bool, body: &[u8]) -> Vec<u8> {
+    fn packet(&mut self, kind: Kind, shortened: bool, label: Option<u8>, body: &[u8]) -> Vec<u8> {
         let (number, session) = (self.next, self.peer_id);
         self.next += 1;
-        let header = Header { patient: self.is_far, shortened, kind, number, session };
-        let own_id = self.own_id.to_be_bytes();
-        self.cipher.seal(header, if kind == Kind::Frame { &[] } else { &own_id }, body)
+        let header = Header {
+            patient: self.is_far,
+            shortened,
+            kind,
+            is_part: label.is_some(),
+            number,
+            session,
+        };
+        let [high, low] = self.own_id.to_be_bytes();
+        let head = [high, low, label.unwrap_or(0)];
+        let start = if kind == Kind::Frame { ASK } else { 0 };
+        self.cipher.seal(header, &head[start..ASK + usize::from(header.is_part)], body)
     }
 }
 
@@ -80,6 +98,7 @@ pub(super) struct Receiving {
     cipher: Cipher,
     prefix: Vec<u8>,
     seen: Seen,
+    parts: Parts,
     received: u32,
 }
 
@@ -93,7 +112,7 @@ pub(super) struct Opened {
 impl Receiving {
     pub fn new(offer: &Offer) -> Receiving {
         let (cipher, prefix) = (Cipher::new(&offer.key), offer.prefix.clone());
-        Receiving { cipher, prefix, seen: Seen::default(), received: 0 }
+        Receiving { cipher, prefix, seen: Seen::default(), parts: Parts::default(), received: 0 }
     }
 
     /// Gives `None` for a forgery or a replay.
@@ -108,12 +127,17 @@ impl Receiving {
         if header.kind != Kind::Frame {
             let (session, rest) = text.split_first_chunk::<ASK>()?;
             let (kind, session) = (Kind::Report, u16::from_be_bytes(*session));
-            let header = Header { patient: true, shortened: false, kind, session, ..header };
+            let header = Header { patient: true, kind, session, ..header };
             let counts = [self.seen.highest as u32, self.received].map(u32::to_be_bytes);
             (report, text) = (Some(self.cipher.seal(header, &counts[0], &counts[1])), rest);
         }
         let prefix = if header.shortened { &self.prefix[..] } else { &[] };
-        let frame = (header.kind != Kind::Probe).then(|| [prefix, text].concat().into());
+        let whole = |body: &[u8]| [prefix, body].concat().into();
+        let frame = match header.kind {
+            Kind::Probe => None,
+            _ if header.is_part => self.parts.add(header.number, text).map(|body| whole(&body)),
+            _ => Some(whole(text)),
+        };
         Some(Opened { frame, report })
     }
 }
@@ -139,15 +163,21 @@ mod tests {
         assert!(open(&mut receiving, probe).is_none(), "a second answer would repeat a nonce");
         sending.on_report(Header::read(&report).unwrap(), &mut report, now).unwrap();
 
-        let large = vec![1; MAX_DATAGRAM_FRAME];
+        let large: Vec<_> = (0..MAX_DATAGRAM_FRAME).map(|it| (it % 251) as u8).collect();
         let frames = [&b"from me: hello"[..], b"from another", b""].into_iter();
-        let frames: Vec<_> = frames.chain(std::iter::repeat_n(&large[..], 50)).collect();
+        let frames: Vec<_> = frames
+            .chain([1200, 1201, 2400, 4799, 4800].repeat(5).into_iter().map(|it| &large[..it]))
+            .collect();
         let packets: Vec<_> = frames.iter().map(|it| sending.seal(it, now).unwrap()).collect();
-        assert_eq!(packets[0].len(), "hello".len() + 21);
-        for (frame, packet) in frames.iter().zip(packets).rev() {
-            assert!(packet.len() <= MAX_PACKET);
-            assert_eq!(open(&mut receiving, packet.clone()).unwrap().frame.unwrap(), frame);
-            assert!(open(&mut receiving, packet).is_none());
+        assert_eq!(packets[0][0].len(), "hello".len() + 21);
+        for (frame, mut packets) in frames.iter().zip(packets).rev() {
+            fastrand::shuffle(&mut packets);
+            while let Some(packet) = packets.pop() {
+                assert!(packet.len() <= MAX_PACKET);
+                let opened = open(&mut receiving, packet.clone()).unwrap().frame;
+                assert_eq!(opened.as_deref(), packets.is_empty().then_some(*frame));
+                assert!(open(&mut receiving, packet).is_none());
+            }
         }
     }
 }

@@ -11,8 +11,6 @@ const MOST: u64 = 128 << 10;
 const LEAST: u64 = 8 << 10;
 /// What a report of a clear path adds.
 const GROWTH: u64 = 2 << 10;
-/// The headers of IPv4 and UDP.
-const HEADERS: u64 = 28;
 /// A thin stream asks for a report this seldom, since each is one more packet.
 const ASK_GAP: Duration = Duration::from_secs(3);
 /// A round trip that is this much over the usual one has met a queue.
@@ -81,9 +79,10 @@ impl Window {
         self.is_open
     }
 
-    /// Books a datagram if there is room, and returns whether it must ask for a report.
+    /// Books a frame's datagrams if there is room. Returns whether the last, which has this number,
+    /// must ask for a report.
     pub fn book(&mut self, number: u64, bytes: usize, now: Instant) -> Option<bool> {
-        let sent = self.sent + bytes as u64 + HEADERS;
+        let sent = self.sent + bytes as u64;
         if !self.is_open || sent - self.settled > self.size {
             return None;
         }

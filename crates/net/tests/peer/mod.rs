@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
-use meshrow_net::{Config, Event, Events, Lane, Secret, Timeouts, Transport};
+use meshrow_net::{Config, Event, Events, Key, Lane, Secret, Timeouts, Transport};
 use tokio::time::{sleep, timeout};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -27,6 +27,7 @@ pub fn config(name: &str, region: &str) -> Config {
         name: name.into(),
         region: region.into(),
         secrets,
+        key: Key::generate().unwrap(),
         links: None,
     }
 }

@@ -1,0 +1,164 @@
+//! Measures a whole data directory, without network, as it takes the Larkspan workload from a peer.
+//!
+//!     cargo run --release -p meshrow-store --example apply -- DIR/data.db --load
+//!     cargo run --release -p meshrow-disk --example drive -- DIR
+//!
+//! A run changes the rows, so measure each on a fresh copy of a loaded file.
+
+#[allow(dead_code)]
+#[path = "../tests/disk/host.rs"]
+mod host;
+#[allow(dead_code)]
+#[path = "../../store/examples/apply/meter.rs"]
+mod meter;
+#[allow(dead_code)]
+#[path = "../../store/examples/apply/traffic.rs"]
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use clap::Parser;
+use meshrow_core::engine::Event;
+use meshrow_core::ids::TxnId;
+use meshrow_core::txn::Txn;
+use meshrow_disk::{Directory, Disk, Notice, Options};
+
+use crate::host::{Host, block_on, card};
+use crate::meter::{Meter, percentiles};
+
+#[derive(Parser)]
+struct Args {
+    dir: PathBuf,
+    #[arg(long, default_value_t = 4_000_000)]
+    rows: u64,
+    #[arg(long, default_value_t = fastrand::u64(..))]
+    seed: u64,
+    /// Row changes a second.
+    #[arg(long, default_value_t = 6000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// Microseconds between the peer's deliveries.
+    #[arg(long, default_value_t = 2000)]
+    tick: u64,
+    /// One-row writes of this node's own, each second.
+    #[arg(long, default_value_t = 0)]
+    own: u32,
+    /// Statements that another client runs meanwhile, a second apart.
+    #[arg(long)]
+    large: Vec<String>,
+}
+
+fn main() {
+    meshrow_store::configure();
+    let args = Args::parse();
+    Directory::lock(&args.dir).unwrap().found(card("a"), 1).unwrap();
+    // An origin of an earlier run stands in for the peer.
+    let peer = Host::start(&args.dir, Options::default()).opened.origin;
+    let host = Host::start(&args.dir, Options::default());
+    let (first, clock) = host.disk.with_ledger(|it| (it.version(peer) + 1, it.clock()));
+    let data = traffic::dataset(args.rows);
+    let writes = traffic::writes(&data, args.seed, args.rate);
+    let tick_of = |due: Duration| {
+        Duration::from_micros(args.tick) * (due.as_micros() as u64 / args.tick) as u32
+    };
+    let txns: Vec<_> = (first..)
+        .zip(writes.take_while(|txn| txn.due.as_secs() < args.seconds))
+        .map(|(version, txn)| {
+            let (id, time) = (TxnId { origin: peer, version }, clock + version);
+            (tick_of(txn.due), Txn::of_rows(id, time, Vec::new(), txn.rows))
+        })
+        .collect();
+
+    let (run, disk, is_over) = (&host.opened.run, &host.disk, AtomicBool::new(false));
+    let (before, meter, started) = (cpu_by_thread(), Meter::start(), Instant::now());
+    let (mut lags, mut commits) = (Vec::new(), 0);
+    let acks = thread::scope(|scope| {
+        scope.spawn(|| {
+            for lot in txns.chunk_by(|a, b| a.0 == b.0) {
+                thread::sleep(lot[0].0.saturating_sub(started.elapsed()));
+                run.apply(lot.iter().map(|(_, txn)| txn.clone()));
+            }
+        });
+        scope.spawn(|| run_large(disk, &args.large));
+        let own = scope.spawn(|| write_own(disk, args.own, &is_over));
+        while lags.len() < txns.len() {
+            let Notice::Event(Event::Committed(done)) = host.notices.recv().unwrap() else {
+                panic!("the disk failed, or skipped a transaction")
+            };
+            let now = started.elapsed();
+            let peers = done.iter().filter(|txn| txn.id().origin == peer);
+            lags.extend(peers.map(|txn| now - txns[(txn.id().version - first) as usize].0));
+            commits += 1;
+        }
+        is_over.store(true, Relaxed);
+        let rows = disk.stats().rows_applied;
+        let used = cpu_by_thread().into_iter().map(|(name, after)| {
+            (
+                after.saturating_sub(before.get(&name).copied().unwrap_or(0)) as f64
+                    / 1e3
+                    / rows as f64,
+                name,
+            )
+        });
+        let used: Vec<_> =
+            used.filter(|it| it.0 >= 0.1).map(|(us, name)| format!("{name} {us:.1}")).collect();
+        let each_second = f64::from(commits) / started.elapsed().as_secs_f64();
+        println!("{} ({}), {each_second:.0} commits/s", meter.report(rows), used.join(", "));
+        own.join().unwrap()
+    });
+    println!("  lag {}", percentiles(lags));
+    if !acks.is_empty() {
+        println!("  ack {}", percentiles(acks));
+    }
+}
+
+/// Gives the time from when each write was due until it was acknowledged.
+fn write_own(disk: &Disk, rate: u32, is_over: &AtomicBool) -> Vec<Duration> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    thread::scope(|scope| {
+        let (send, mut sent) = tokio::sync::mpsc::unbounded_channel();
+        scope.spawn(move || {
+            let mut due = Instant::now();
+            while rate > 0 && !is_over.load(Relaxed) {
+                due += Duration::from_secs(2).mul_f64(fastrand::f64()) / rate;
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                let sql = "UPDATE services SET weight = weight % 100 + 1 \
+                           WHERE id = (SELECT min(id) FROM services)";
+                send.send((due, disk.write(vec![sql.into()], None))).unwrap();
+            }
+        });
+        runtime.block_on(async {
+            let mut acks = Vec::new();
+            while let Some((due, write)) = sent.recv().await {
+                write.await.unwrap();
+                acks.push(due.elapsed());
+            }
+            acks
+        })
+    })
+}
+
+fn run_large(disk: &Disk, statements: &[String]) {
+    for sql in statements {
+        thread::sleep(Duration::from_secs(1));
+        let started = Instant::now();
+        block_on(disk.write(vec![sql.as_str().into()], None)).unwrap();
+        println!("  {:.2?} for {sql}", started.elapsed());
+    }
+}
+
+/// In nanoseconds, by the threads' names.
+fn cpu_by_thread() -> BTreeMap<String, u64> {
+    let mut used = BTreeMap::new();
+    for task in fs::read_dir("/proc/self/task").expect("this needs Linux").flatten() {
+        let read = |name| fs::read_to_string(task.path().join(name)).unwrap_or_default();
+        let time = read("schedstat").split(' ').next().and_then(|it| it.parse().ok());
+        *used.entry(read("comm").trim().to_owned()).or_default() += time.unwrap_or(0_u64);
+    }
+    used
+}

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::{fs, io, mem};
 
 use meshrow_core::ids::TxnId;
-use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::format::{self, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
@@ -17,8 +16,11 @@ use crate::{Error, Faults, Position, Reader, files};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
-/// The file is extended by this much at a time, so that most syncs need not record a new length.
-const PADDING: u64 = 1 << 20;
+/// Zeros are written this far ahead, so that most syncs only overwrite blocks. Such a sync needs no
+/// change to the file system's own records, and so does not wait for its journal.
+const PADDING: u64 = 512 << 10;
+/// After a larger write the kernel would cache the file in units that each batch dirties whole.
+const BLOCK: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -212,16 +214,20 @@ impl Log {
             Mark { log_id: self.id(), synced: self.active.start + self.synced }.write(&self.mark);
     }
 
-    /// Writing zeros instead would fill the page cache with large folios, each of which the kernel
-    /// then dirties whole for every small batch. So would reading ahead into the padding.
+    /// A large batch gets no padding, since the next would pass it at once.
     fn pad(&mut self) {
-        if self.written > self.padded && self.written < self.options.segment_bytes {
-            let len = PADDING.min(self.options.segment_bytes - self.written);
-            // Without these the log is only slower.
-            let _ = fallocate(&self.active.file, FallocateFlags::empty(), self.written, len);
-            #[cfg(target_os = "linux")]
-            let _ = rustix::fs::fadvise(&self.active.file, 0, None, rustix::fs::Advice::Random);
-            self.padded = self.written + len;
+        if self.written <= self.padded || self.written - self.synced > PADDING / 8 {
+            return;
+        }
+        self.padded = self.options.segment_bytes.min(self.written + PADDING);
+        let mut at = self.written;
+        while at < self.padded {
+            let len = (BLOCK as u64 - at % BLOCK as u64).min(self.padded - at);
+            if self.active.file.write_all_at(&[0; BLOCK][..len as usize], at).is_err() {
+                // Without padding the log is only slower.
+                return;
+            }
+            at += len;
         }
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::mem::ManuallyDrop;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ struct Shared {
     start: AtomicPtr<u8>,
     /// The file and the map at `start` are at least this long.
     len: AtomicUsize,
+    /// Only a write-ahead log's map is, since each commit overwrites some of it.
+    is_writable: bool,
     sync_failed: AtomicBool,
     checksums: Checksums,
     locks: Locks,
@@ -63,6 +66,9 @@ impl Mapped {
                 maps: Mutex::default(),
                 start: AtomicPtr::default(),
                 len: AtomicUsize::new(0),
+                is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
+                    && overwrites_in_place(path)
+                   ,
                 sync_failed: AtomicBool::new(false),
                 checksums: Checksums::default(),
                 locks: Locks::default(),
@@ -120,12 +126,23 @@ impl Mapped {
         }))
     }
 
+    /// Where bytes that the file already has can be replaced with no system call, if they can. Only
+    /// the holder of SQLite's write lock may use it.
+    pub fn place(&self, offset: usize, len: usize) -> Option<*mut u8> {
+        let fits = self.0.is_writable && offset + len <= self.0.len.load(Ordering::Acquire);
+        fits.then(|| self.0.start.load(Ordering::Acquire).wrapping_add(offset))
+    }
+
     fn measure(&self) -> io::Result<usize> {
         let mut maps = self.0.maps.lock();
         let len = self.0.file.metadata()?.len() as usize;
         if maps.last().is_none_or(|map| map.len() < len) {
-            let map =
-                MmapOptions::new().len(SMALLEST_MAP.max(2 * len)).map_raw_read_only(self.file())?;
+            let mut options = MmapOptions::new();
+            options.len(SMALLEST_MAP.max(2 * len));
+            let map = match self.0.is_writable {
+                true => options.map_raw(self.file())?,
+                false => options.map_raw_read_only(self.file())?,
+            };
             self.0.start.store(map.as_ptr().cast_mut(), Ordering::Release);
             maps.push(map);
         }
@@ -164,6 +181,14 @@ impl Mapped {
     pub fn forget_sync_failure(&self) {
         self.0.sync_failed.store(false, Ordering::Relaxed);
     }
+}
+
+/// Whether changing a file's bytes needs no room. Where it does, as on Btrfs and ZFS, a write to a map
+/// would end the process once the disk is full.
+fn overwrites_in_place(path: &Path) -> bool {
+    const EXT4_XFS_TMPFS: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
+    cfg!(target_os = "linux")
+        && rustix::fs::statfs(path).is_ok_and(|it| EXT4_XFS_TMPFS.contains(&(it.f_type as u32)))
 }
 
 /// Asks for all of a page at once. Its reader would otherwise wait for memory at each step in turn.

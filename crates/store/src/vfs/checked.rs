@@ -140,7 +140,7 @@ pub(super) unsafe extern "C" fn write_frames(
     at: i64,
 ) -> c_int {
     // SAFETY: SQLite gives `len` readable bytes.
-    let (out, mut bytes, State { main, pending, first_page, .. }) =
+    let (out, mut bytes, State { main, mapped, pending, first_page, .. }) =
         unsafe { (writer(file), slice::from_raw_parts(bytes.cast(), len as usize), state(file)) };
     let checksums = main.checksums();
     let word = |bytes: &[u8], at| u32::from_be_bytes(std::array::from_fn(|byte| bytes[at + byte]));
@@ -160,8 +160,14 @@ pub(super) unsafe extern "C" fn write_frames(
         }
         Some(Some((frame, _))) => checksums.on_frame(frame, bytes),
     }
-    let written =
-        noted.map_err(|_| SQLITE_IOERR_WRITE).and_then(|()| pending.write(bytes, at, out));
+    let write = |()| match mapped.place(at as usize, bytes.len()) {
+        // SAFETY: the place is that long, and SQLite holds the write lock.
+        Some(to) => pending.flush(out).map(|()| unsafe {
+            ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len());
+        }),
+        None => pending.write(bytes, at, out),
+    };
+    let written = noted.map_err(|_| SQLITE_IOERR_WRITE).and_then(write);
     if written.is_err() && ends_commit {
         checksums.on_failed_commit();
     }

@@ -14,3 +14,4 @@ pub mod token;
 pub mod transfer;
 pub mod txn;
 pub mod wire;
+pub mod writer;

@@ -50,7 +50,7 @@ impl Drop for Fence {
     fn drop(&mut self) {
         let mut queue = self.shared.queue.lock();
         queue.fences.retain(|tables| !Arc::ptr_eq(tables, &self.tables));
-        queue.release();
+        queue.schedule.release();
         drop(queue);
         self.shared.wake.notify_one();
     }
@@ -60,7 +60,7 @@ impl Drop for Fence {
 pub fn stops(fences: &[Arc<Tables>], catalog: &Catalog, work: &Work) -> bool {
     match work {
         _ if fences.is_empty() => false,
-        Work::Client(request, _) | Work::Heavy(request, _) => {
+        Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
             named(catalog, request.sql()).any(|id| fences.iter().any(|it| it.contains(&id)))
         }
         Work::Replay(_) => true,

@@ -156,7 +156,7 @@ impl Disk {
     }
 
     pub fn stats(&self) -> Stats {
-        let queued = self.shared.queue.lock().len() as u64;
+        let queued = self.shared.queue.lock().schedule.jobs() as u64;
         let stats = self.shared.stats.lock().clone();
         let busy = self.shared.busy_since.lock().map(|since| since.elapsed());
         let hung = busy.filter(|busy| *busy >= self.shared.options.stuck_after).map(|busy| {

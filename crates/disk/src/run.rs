@@ -8,9 +8,10 @@ use std::sync::{Arc, mpsc};
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::txn::Txn;
+use meshrow_core::writer::Replication;
 use serde::Serialize;
 
-use crate::queue::{Job, Queue};
+use crate::queue::Queue;
 use crate::server::Errand;
 use crate::shared::Shared;
 use crate::writer::Writer;
@@ -34,7 +35,7 @@ impl Run {
         match action {
             Action::Apply(txn) => self.apply([txn]),
             Action::Author(draft) => {
-                self.enqueue(|queue| queue.push_replication(Job::Author(draft)))
+                self.enqueue(|queue| queue.schedule.push_replication(Replication::Author(draft)))
             }
             Action::SetClock(timeline) => *self.shared.timeline.lock() = timeline,
             Action::Serve { request, wants, budget_bytes } => {
@@ -71,7 +72,8 @@ impl Run {
     /// the caller's core and spend a whole commit on it.
     pub fn apply(&self, txns: impl IntoIterator<Item = Txn>) {
         self.enqueue(|queue| {
-            txns.into_iter().for_each(|txn| queue.push_replication(Job::Apply(txn)))
+            txns.into_iter()
+                .for_each(|txn| queue.schedule.push_replication(Replication::Apply(txn)))
         });
     }
 

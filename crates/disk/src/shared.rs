@@ -15,7 +15,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::directory::scratch_in;
-use crate::queue::{Queue, Status, Terms, Work, Write};
+use crate::queue::{self, Queue, Status, Terms, Work, Write};
 use crate::{Error, Notice, Options, Stats, Written};
 
 pub struct Shared {
@@ -84,7 +84,7 @@ impl Shared {
         terms: Terms,
     ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        self.queue.lock().push_write(Write { work, terms, reply, since: Instant::now() })?;
+        self.queue.lock().push_write(Write { work, terms, reply, since: queue::now() })?;
         self.wake.notify_one();
         Ok(answer)
     }

@@ -105,21 +105,22 @@ impl<'a> Writer<'a> {
             running.start(self.shared);
             Instant::now() + aside::LOOK_EVERY
         });
-        let is_idle = !queue.has_next() && queue.tasks.is_empty() && queue.failure.is_none();
+        let is_idle =
+            !queue.schedule.has_next() && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
             let since = Instant::now();
             match chore
                 .into_iter()
                 .chain(look)
-                .chain(queue.grace().map(|grace| since + grace))
+                .chain(queue.schedule.grace().map(|grace| since + grace))
                 .min()
             {
                 Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
                 None => self.shared.wake.wait(&mut queue),
             }
-            queue.idled(since.elapsed());
+            queue.schedule.idled(since.elapsed());
         }
-        queue.failure.take().map_or(Ok(queue.has_next()), Err)
+        queue.failure.take().map_or(Ok(queue.schedule.has_next()), Err)
     }
 
     fn count_markers(&mut self) {

@@ -19,7 +19,6 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
-pub use self::rows::SORTED_BYTES;
 use crate::capture::Capture;
 use crate::durable::{self, Checkpointer, Pages, Purpose};
 use crate::feed::{Commit, Feed};

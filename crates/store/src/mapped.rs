@@ -67,8 +67,7 @@ impl Mapped {
                 start: AtomicPtr::default(),
                 len: AtomicUsize::new(0),
                 is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
-                    && overwrites_in_place(path)
-                   ,
+                    && overwrites_in_place(path),
                 sync_failed: AtomicBool::new(false),
                 checksums: Checksums::default(),
                 locks: Locks::default(),

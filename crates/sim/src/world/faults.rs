@@ -32,19 +32,18 @@ pub enum Restore {
 impl World {
     /// Cuts the power. Any first part of the unsynced work may have reached the disk.
     pub fn crash(&mut self, host: Host) {
-        let Some(run) = &mut self.machines[host].run else { return };
-        let mut jobs = std::mem::take(&mut run.jobs);
+        let Some(run) = &self.machines[host].run else { return };
+        let jobs = run.jobs.count();
         trace!(self, 1, host, "crashes");
-        let kept = self.rng.usize(..=jobs.len());
-        if kept < jobs.len() {
+        let kept = self.rng.usize(..=jobs);
+        if kept < jobs {
             self.count("crash: dropped unsynced work");
         }
         if kept > 0 {
             self.count("crash: kept unacknowledged work");
         }
-        jobs.truncate(kept);
         self.note_shown(host);
-        self.execute(host, jobs);
+        self.cut_batch(host, kept);
         self.machines[host].run = None;
         if let Some(older) = self.machines[host].unsynced.take() {
             let disk = self.disk_mut(host);

@@ -14,7 +14,7 @@ use meshrow_core::wire::Envelope;
 
 use super::checks::Startup;
 use super::transfer::Snapshots;
-use super::writer::Job;
+use super::writer::{Job, Jobs};
 use super::{Happening, Step, World, address, host_at, trace};
 use crate::network::{Fate, Host};
 use crate::verdict::{Bug, Check};
@@ -31,8 +31,7 @@ pub struct Run {
     pub author: Author,
     pub state: State,
     pub timeline: Timeline,
-    /// Work that the writer has not synced. A sync is scheduled whenever there is any.
-    pub jobs: Vec<Job>,
+    pub jobs: Jobs,
     pub staged: BTreeMap<TxnId, BTreeMap<u32, Bytes>>,
     /// What has come due while the process is paused.
     pub frozen: Option<Vec<Happening>>,
@@ -72,7 +71,7 @@ impl World {
             author: Author::new(origin),
             state: State::Waiting,
             timeline: Timeline::default(),
-            jobs: Vec::new(),
+            jobs: Jobs::default(),
             staged: BTreeMap::new(),
             frozen: None,
             strict: BTreeMap::new(),

@@ -1,19 +1,25 @@
-//! The model of the writer's thread: batches of work that reach the disk at a sync.
+//! The model of the writer's thread. The node's own schedule and batches run on a model of storage.
+
+use std::time::Duration;
 
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::council::Vote;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
-use meshrow_core::ledger::Verdict;
+use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::rows::{self, Op, Tables};
 use meshrow_core::txn::{PIECE_BYTES, Txn};
 use meshrow_core::wire::{Envelope, Message};
+use meshrow_core::writer::{self, Replication, Schedule, Stage, Storage, run_batch};
 
 use super::clients::{Mode, Statement};
 use super::{Step, Trip, World, trace};
 use crate::history::{Copy, held_of};
 use crate::network::Host;
 use crate::verdict::{Bug, Check};
+
+/// What the schedule is told that a job has cost, besides a microsecond for each four bytes.
+const JOB_TIME: Duration = Duration::from_micros(100);
 
 pub enum Job {
     Apply(Txn),
@@ -22,34 +28,214 @@ pub enum Job {
     Write(Vec<Statement>, Mode),
 }
 
-/// What a batch owes the engine and the clients once it is synced.
+/// Work that has not been synced. A sync is scheduled whenever there is any.
 #[derive(Default)]
-pub struct Batch {
-    committed: Vec<Txn>,
-    votes: usize,
-    writes: Vec<(Txn, Mode)>,
+pub struct Jobs {
+    schedule: Schedule<Write>,
+    votes: Vec<Vote>,
+    /// The writer's clock never goes back, though its batches take none of the world's time.
+    clock: Duration,
+}
+
+impl Jobs {
+    pub fn count(&self) -> usize {
+        self.schedule.jobs() + self.votes.len()
+    }
+}
+
+struct Write {
+    statements: Vec<Statement>,
+    mode: Mode,
+    since: Duration,
+}
+
+impl writer::Write for Write {
+    fn size(&self) -> usize {
+        0
+    }
+
+    fn since(&self) -> Duration {
+        self.since
+    }
+
+    fn stage(&self) -> Stage {
+        Stage::Untried
+    }
+}
+
+/// A disk during one batch. A transaction reaches its tables and its log in one step.
+struct Model<'a> {
+    world: &'a mut World,
+    host: Host,
+    now: Duration,
+    /// The power fails once this many more transactions are on the disk.
+    power: usize,
+    unsynced: usize,
+    unshown: usize,
+}
+
+struct PowerCut;
+
+impl Storage for Model<'_> {
+    type Write = Write;
+    type Reply = (Txn, Mode);
+    type Error = PowerCut;
+
+    fn now(&self) -> Duration {
+        self.now
+    }
+
+    fn schedule<T>(&mut self, with: impl FnOnce(&mut Schedule<Write>) -> T) -> T {
+        with(&mut self.world.run_mut(self.host).jobs.schedule)
+    }
+
+    fn ledger(&self) -> &Ledger {
+        &self.world.disk(self.host).ledger
+    }
+
+    fn begin(&mut self) -> Result<(), PowerCut> {
+        Ok(())
+    }
+
+    fn apply(&mut self, _: &Txn) -> Result<bool, PowerCut> {
+        Ok(true)
+    }
+
+    fn apply_together(&mut self, _: &[Txn]) -> Result<bool, PowerCut> {
+        self.world.count("batch: merged transactions together");
+        Ok(true)
+    }
+
+    fn retract(&mut self, _: usize) -> Result<(), PowerCut> {
+        Ok(())
+    }
+
+    fn record(&mut self, txn: &Txn) -> Result<(), PowerCut> {
+        self.world.commit(self.host, txn);
+        self.now += JOB_TIME + Duration::from_micros(txn.rows().len() as u64 / 4);
+        (self.unsynced, self.unshown) = (self.unsynced + 1, self.unshown + 1);
+        self.power -= 1;
+        if self.power == 0 { Err(PowerCut) } else { Ok(()) }
+    }
+
+    fn author(&mut self, draft: Control) -> Option<Txn> {
+        let wall = self.world.stamp_time(self.host);
+        self.world.author(self.host, wall, draft)
+    }
+
+    fn write(
+        &mut self,
+        write: Write,
+        _: bool,
+        replies: &mut Vec<(Txn, Mode)>,
+    ) -> Result<Option<Txn>, PowerCut> {
+        let wall = self.world.stamp_time(self.host);
+        let Some(txn) = self.world.run_local(self.host, wall, &write.statements) else {
+            return Ok(None);
+        };
+        replies.push((txn.clone(), write.mode));
+        self.record(&txn).map(|()| Some(txn))
+    }
+
+    fn sync(&mut self) -> Result<(), PowerCut> {
+        self.unsynced = 0;
+        Ok(())
+    }
+
+    fn abandon(&mut self) -> bool {
+        false
+    }
+
+    fn commit(&mut self, txns: &[Txn]) -> Result<(), PowerCut> {
+        if self.unsynced > 0 {
+            let detail = format!("n{} showed what a power cut would take back", self.host);
+            self.world.violate(Check::Forward, detail);
+        }
+        self.unshown -= txns.len();
+        Ok(())
+    }
 }
 
 impl World {
     pub(super) fn submit(&mut self, host: Host, job: Job) {
+        let since = Duration::from_micros(self.now());
         let jobs = &mut self.run_mut(host).jobs;
-        jobs.push(job);
-        if jobs.len() == 1 {
-            let delay = self.rng.u64(MILLI / 10..=self.settings.sync);
-            self.later(host, delay, Step::Sync);
+        let was_idle = jobs.count() == 0;
+        match job {
+            Job::Apply(txn) => jobs.schedule.push_replication(Replication::Apply(txn)),
+            Job::Author(draft) => jobs.schedule.push_replication(Replication::Author(draft)),
+            Job::SaveVote(vote) => jobs.votes.push(vote),
+            Job::Write(statements, mode) => {
+                let _refused = jobs.schedule.push_write(Write { statements, mode, since });
+            }
+        }
+        if was_idle {
+            jobs.schedule.idled(since.saturating_sub(jobs.clock));
+            self.sync_later(host);
+        }
+    }
+
+    fn sync_later(&mut self, host: Host) {
+        let delay = self.rng.u64(MILLI / 10..=self.settings.sync);
+        self.later(host, delay, Step::Sync);
+    }
+
+    fn stamp_time(&mut self, host: Host) -> Micros {
+        let steady = self.clocks(host).steady;
+        self.run_mut(host).timeline.stamp_time(steady)
+    }
+
+    fn model(&mut self, host: Host, power: usize) -> Model<'_> {
+        let now = Duration::from_micros(self.now()).max(self.run_mut(host).jobs.clock);
+        Model { world: self, host, now, power, unsynced: 0, unshown: 0 }
+    }
+
+    /// Puts the first `count` of the waiting votes on the disk.
+    fn save_votes(&mut self, host: Host, count: usize) {
+        for vote in Vec::from_iter(self.run_mut(host).jobs.votes.drain(..count)) {
+            self.note_vote(host, &vote);
+            self.disk_mut(host).vote = Some(vote);
+        }
+    }
+
+    /// Runs a batch until the power fails, with at most `kept` jobs on the disk. Nobody is told.
+    pub(super) fn cut_batch(&mut self, host: Host, kept: usize) {
+        let jobs = &self.run_mut(host).jobs;
+        let votes = kept.saturating_sub(jobs.schedule.jobs())..=kept.min(jobs.votes.len());
+        let votes = if votes.start() < votes.end() { self.rng.usize(votes) } else { *votes.end() };
+        self.save_votes(host, votes);
+        if kept > votes {
+            let _ = run_batch(&mut self.model(host, kept - votes));
         }
     }
 
     pub(super) fn sync(&mut self, host: Host) {
-        let jobs = std::mem::take(&mut self.run_mut(host).jobs);
-        let skips_sync = jobs.iter().any(|job| match job {
-            Job::Write(..) => self.has_bug(Bug::AcknowledgeBeforeSync),
-            Job::Apply(_) => self.has_bug(Bug::ShowBeforeSync),
-            _ => false,
-        });
-        self.machines[host].unsynced = skips_sync.then(|| self.disk(host).clone());
-        let Batch { committed, votes, writes } = self.execute(host, jobs);
+        let skips_sync =
+            self.has_bug(Bug::AcknowledgeBeforeSync) || self.has_bug(Bug::ShowBeforeSync);
+        let before = skips_sync.then(|| self.disk(host).clone());
+        let votes = self.run_mut(host).jobs.votes.len();
+        self.save_votes(host, votes);
+        let mut model = self.model(host, usize::MAX);
+        let Ok(batch) = run_batch(&mut model) else { unreachable!("the power is on") };
+        let (committed, writes, (now, unshown)) =
+            (batch.txns, batch.replies, (model.now, model.unshown));
+        if unshown > 0 {
+            self.violate(Check::Forward, format!("n{host} told of a batch that readers lack"));
+        }
         let own = self.run_mut(host).origin;
+        self.machines[host].unsynced = before.filter(|_| match self.has_bug(Bug::ShowBeforeSync) {
+            true => committed.iter().any(|txn| txn.id().origin != own),
+            false => !writes.is_empty(),
+        });
+        let jobs = &mut self.run_mut(host).jobs;
+        jobs.clock = now;
+        if jobs.count() > 0 {
+            if !jobs.schedule.has_next() {
+                jobs.schedule.idled(Duration::from_micros(MILLI));
+            }
+            self.count("batch: left jobs for the next");
+            self.sync_later(host);
+        }
         let vote = self.disk(host).vote.as_ref().filter(|_| votes > 0);
         let accepted = vote.and_then(Vote::accepted).cloned();
         let trips = |trip: &mut Trip| match trip {
@@ -75,37 +261,6 @@ impl World {
             self.count("crash: between a sync and its news");
             self.crash(host);
         }
-    }
-
-    /// Puts jobs on the disk. Nobody is told.
-    pub(super) fn execute(&mut self, host: Host, jobs: Vec<Job>) -> Batch {
-        let mut batch = Batch::default();
-        for job in jobs {
-            let steady = self.clocks(host).steady;
-            let wall = self.run_mut(host).timeline.stamp_time(steady);
-            let txn = match job {
-                Job::Apply(txn) => {
-                    (self.disk(host).ledger.check(&txn) == Verdict::Ready).then_some(txn)
-                }
-                Job::Author(draft) => self.author(host, wall, draft),
-                Job::SaveVote(vote) => {
-                    self.note_vote(host, &vote);
-                    self.disk_mut(host).vote = Some(vote);
-                    batch.votes += 1;
-                    None
-                }
-                Job::Write(statements, mode) => {
-                    let txn = self.run_local(host, wall, &statements);
-                    batch.writes.extend(txn.clone().map(|txn| (txn, mode)));
-                    txn
-                }
-            };
-            if let Some(txn) = txn {
-                self.commit(host, &txn);
-                batch.committed.push(txn);
-            }
-        }
-        batch
     }
 
     fn author(&mut self, host: Host, wall: Micros, draft: Control) -> Option<Txn> {

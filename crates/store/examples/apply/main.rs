@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Parser;
 use meshrow_core::ids::{OriginId, SECOND, Stamp};
-use meshrow_store::{Database, SORTED_BYTES};
+use meshrow_core::writer::SORTED_BYTES;
+use meshrow_store::Database;
 use meshrow_workload::Dataset;
 
 use crate::meter::{Meter, percentiles};

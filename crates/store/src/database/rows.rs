@@ -2,12 +2,10 @@
 
 use bytes::Bytes;
 use meshrow_core::ids::Stamp;
+use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
 use crate::{Error, Result};
-
-/// Effects of fewer bytes, about 400 rows, gain nothing by being sorted.
-pub const SORTED_BYTES: usize = 16 << 10;
 
 impl Database {
     /// Merges a peer's transaction, and gives the number of its row changes.

@@ -1,0 +1,158 @@
+//! One batch: many transactions, one sync of the log and one commit.
+
+use std::time::Duration;
+
+use super::schedule::patience;
+use super::{Job, Replication, Schedule, Write};
+use crate::control::Control;
+use crate::ledger::{Ledger, Verdict};
+use crate::txn::Txn;
+
+/// The tables, the log and the ledger that a batch changes. After any error they must be recovered.
+pub trait Storage {
+    type Write: Write;
+    /// What a client is to be told.
+    type Reply;
+    type Error;
+
+    fn now(&self) -> Duration;
+    /// Other threads may add jobs between these calls.
+    fn schedule<T>(&mut self, with: impl FnOnce(&mut Schedule<Self::Write>) -> T) -> T;
+    /// It includes all that has been recorded.
+    fn ledger(&self) -> &Ledger;
+
+    fn begin(&mut self) -> Result<(), Self::Error>;
+    /// Does to the tables what a ready transaction asks. Says `false`, having done nothing, if
+    /// that cannot be done.
+    fn apply(&mut self, txn: &Txn) -> Result<bool, Self::Error>;
+    /// The same for the rows of all these, or of none.
+    fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Self::Error>;
+    /// Takes back the last `count` of those.
+    fn retract(&mut self, count: usize) -> Result<(), Self::Error>;
+    /// Adds a transaction that was applied to the log and to the ledger.
+    fn record(&mut self, txn: &Txn) -> Result<(), Self::Error>;
+    /// Completes one of this node's control transactions, unless the ledger has overtaken it.
+    fn author(&mut self, draft: Control) -> Option<Txn>;
+    /// Runs a client's write, and records and gives the transaction that it makes, if any. It
+    /// adds a reply, even if it fails, or else returns the write to the schedule.
+    fn write(
+        &mut self,
+        write: Self::Write,
+        is_trial: bool,
+        replies: &mut Vec<Self::Reply>,
+    ) -> Result<Option<Txn>, Self::Error>;
+
+    /// Makes all that was recorded survive a power cut.
+    fn sync(&mut self) -> Result<(), Self::Error>;
+    /// Drops what was recorded since the last sync, and says whether it is surely gone.
+    fn abandon(&mut self) -> bool;
+    /// Shows the batch, whose transactions these are, to readers.
+    fn commit(&mut self, txns: &[Txn]) -> Result<(), Self::Error>;
+}
+
+/// A batch that is durable and visible. Tell the engine first, so that it knows a write by the time
+/// that it is asked to confirm it.
+pub struct Committed<R> {
+    pub txns: Vec<Txn>,
+    /// Even refusals wait for the commit, since they may rest on earlier jobs of the batch.
+    pub replies: Vec<R>,
+    /// A peer's transaction could not be applied.
+    pub has_skipped: bool,
+}
+
+pub struct Failed<R, E> {
+    pub error: E,
+    /// None of these may be given as it is.
+    pub replies: Vec<R>,
+    /// The log surely lacks the batch. Otherwise recovery may bring back any first part of it.
+    pub is_gone: bool,
+}
+
+type Outcome<S> =
+    Result<Committed<<S as Storage>::Reply>, Failed<<S as Storage>::Reply, <S as Storage>::Error>>;
+
+/// Does waiting jobs.
+pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
+    let mut batch = Committed { txns: Vec::new(), replies: Vec::new(), has_skipped: false };
+    if let Err(error) = fill(storage, &mut batch).and_then(|()| storage.sync()) {
+        return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
+    }
+    match storage.commit(&batch.txns) {
+        Ok(()) => Ok(batch),
+        Err(error) => Err(Failed { error, replies: batch.replies, is_gone: false }),
+    }
+}
+
+fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<(), S::Error> {
+    storage.begin()?;
+    let mut since = storage.now();
+    let (mut deadline, mut next) = storage.schedule(|schedule| {
+        let deadline = schedule.deadline(since);
+        (deadline, schedule.next(true).map(|job| schedule.widen(job, since, deadline)))
+    });
+    while let Some(job) = next {
+        let (is_client, is_trial) = (matches!(job, Job::Write(_)), matches!(job, Job::Trial(_)));
+        match job {
+            Job::Write(write) | Job::Trial(write) => {
+                deadline = deadline.min(since + patience(&write, since));
+                batch.txns.extend(storage.write(write, is_trial, &mut batch.replies)?);
+            }
+            Job::Replication(Replication::Apply(txn)) => apply(storage, batch, txn)?,
+            Job::Replication(Replication::Author(draft)) => {
+                storage.author(draft).map_or(Ok(()), |txn| apply(storage, batch, txn))?;
+            }
+            Job::Together(txns) => apply_together(storage, batch, txns)?,
+        }
+        let now = storage.now();
+        // Clients whose writes have run do not wait for a long job as well.
+        let long_too = batch.replies.is_empty();
+        next = storage.schedule(|schedule| {
+            match is_trial {
+                true => schedule.charge_trial(now - since),
+                false => schedule.charge(is_client, now - since),
+            }
+            let job = if now < deadline { schedule.next(long_too) } else { None };
+            job.map(|job| schedule.widen(job, now, deadline))
+        });
+        since = now;
+    }
+    Ok(())
+}
+
+fn apply<S: Storage>(
+    storage: &mut S,
+    batch: &mut Committed<S::Reply>,
+    txn: Txn,
+) -> Result<(), S::Error> {
+    if storage.ledger().check(&txn) != Verdict::Ready {
+        return Ok(());
+    }
+    if storage.apply(&txn)? {
+        storage.record(&txn)?;
+        batch.txns.push(txn);
+    } else {
+        batch.has_skipped = true;
+    }
+    Ok(())
+}
+
+/// Whether a transaction is ready may rest on those before it, so their rows are merged on trust.
+/// The engine seldom hands over one that is not.
+fn apply_together<S: Storage>(
+    storage: &mut S,
+    batch: &mut Committed<S::Reply>,
+    mut txns: Vec<Txn>,
+) -> Result<(), S::Error> {
+    txns.retain(|txn| !storage.ledger().contains(txn.id()));
+    let merged = if storage.apply_together(&txns)? { txns.len() } else { 0 };
+    let mut txns = txns.into_iter().peekable();
+    for done in 0..merged {
+        let Some(txn) = txns.next_if(|txn| storage.ledger().check(txn) == Verdict::Ready) else {
+            storage.retract(merged - done)?;
+            break;
+        };
+        storage.record(&txn)?;
+        batch.txns.push(txn);
+    }
+    txns.try_for_each(|txn| apply(storage, batch, txn))
+}

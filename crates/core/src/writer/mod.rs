@@ -1,0 +1,72 @@
+//! The writer's decisions: whose job is next, when a batch ends, and what is durable before what.
+//!
+//! Jobs wait in a [`Schedule`]. [`run_batch`] takes some of them through a [`Storage`], which is
+//! SQLite and the log in a node, and a model in the simulator. Times are durations since any fixed
+//! moment of a steady clock.
+
+mod batch;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod trials;
+
+use std::time::Duration;
+
+pub use self::batch::{Committed, Failed, Storage, run_batch};
+pub use self::schedule::Schedule;
+pub use self::trials::TRIAL_ROWS;
+use crate::control::Control;
+use crate::txn::Txn;
+
+/// Effects of this size take a few milliseconds, or ten at the worst.
+const LONG_BYTES: usize = 16 << 10;
+/// Effects of fewer bytes, about 400 rows, gain nothing by being sorted.
+pub const SORTED_BYTES: usize = 16 << 10;
+
+/// A client's transaction, as far as the schedule must know it.
+pub trait Write {
+    /// About how much memory it takes.
+    fn size(&self) -> usize;
+    /// When it came.
+    fn since(&self) -> Duration;
+    fn stage(&self) -> Stage;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Nothing is known of its cost.
+    Untried,
+    /// A trial has shown that it is not small.
+    Heavy,
+    /// It runs on another thread. No write may pass it, since it would not see that one.
+    Offloaded { is_over: bool },
+    /// It must not be tried out of turn.
+    InTurn,
+}
+
+/// Work that the engine has asked for.
+#[derive(Debug)]
+pub enum Replication {
+    Apply(Txn),
+    Author(Control),
+}
+
+impl Replication {
+    /// Whether it may take many times as long as a commit.
+    fn is_long(&self) -> bool {
+        let is_schema = |control: Option<&Control>| matches!(control, Some(Control::Decree { decree, .. }) if decree.schema_change().is_some());
+        match self {
+            Self::Apply(txn) => txn.rows().len() > LONG_BYTES || is_schema(txn.control()),
+            Self::Author(control) => is_schema(Some(control)),
+        }
+    }
+}
+
+enum Job<W> {
+    Write(W),
+    /// A write to try out of its turn.
+    Trial(W),
+    Replication(Replication),
+    /// Peers' row changes, to be merged in the order of their keys.
+    Together(Vec<Txn>),
+}

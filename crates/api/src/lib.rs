@@ -12,7 +12,7 @@ mod write;
 
 pub use admin::*;
 pub use error::{ApiError, Code};
-pub use query::{ChangeKind, QueryEvent};
+pub use query::{ChangeKind, QueryEvent, StreamPosition};
 pub use statement::{Params, Statement};
 pub use value::{Value, ValueRef};
 pub use write::{MigrationReply, SchemaReply, StatementResult, WriteReply};
@@ -24,6 +24,8 @@ pub const DEFAULT_URL: &str = "http://127.0.0.1:7480";
 pub const QUERY_ID_HEADER: &str = "corro-query-id";
 /// The reply header that is equal for subscriptions to the same statement.
 pub const QUERY_HASH_HEADER: &str = "corro-query-hash";
+/// The reply header that says whether a subscription costs only what changes: `true` or `false`.
+pub const INCREMENTAL_HEADER: &str = "meshrow-incremental";
 
 /// The request header that makes a retried write safe.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

@@ -28,11 +28,25 @@ pub enum QueryEvent {
     /// In a subscription that asked for it: the changes up to this one make up whole transactions.
     Boundary {
         change_id: u64,
+        /// Covers all that the stream has shown. `after=` takes it on any node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        token: Option<String>,
+        /// Present unless the stream is current: the seconds since it was known to equal its node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        behind: Option<f64>,
     },
+    /// In a stream of several queries: the columns, a row or a change of the one with this index.
+    Of(usize, Box<QueryEvent>),
     /// In a table's updates: whether a changed row now exists, and its key.
     Notify(ChangeKind, Vec<Value>),
     /// The query failed after the reply began. Nothing follows.
     Error(String),
+}
+
+/// The point in a subscription's stream from which it includes a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    pub change_id: u64,
 }
 
 /// What happened to a row.

@@ -9,6 +9,7 @@ use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
 use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
+use crate::subscription::Queries;
 use crate::{Backup, Error, Rows, Subscription, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -126,20 +127,43 @@ impl Client {
 
     /// Follows a query's result. It connects at the first [`Subscription::next`].
     pub fn subscribe(&self, statement: impl Into<Statement>) -> Subscription {
-        Subscription::new(self.clone(), statement.into())
+        Subscription::new(self.clone(), Queries::One(statement.into()))
     }
 
-    /// Opens a subscription's stream, from its start or after a change.
+    /// Follows several queries in one stream, so that each step shows all of them at one moment.
+    pub fn subscribe_all(&self, statements: Vec<Statement>) -> Subscription {
+        Subscription::new(self.clone(), Queries::Several(statements))
+    }
+
+    /// Opens a subscription's stream, and gives its id.
     pub(crate) async fn listen(
         &self,
-        statement: &Statement,
+        queries: &Queries,
         from: Option<u64>,
-    ) -> Result<Lines, Error> {
-        let settings = [flag("boundaries", true), ("from", from.map(|from| from.to_string()))];
-        let request = self.http.post(self.url(&["subscriptions"], &settings)).json(statement);
+        incremental: bool,
+    ) -> Result<(String, Lines), Error> {
+        let settings = [
+            flag("boundaries", true),
+            flag("incremental", incremental),
+            ("from", from.map(|from| from.to_string())),
+        ];
+        let post = |path: &[&str]| self.http.post(self.url(path, &settings));
+        let request = match queries {
+            Queries::One(statement) => post(&["subscriptions"]).json(statement),
+            Queries::Several(statements) => post(&["subscriptions", "several"]).json(statements),
+        };
         let response = self.send(request, if from.is_some() { PROMPT } else { SLOW }).await?;
+        let id =
+            response.headers().get(meshrow_api::QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
         // A node repeats its last boundary every few seconds, so a silent one is gone.
-        Ok(Lines::new(response, PROMPT))
+        Ok((id.unwrap_or_default().to_owned(), Lines::new(response, PROMPT)))
+    }
+
+    /// A change from which the subscription with this id includes all that a token covers.
+    pub(crate) async fn stream_position(&self, id: &str, token: &str) -> Result<u64, Error> {
+        let url =
+            self.url(&["subscriptions", id, "position"], &[("after", Some(token.to_owned()))]);
+        Ok(self.call::<meshrow_api::StreamPosition>(self.http.get(url), SLOW).await?.change_id)
     }
 
     /// Runs statements as one transaction.

@@ -22,6 +22,7 @@ mod backup;
 mod client;
 mod error;
 mod lines;
+mod progress;
 mod rows;
 mod subscription;
 mod tls;
@@ -31,5 +32,6 @@ pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptio
 pub use error::Error;
 pub use meshrow_api as api;
 pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
+pub use progress::Progress;
 pub use rows::Rows;
 pub use subscription::{Change, Subscription, Update};

@@ -3,12 +3,20 @@
 use std::time::Duration;
 
 use meshrow_api::{ChangeKind, Code, QueryEvent, Statement, Value};
+use tokio::sync::watch;
 
 use crate::lines::Lines;
-use crate::{Client, Error};
+use crate::progress::Place;
+use crate::{Client, Error, Progress};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) enum Queries {
+    One(Statement),
+    Several(Vec<Statement>),
+}
 
 /// Follows a query's result, in steps that each end between whole transactions.
 ///
@@ -28,16 +36,27 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct Subscription {
     client: Client,
-    statement: Statement,
-    lines: Option<Lines>,
+    queries: Queries,
+    incremental: bool,
+    /// The stream's id, and its lines.
+    lines: Option<(String, Lines)>,
     /// The last change that the caller has been given.
     position: Option<u64>,
-    /// What has come since then.
+    token: Option<String>,
+    /// The boundary of the last step, which counts as applied at the next call.
+    given: Place,
+    applied: watch::Sender<Place>,
+    /// For each query, what has come since then.
+    coming: Vec<Coming>,
+    /// How long to wait before connecting. Zero until a connection fails.
+    pause: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Coming {
     columns: Vec<String>,
     rows: Vec<(u64, Vec<Value>)>,
     changes: Vec<Change>,
-    /// How long to wait before connecting. Zero until a connection fails.
-    pause: Duration,
 }
 
 /// One step of a [`Subscription`].
@@ -61,66 +80,129 @@ pub struct Change {
 }
 
 impl Subscription {
-    pub(crate) fn new(client: Client, statement: Statement) -> Self {
+    pub(crate) fn new(client: Client, queries: Queries) -> Self {
+        let count = match &queries {
+            Queries::One(_) => 1,
+            Queries::Several(statements) => statements.len(),
+        };
         Self {
             client,
-            statement,
+            queries,
+            incremental: false,
             lines: None,
             position: None,
-            columns: Vec::new(),
-            rows: Vec::new(),
-            changes: Vec::new(),
+            token: None,
+            given: Place::default(),
+            applied: watch::Sender::default(),
+            coming: vec![Coming::default(); count],
             pause: Duration::ZERO,
         }
     }
 
+    /// Makes it fail, with the reason, if a change would make the node run a whole query again.
+    #[must_use]
+    pub fn incremental(self) -> Self {
+        Self { incremental: true, ..self }
+    }
+
+    /// Covers all that the steps so far show. A write that is made `after` it is never seen before them.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
+    /// A handle by which other tasks learn how far this one has come.
+    pub fn progress(&self) -> Progress {
+        Progress { client: self.client.clone(), applied: self.applied.subscribe() }
+    }
+
     /// Waits for the next step. It fails only if the node refuses the query itself, and loses
     /// nothing if it is cancelled.
+    ///
+    /// # Panics
+    /// If the subscription has several queries. Use [`next_all`](Self::next_all) for those.
     pub async fn next(&mut self) -> Result<Update, Error> {
+        assert!(
+            self.coming.len() <= 1,
+            "a subscription to several queries is read with `next_all`"
+        );
+        Ok(self.next_all().await?.swap_remove(0))
+    }
+
+    /// Like [`next`](Self::next), with an update of the same kind for each query, in their order.
+    /// Apply them together. An interruption comes alone.
+    pub async fn next_all(&mut self) -> Result<Vec<Update>, Error> {
+        self.applied.send_replace(self.given.clone());
         loop {
             let error = match self.step().await {
                 Ok(update) => return Ok(update),
                 Err(error) => error,
             };
-            (self.lines, self.rows, self.changes) = (None, Vec::new(), Vec::new());
+            self.lines = None;
+            self.coming.fill_with(Coming::default);
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
             } else if error.is_retryable() || matches!(error, Error::Interrupted { .. }) {
-                return Ok(Update::Interrupted(error));
+                return Ok(vec![Update::Interrupted(error)]);
             } else {
                 return Err(error);
             }
         }
     }
 
-    async fn step(&mut self) -> Result<Update, Error> {
-        let lines = match &mut self.lines {
-            Some(lines) => lines,
+    async fn step(&mut self) -> Result<Vec<Update>, Error> {
+        let (stream, lines) = match &mut self.lines {
+            Some(open) => open,
             None => {
                 tokio::time::sleep(self.pause).await;
-                self.lines.insert(self.client.listen(&self.statement, self.position).await?)
+                let open = self.client.listen(&self.queries, self.position, self.incremental);
+                self.lines.insert(open.await?)
             }
         };
-        let (update, position) = loop {
-            match lines.next().await? {
-                QueryEvent::Columns(columns) => self.columns = columns,
-                QueryEvent::Row(id, cells) => self.rows.push((id, cells)),
-                QueryEvent::EndOfQuery { change_id, .. } => {
-                    let (columns, rows) = (self.columns.clone(), std::mem::take(&mut self.rows));
-                    break (Update::Reset { columns, rows }, change_id);
-                }
-                QueryEvent::Change(kind, row, cells, _) => {
-                    self.changes.push(Change { kind, row, cells });
-                }
-                QueryEvent::Boundary { change_id } if !self.changes.is_empty() => {
-                    break (Update::Changes(std::mem::take(&mut self.changes)), Some(change_id));
+        loop {
+            let (query, event) = match lines.next().await? {
+                QueryEvent::Of(query, event) => (query, *event),
+                event => (0, event),
+            };
+            let unknown = || Error::reply(lines.url(), "a line belongs to no query");
+            let coming = self.coming.get_mut(query).ok_or_else(unknown)?;
+            let (is_reset, change_id, token, behind) = match event {
+                QueryEvent::EndOfQuery { change_id, token, .. } => (true, change_id, token, None),
+                QueryEvent::Boundary { change_id, token, behind } => {
+                    (false, Some(change_id), token, behind)
                 }
                 QueryEvent::Error(error) => return Err(Error::Query(error)),
-                QueryEvent::Boundary { .. } | QueryEvent::Notify(..) => {}
+                event => {
+                    coming.add(event);
+                    continue;
+                }
+            };
+            let behind = behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+            self.given =
+                Place { stream: stream.clone(), change_id: change_id.unwrap_or(0), behind };
+            if is_reset || self.coming.iter().any(|coming| !coming.changes.is_empty()) {
+                (self.position, self.token, self.pause) = (change_id, token, Duration::ZERO);
+                return Ok(self.coming.iter_mut().map(|coming| coming.take(is_reset)).collect());
             }
-        };
-        (self.position, self.pause) = (position, Duration::ZERO);
-        Ok(update)
+            self.applied.send_replace(self.given.clone());
+        }
+    }
+}
+
+impl Coming {
+    fn add(&mut self, event: QueryEvent) {
+        match event {
+            QueryEvent::Columns(columns) => self.columns = columns,
+            QueryEvent::Row(id, cells) => self.rows.push((id, cells)),
+            QueryEvent::Change(kind, row, cells, _) => {
+                self.changes.push(Change { kind, row, cells })
+            }
+            _ => {}
+        }
+    }
+
+    fn take(&mut self, is_reset: bool) -> Update {
+        let Self { columns, rows, changes } = std::mem::take(self);
+        if is_reset { Update::Reset { columns, rows } } else { Update::Changes(changes) }
     }
 }

@@ -1,8 +1,8 @@
 //! The threads that follow the database, and which subscription runs on which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -12,15 +12,21 @@ use parking_lot::Mutex;
 use crate::Shared;
 use crate::changes::Changes;
 use crate::error::{Result, Stop, internal, start_over};
-use crate::subscription::{Owed, Subscription};
+use crate::subscription::Subscription;
 use crate::unheard::Unheard;
 use crate::view::{View, cpu_time};
 use crate::watches::{Slot, Watches};
 
-/// A subscription that needs more CPU time than this in one round leaves the shared lane.
+/// A subscription that needs more CPU time than this in one round gets a lane of its own.
 const SHARED_BUDGET: Duration = Duration::from_millis(5);
 /// It comes back once a full run takes less than this.
 const LIGHT: Duration = Duration::from_millis(1);
+/// A subscription joins the quick lane if a full run takes less than this, and leaves it past [`LIGHT`].
+const QUICK: Duration = Duration::from_micros(300);
+/// After this much work a shared lane looks for newer commits, which may be for someone who has had less.
+const SLICE: Duration = Duration::from_millis(1);
+/// How often a lane confirms that its idle subscriptions are current.
+const TICK: Duration = Duration::from_millis(250);
 const OWN_BUDGET: Duration = Duration::from_secs(60);
 const MAX_OWN_LANES: usize = 256;
 /// A lane rests this many times as long as its full runs took, and so uses a third of a core at most.
@@ -32,34 +38,44 @@ const LANE_BYTES: usize = 1 << 20;
 /// The memory budget for each such lane.
 const BUDGET_FOR_LANE: usize = 8 << 20;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// Shared by those that are known to take very little.
+    Quick,
+    /// Shared by the other light ones, and by new ones.
+    Light,
+    /// It serves one heavy subscription.
+    Own,
+}
+
 #[derive(Default)]
 pub struct Lanes {
-    /// Subscriptions on their way to the shared lane. `None` while it has no thread.
-    arrivals: Mutex<Option<Vec<Subscription>>>,
+    /// Subscriptions on their way to each shared lane. `None` while it has no thread.
+    arrivals: [Mutex<Option<Vec<Subscription>>>; 2],
     own: AtomicUsize,
     /// The memory of subscriptions that have no listener.
     unheard: Arc<AtomicUsize>,
 }
 
-/// Finds a subscription its lane.
-pub fn admit(shared: &Arc<Shared>, subscription: Subscription) {
-    if subscription.shared_cost().is_none() {
+/// Puts a subscription on a lane of this kind, or on its own if it cannot share one.
+pub fn admit(shared: &Arc<Shared>, subscription: Subscription, kind: Kind) {
+    if kind == Kind::Own || subscription.shared_cost().is_none() {
         return give_own_lane(shared, subscription);
     }
-    let mut arrivals = shared.lanes.arrivals.lock();
+    let mut arrivals = shared.lanes.arrivals[kind as usize].lock();
     match &mut *arrivals {
         Some(waiting) => waiting.push(subscription),
         None => {
             *arrivals = Some(Vec::new());
             drop(arrivals);
-            Lane::new(shared, false).spawn(subscription);
+            Lane::new(shared, kind).spawn(subscription);
         }
     }
     shared.feed.call();
 }
 
 fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
-    let lane = Lane::new(shared, true);
+    let lane = Lane::new(shared, Kind::Own);
     let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
     if shared.lanes.own.fetch_add(1, Relaxed) < most {
         return lane.spawn(subscription);
@@ -70,9 +86,8 @@ fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
 
 struct Lane {
     shared: Arc<Shared>,
-    /// It serves one heavy subscription.
-    own: bool,
-    /// It is the shared lane, and takes arrivals.
+    kind: Kind,
+    /// It is a shared lane, and takes arrivals.
     open: bool,
     follower: Follower,
     subscriptions: BTreeMap<Slot, Subscription>,
@@ -80,22 +95,35 @@ struct Lane {
     watches: Watches,
     /// `None` before the first round, and when the file may have been replaced.
     view: Option<View>,
+    /// Subscriptions that had work left when the last round ended.
+    waiting: BTreeSet<Slot>,
+    next_tick: Instant,
     next_chores: Instant,
 }
 
 impl Lane {
-    fn new(shared: &Arc<Shared>, own: bool) -> Self {
+    fn new(shared: &Arc<Shared>, kind: Kind) -> Self {
         Self {
             shared: shared.clone(),
-            own,
-            open: !own,
+            kind,
+            open: kind != Kind::Own,
             follower: shared.feed.follow(),
             subscriptions: BTreeMap::new(),
             last_slot: 0,
             watches: Watches::default(),
             view: None,
+            waiting: BTreeSet::new(),
+            next_tick: Instant::now() + TICK,
             next_chores: Instant::now() + CHORE_PERIOD,
         }
+    }
+
+    fn is_own(&self) -> bool {
+        self.kind == Kind::Own
+    }
+
+    fn arrivals(&self) -> &Mutex<Option<Vec<Subscription>>> {
+        &self.shared.lanes.arrivals[self.kind as usize]
     }
 
     fn spawn(mut self, first: Subscription) {
@@ -107,7 +135,7 @@ impl Lane {
 
     /// The lane has none of the changes that an arrival missed on its way, so that starts afresh.
     fn add(&mut self, mut subscription: Subscription) {
-        subscription.owed = Owed::Replan;
+        subscription.missed = true;
         self.last_slot += 1;
         self.subscriptions.insert(self.last_slot, subscription);
     }
@@ -122,57 +150,83 @@ impl Lane {
 
     fn has_work(&mut self) -> bool {
         if self.open && self.subscriptions.is_empty() {
-            let mut arrivals = self.shared.lanes.arrivals.lock();
-            self.open = arrivals.take_if(|waiting| waiting.is_empty()).is_none();
+            let closed = self.arrivals().lock().take_if(|waiting| waiting.is_empty());
+            self.open = closed.is_none();
         }
         self.open || !self.subscriptions.is_empty()
     }
 
     fn round(&mut self) -> Result<()> {
+        let idle = self.next_tick.saturating_duration_since(Instant::now());
         let (commits, called) =
-            self.follower.wait(self.next_chores.saturating_duration_since(Instant::now()));
-        let mut changes = Changes::default();
+            self.follower.wait(if self.waiting.is_empty() { idle } else { Duration::ZERO });
+        let (now, mut changes) = (Instant::now(), Changes::default());
         if let Some(view) = &self.view {
             changes.add(&commits, &view.catalog, |table| self.watches.wants(table));
         }
         drop(commits);
-        let chores = Instant::now() >= self.next_chores;
-        let mut due = if called || chores { self.look_around(chores) } else { Vec::new() };
-        if due.is_empty() && changes.is_empty() {
-            return Ok(());
+        let ticks = now >= self.next_tick;
+        if called || ticks {
+            self.look_around(now >= self.next_chores);
         }
+        if !self.waiting.is_empty() || !changes.is_empty() {
+            return self.serve(changes, ticks);
+        }
+        if ticks {
+            self.confirm(now);
+        }
+        Ok(())
+    }
 
+    /// Notes that the subscriptions with no work waiting hold all that was committed before `moment`.
+    fn confirm(&mut self, moment: Instant) {
+        self.next_tick = moment + TICK;
+        let idle = self.subscriptions.iter().filter(|(slot, _)| !self.waiting.contains(slot));
+        idle.for_each(|(_, subscription)| subscription.stream.set_current(moment));
+    }
+
+    /// Brings subscriptions up to a new snapshot: first those that have taken least of late.
+    fn serve(&mut self, mut changes: Changes, ticks: bool) -> Result<()> {
         let view = self.snapshot(&mut changes)?;
         if changes.schema || changes.anything {
-            self.subscriptions.values_mut().for_each(|it| it.owed = Owed::Replan);
-            due = self.subscriptions.keys().copied().collect();
-        } else {
-            let mut reached = self.watches.reached(&changes, &view)?;
-            reached.extend(due);
-            due = reached.into_iter().collect();
+            for (slot, subscription) in &mut self.subscriptions {
+                subscription.missed |= changes.anything;
+                subscription.notice_schema(&view.catalog);
+                self.waiting.extend(subscription.is_due().then_some(slot));
+            }
         }
-        let mut full_runs = Duration::ZERO;
-        for slot in due {
+        self.waiting.extend(self.watches.reached(&changes, &view)?);
+        if ticks {
+            self.confirm(view.moment);
+        }
+        let due = std::mem::take(&mut self.waiting).into_iter();
+        let mut due: Vec<_> =
+            due.filter_map(|slot| Some((self.subscriptions.get(&slot)?.usage, slot))).collect();
+        due.sort_unstable();
+        let (mut full_runs, began) = (Duration::ZERO, Instant::now());
+        for (place, (_, slot)) in due.into_iter().enumerate() {
             // SQLite gives up the snapshot when it denies a query memory or disk.
-            if !view.conn.is_autocommit() && (self.own || view.must_stop(0).is_none()) {
+            let may_go_on =
+                || view.must_stop(0).is_none() && (place == 0 || began.elapsed() < SLICE);
+            if !view.conn.is_autocommit() && (self.is_own() || may_go_on()) {
                 full_runs += self.advance(slot, &view, &changes);
             } else if let Some(subscription) = self.subscriptions.get_mut(&slot) {
-                subscription.owed = subscription.owed.max(Owed::Rerun);
-                self.shared.feed.call();
+                subscription.missed = true;
+                self.waiting.insert(slot);
             }
         }
         view.release()?;
         self.view = Some(view);
-        if self.own && !self.subscriptions.is_empty() {
+        if self.is_own() && !self.subscriptions.is_empty() {
             self.follower.rest(full_runs * REST);
         }
         Ok(())
     }
 
-    /// Takes in arrivals and new listeners, drops what has ended, and returns what has work to do.
-    fn look_around(&mut self, chores: bool) -> Vec<Slot> {
+    /// Takes in arrivals and new listeners, drops what has ended, and notes what has work to do.
+    fn look_around(&mut self, chores: bool) {
         if self.open {
-            let arrivals = self.shared.lanes.arrivals.lock().replace(Vec::new());
+            let arrivals = self.arrivals().lock().replace(Vec::new());
             arrivals.into_iter().flatten().for_each(|subscription| self.add(subscription));
         }
         if chores {
@@ -182,17 +236,21 @@ impl Lane {
         for (slot, _) in self.subscriptions.extract_if(.., |_, it| it.stream.has_ended()) {
             self.watches.set(slot, None);
         }
-        let due = self.subscriptions.iter_mut().filter_map(|(slot, subscription)| {
+        let members = self.shared.members.load(SeqCst);
+        for (slot, subscription) in &mut self.subscriptions {
             subscription.joiners.extend(subscription.stream.take_joiners());
-            (subscription.owed > Owed::Nothing || !subscription.joiners.is_empty()).then_some(*slot)
-        });
-        due.collect()
+            if std::mem::replace(&mut subscription.members, members) != members {
+                subscription.rerun_if(|plan| plan.inputs.members);
+            }
+            self.waiting.extend(subscription.is_due().then_some(slot));
+        }
     }
 
     fn do_chores(&mut self) {
         self.next_chores = Instant::now() + CHORE_PERIOD;
-        for subscription in self.subscriptions.values_mut().filter(|it| it.is_volatile()) {
-            subscription.owed = subscription.owed.max(Owed::Rerun);
+        for subscription in self.subscriptions.values_mut() {
+            subscription.usage /= 2;
+            subscription.rerun_if(|plan| plan.inputs.volatile);
         }
         if let Some(view) = self.view.as_ref().filter(|_| budget::check_to_keep().is_err()) {
             view.conn.flush_prepared_statement_cache();
@@ -201,7 +259,7 @@ impl Lane {
 
     /// Ends the subscriptions without a listener that there is no more time or room for.
     fn end_unheard(&mut self) {
-        let (now, lane_bytes) = (Instant::now(), if self.own { LANE_BYTES } else { 0 });
+        let (now, lane_bytes) = (Instant::now(), if self.is_own() { LANE_BYTES } else { 0 });
         for subscription in self.subscriptions.values_mut() {
             if subscription.stream.has_listeners() {
                 subscription.unheard = None;
@@ -227,7 +285,9 @@ impl Lane {
         loop {
             let fresh = kept.is_none();
             let mut view = kept.take().map_or_else(|| View::open(&self.shared.readers), Ok)?;
-            view.take_lease(if self.own { ReadKind::Repeatable } else { ReadKind::Brief });
+            let is_brief =
+                !self.is_own() || self.subscriptions.values().all(Subscription::will_follow);
+            view.take_lease(if is_brief { ReadKind::Brief } else { ReadKind::Repeatable });
             let commits = self.follower.between_commits(|| view.snapshot())?;
             if fresh || changes.schema || commits.iter().any(|commit| commit.schema) {
                 view.load_catalog()?;
@@ -244,37 +304,34 @@ impl Lane {
         let Some(mut subscription) = self.subscriptions.remove(&slot) else {
             return Duration::ZERO;
         };
-        let (budget, started) = (if self.own { OWN_BUDGET } else { SHARED_BUDGET }, cpu_time());
-        let asked_for = subscription.owed == Owed::Replan || !subscription.joiners.is_empty();
+        let (budget, started) =
+            (if self.is_own() { OWN_BUDGET } else { SHARED_BUDGET }, cpu_time());
+        let asked_for = subscription.missed || !subscription.joiners.is_empty();
         let outcome =
             budget::confine(|| view.within(budget, || subscription.advance(view, changes)));
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
+        subscription.usage += spent;
         let reran = matches!(outcome, Ok(true)) && !asked_for;
         let stops = std::mem::take(&mut subscription.stops);
         let stopped = view.must_stop(stops).filter(|_| matches!(outcome, Err(Stop::OverBudget)));
         match outcome {
             Err(_) if let Some(error) = stopped => {
                 if error.code == Code::StartOver && subscription.is_query() {
-                    subscription.owed = subscription.owed.max(Owed::Rerun);
+                    subscription.missed = true;
                     subscription.stops = stops + 1;
                     self.subscriptions.insert(slot, subscription);
-                    self.shared.feed.call();
+                    self.waiting.insert(slot);
                     return Duration::ZERO;
                 }
                 self.end(&subscription, error);
             }
-            Err(Stop::OverBudget) if !self.own => give_own_lane(&self.shared, subscription),
+            Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, subscription),
             Err(stop) => self.end(&subscription, stop.into()),
-            Ok(_) if !self.own && cost.is_none_or(|cost| cost > SHARED_BUDGET) => {
-                give_own_lane(&self.shared, subscription);
-            }
-            Ok(true)
-                if self.own
-                    && cost.is_some_and(|cost| cost < LIGHT)
-                    && spent < SHARED_BUDGET / 2 =>
+            Ok(ran)
+                if let Some(kind) = self.better_lane(cost, ran && spent < SHARED_BUDGET / 2) =>
             {
-                admit(&self.shared, subscription);
+                admit(&self.shared, subscription, kind);
             }
             Ok(_) => {
                 self.watches.set(slot, Some(&subscription.watched()));
@@ -284,6 +341,17 @@ impl Lane {
         }
         self.watches.set(slot, None);
         Duration::ZERO
+    }
+
+    /// Where a subscription belongs whose full run takes `cost`, if not here.
+    fn better_lane(&self, cost: Option<Duration>, ran_lightly: bool) -> Option<Kind> {
+        let cost = cost.unwrap_or(Duration::MAX);
+        match self.kind {
+            Kind::Own => (ran_lightly && cost < LIGHT).then_some(Kind::Light),
+            _ if cost > SHARED_BUDGET => Some(Kind::Own),
+            Kind::Light => (cost < QUICK).then_some(Kind::Quick),
+            Kind::Quick => (cost > LIGHT).then_some(Kind::Light),
+        }
     }
 
     fn end(&self, subscription: &Subscription, error: ApiError) {
@@ -301,10 +369,10 @@ impl Lane {
 /// A lane that panics, or never starts, must leave no listener waiting.
 impl Drop for Lane {
     fn drop(&mut self) {
-        if self.own {
+        if self.is_own() {
             self.shared.lanes.own.fetch_sub(1, Relaxed);
         } else if self.open {
-            let arrivals = self.shared.lanes.arrivals.lock().take();
+            let arrivals = self.arrivals().lock().take();
             arrivals.into_iter().flatten().for_each(|subscription| self.add(subscription));
         }
         self.end_all(internal("the thread that followed this subscription failed"));

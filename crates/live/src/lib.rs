@@ -2,8 +2,9 @@
 //!
 //! The writer tells the [`Feed`] of each commit. A *lane* is a thread that takes a snapshot of the
 //! database, learns from the feed exactly which keys changed since its last one, and brings its
-//! subscriptions up to date. Light subscriptions share one lane, and a heavy one gets its own, so
-//! it delays no other. Each keeps its last result, runs its query again where a change may have
+//! subscriptions up to date. Quick subscriptions share one lane and light ones another, and a heavy
+//! one gets its own.
+//! Each keeps its last result, runs its query again where a change may have
 //! reached it, and appends the difference to a bounded log that any number of listeners follow.
 //!
 //! The query's own text always decides the rows. The `plan` module only works out which changes
@@ -14,6 +15,7 @@ mod changes;
 mod error;
 mod lane;
 mod lines;
+mod listener;
 mod plan;
 mod query;
 mod result;
@@ -26,6 +28,7 @@ mod watches;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, ValueRef};
@@ -34,14 +37,17 @@ use meshrow_store::{Column, Feed, Readers, RowSink, budget};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::lane::Lanes;
+use crate::lane::{Kind, Lanes};
+pub use crate::listener::{Listener, Start, Tokens};
 use crate::room::{Room, Share};
+pub use crate::stream::Id;
 use crate::stream::Stream;
-pub use crate::stream::{Id, Listener, Start};
 use crate::subscription::{Subscription, Topic};
 
 const MAX_SUBSCRIPTIONS: usize = 10_000;
-/// A subscription's statement and parameters, which stay in memory with it.
+/// The queries in one stream.
+const MAX_QUERIES: usize = 64;
+/// A subscription's statements and parameters, which stay in memory with it.
 const MAX_STATEMENT_BYTES: usize = 256 << 10;
 
 /// A node's subscriptions. Clones share them.
@@ -53,6 +59,8 @@ struct Shared {
     feed: Feed,
     lanes: Lanes,
     streams: Mutex<Streams>,
+    /// Counts the changes to the table of members.
+    members: AtomicU64,
 }
 
 #[derive(Default)]
@@ -66,17 +74,28 @@ struct Streams {
 impl Live {
     /// Follows the database that `readers` read. Its writer must report every commit to `feed`.
     pub fn new(readers: Readers, feed: Feed) -> Self {
-        Self(Arc::new(Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() }))
+        Self(Arc::new(Shared {
+            readers,
+            feed,
+            lanes: Lanes::default(),
+            streams: Mutex::default(),
+            members: AtomicU64::new(0),
+        }))
     }
 
     /// Listens to a query, and starts following it if nobody does yet.
     pub async fn subscribe(&self, query: Checked, start: Start) -> Result<Listener, ApiError> {
-        self.listen(query.hash, Topic::Query(query.statement), start).await
+        self.listen(
+            query.hash,
+            Topic::Queries { statements: query.statements, numbered: query.numbered },
+            start,
+        )
+        .await
     }
 
     /// Listens to the keys of a table's changed rows, from now on.
     pub async fn updates(&self, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
-        let start = Start { boundaries, skip_rows: true, from: None };
+        let start = Start { boundaries, skip_rows: true, ..Start::default() };
         let hash = !xxh3_128(table.to_ascii_lowercase().as_bytes());
         self.listen(hash, Topic::Updates(table.to_owned()), start).await
     }
@@ -87,9 +106,20 @@ impl Live {
             let streams = self.0.streams.lock();
             let stream = id.parse().ok().and_then(|id| streams.by_id.get(&id));
             let unknown = format!("start over: this node has no subscription {id:?}");
-            stream.ok_or_else(|| ApiError::new(Code::NotFound, unknown))?.listener(start)
+            Listener::new(stream.ok_or_else(|| ApiError::new(Code::NotFound, unknown))?, start)
         };
         listener.begin(&self.0.feed).await
+    }
+
+    /// A change from which a subscription includes all that was committed before this call.
+    pub async fn position(&self, id: &str) -> Result<u64, ApiError> {
+        Ok(self.resume(id, Start { skip_rows: true, ..Start::default() }).await?.last())
+    }
+
+    /// Runs again the queries that read `meshrow_members`. Call it once readers see the change.
+    pub fn members_changed(&self) {
+        self.0.members.fetch_add(1, SeqCst);
+        self.0.feed.call();
     }
 
     /// Ends every subscription, and tells its listeners to start over for this reason.
@@ -108,35 +138,60 @@ impl Live {
         let (listener, fresh) = {
             let mut streams = self.0.streams.lock();
             match streams.by_topic.get(&hash) {
-                Some(stream) => (stream.listener(start), None),
+                Some(stream) => (Listener::new(stream, start), None),
                 None => {
                     let stream = streams.add(hash, start)?;
-                    (stream.listener(start), Some(Subscription::new(stream, topic)))
+                    (Listener::new(&stream, start), Some(Subscription::new(stream, topic)))
                 }
             }
         };
         if let Some(subscription) = fresh {
-            lane::admit(&self.0, subscription);
+            lane::admit(&self.0, subscription, Kind::Light);
         }
         listener.begin(&self.0.feed).await
     }
 }
 
-/// A statement that a client may subscribe to.
+/// What a client may subscribe to.
 pub struct Checked {
-    statement: Statement,
+    statements: Vec<Statement>,
+    /// Each line says which query it belongs to.
+    numbered: bool,
     hash: u128,
 }
 
 impl Checked {
     /// Refuses what a client may not subscribe to. It blocks while the statement compiles.
     pub fn new(statement: Statement, readers: &Readers) -> Result<Self, ApiError> {
-        let text = serde_json::to_vec(&statement).map_err(error::internal)?;
+        let hash = Self::hash(&statement)?;
+        Ok(Self { statements: vec![Self::check(statement, readers)?], numbered: false, hash })
+    }
+
+    /// The same for a stream of several queries, with boundaries in common.
+    pub fn several(statements: Vec<Statement>, readers: &Readers) -> Result<Self, ApiError> {
+        if !(1..=MAX_QUERIES).contains(&statements.len()) {
+            let message = format!("a stream takes from 1 to {MAX_QUERIES} queries");
+            return Err(ApiError::new(Code::BadRequest, message));
+        }
+        let hash = Self::hash(&("several", &statements))?;
+        let checked = statements.into_iter().enumerate().map(|(index, statement)| {
+            Self::check(statement, readers)
+                .map_err(|error| ApiError { statement: Some(index), ..error })
+        });
+        Ok(Self { statements: checked.collect::<Result<_, _>>()?, numbered: true, hash })
+    }
+
+    fn hash(statements: &impl serde::Serialize) -> Result<u128, ApiError> {
+        let text = serde_json::to_vec(statements).map_err(error::internal)?;
         if text.len() > MAX_STATEMENT_BYTES {
             let limit = MAX_STATEMENT_BYTES >> 10;
             let message = format!("a subscription's statement is over the limit of {limit} KiB");
             return Err(ApiError::new(Code::TooLarge, message));
         }
+        Ok(xxh3_128(&text))
+    }
+
+    fn check(statement: Statement, readers: &Readers) -> Result<Statement, ApiError> {
         let tokens = lexer::tokenize(&statement.sql);
         let first = tokens.iter().find(|token| !token.is(";"));
         let Some(first) = first.filter(|token| token.is_any(&["SELECT", "WITH", "VALUES"])) else {
@@ -147,7 +202,7 @@ impl Checked {
         let explain = Statement { sql: format!("EXPLAIN {sql}"), params: statement.params };
         let deadline = Instant::now() + Duration::from_secs(60);
         readers.query(&explain, deadline, None, &mut Discarded)?;
-        Ok(Self { statement: Statement { sql, ..explain }, hash: xxh3_128(&text) })
+        Ok(Statement { sql, ..explain })
     }
 }
 

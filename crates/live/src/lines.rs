@@ -1,7 +1,5 @@
 //! Writes the lines of a stream, in the shapes of `meshrow_api::QueryEvent`.
 
-use std::io::Write;
-
 use bytes::Bytes;
 use meshrow_api::{self as api, ApiError, ChangeKind, Code, QueryEvent};
 use meshrow_store::Spool;
@@ -51,11 +49,13 @@ pub fn line(event: &QueryEvent) -> Bytes {
 pub struct Lines {
     spool: Spool,
     pub count: u64,
+    /// In a stream of several queries, the one that the next lines belong to.
+    pub query: Option<usize>,
 }
 
 impl Lines {
     pub fn new(spool: Spool) -> Self {
-        Self { spool, count: 0 }
+        Self { spool, count: 0, query: None }
     }
 
     pub fn row(&mut self, row: u64, cells: &[u8]) -> Result<()> {
@@ -95,15 +95,18 @@ impl Lines {
         }
         self.count += 1;
         Ok(self.spool.append(|out| {
+            if let Some(query) = self.query {
+                out.extend_from_slice(b"{\"of\":[");
+                put(out, &query);
+                out.push(b',');
+            }
             out.extend([b"{\"", name.as_bytes(), b"\":["].into_iter().flatten());
             fields(out);
-            out.extend_from_slice(b"]}\n");
+            out.extend_from_slice(if self.query.is_some() { b"]}]}\n" } else { b"]}\n" });
         })?)
     }
 
-    /// All the lines, and then `last`.
-    pub fn finish(mut self, last: &[u8]) -> Result<Bytes> {
-        self.spool.write_all(last)?;
+    pub fn finish(self) -> Result<Bytes> {
         let lines = self.spool.finish()?;
         // Small ones are kept in their thousands, and their buffers may be half empty.
         Ok(if lines.len() < 64 << 10 { Bytes::copy_from_slice(&lines) } else { lines })

@@ -41,6 +41,37 @@ impl Query {
         Self { plan, rows, watched, cost: Duration::ZERO, run: 0, last_row_id: 0 }
     }
 
+    /// Why a change can make the whole query run again, if it can.
+    pub fn reruns(&self) -> Option<&str> {
+        let follows = matches!(&self.plan.identity, Identity::Keys(it) if it.detached.is_empty());
+        let follows = follows || self.watched.wide.is_empty();
+        (!follows || self.plan.inputs.volatile).then_some("a change makes it run again")
+    }
+
+    /// Brings the result up to the snapshot, and says whether that took a full run.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        changes: Option<&Changes>,
+        report: Report,
+        listing: Option<&mut Lines>,
+    ) -> Result<bool> {
+        if let Some(changes) = changes.filter(|_| listing.is_none() || self.can_list()) {
+            let touched = self.watched.tables.iter().any(|it| changes.tables.contains_key(it));
+            match if touched { self.follow(view, changes, report) } else { Ok(()) } {
+                Err(Stop::OverBudget) => {}
+                followed => {
+                    followed?;
+                    if let Some(listing) = listing {
+                        self.rows.each(|row| listing.row(row.id, row.cells))?;
+                    }
+                    return Ok(false);
+                }
+            }
+        }
+        self.rerun(view, report, listing).map(|()| true)
+    }
+
     /// Runs the whole query, and writes its rows in its own order to `listing`.
     pub fn rerun(
         &mut self,
@@ -50,15 +81,15 @@ impl Query {
     ) -> Result<()> {
         let started = cpu_time();
         self.compare(view, None, report, listing)?;
-        self.cost = cpu_time() - started;
 
         let tables = self.plan.inputs.tables.iter().copied().collect();
         self.watched = Watched { tables, ..Watched::default() };
         let keyed = self.plan.keyed.as_ref().ok_or(Stop::OverBudget);
         let narrowed = keyed
             .and_then(|keyed| view.within(WATCH_BUDGET, || keyed.watch(view, &mut self.watched)));
+        self.cost = cpu_time() - started;
         if let Err(Stop::OverBudget) = narrowed {
-            (self.watched.wide, self.watched.marks, self.watched.probes) = (true, vec![], vec![]);
+            self.watched = Watched::whole(std::mem::take(&mut self.watched.tables));
             return Ok(());
         }
         narrowed
@@ -68,7 +99,9 @@ impl Query {
     pub fn follow(&mut self, view: &View, changes: &Changes, report: Report) -> Result<()> {
         view.within(self.cost.max(LEAST_FOLLOW_BUDGET), || {
             let anchors = match &self.plan.identity {
-                Identity::Keys(anchored) if self.watched.wide => anchored.reached(view, changes)?,
+                Identity::Keys(anchored) if !self.watched.wide.is_empty() => {
+                    anchored.reached(view, changes)?
+                }
                 _ => return Err(Stop::OverBudget),
             };
             anchors.iter().try_for_each(|anchor| self.compare(view, Some(anchor), report, None))

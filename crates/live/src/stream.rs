@@ -1,23 +1,19 @@
-//! A subscription's recent changes, and the listeners that follow them at their own pace.
+//! A subscription's recent changes, and how current they are.
 
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, QueryEvent};
-use meshrow_store::Feed;
+use meshrow_api::ApiError;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::error::{Result as Worked, start_over};
-use crate::lines::{Lines, line};
+use crate::lines::Lines;
 use crate::room::Share;
 
-/// How long a listener that asked for boundaries goes without a line.
-const HEARTBEAT: Duration = Duration::from_secs(5);
 /// About what a kept chunk costs besides its lines.
 const CHUNK_OVERHEAD: usize = 128;
 /// However little room there is, a listener may be this many chunks behind.
@@ -42,46 +38,46 @@ impl FromStr for Id {
     }
 }
 
-/// Where a listener starts, and what it is sent.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Start {
-    /// The last change that it has. Without one, it first gets the whole result.
-    pub from: Option<u64>,
-    /// Leaves the rows out of that result.
-    pub skip_rows: bool,
-    /// Marks each point at which the changes so far make up whole transactions.
-    pub boundaries: bool,
-}
-
 pub(crate) struct Stream {
     pub id: Id,
     pub hash: u128,
-    log: watch::Sender<Log>,
-    joining: Mutex<Vec<Joiner>>,
+    pub log: watch::Sender<Log>,
+    pub joining: Mutex<Vec<Joiner>>,
 }
 
 /// A listener that waits for its first lines.
 pub(crate) struct Joiner {
     pub wants_rows: bool,
-    /// Takes those lines, and the last change that they include.
-    pub reply: oneshot::Sender<(Vec<Bytes>, u64)>,
+    pub reply: oneshot::Sender<Welcome>,
 }
 
-struct Log {
+pub(crate) struct Welcome {
+    /// The columns and the rows. A table's updates have none.
+    pub result: Vec<Bytes>,
+    pub seconds: f64,
+    /// The last change that they include.
+    pub last: u64,
+}
+
+pub(crate) struct Log {
     chunks: VecDeque<Chunk>,
     /// The id of the last change.
-    last: u64,
+    pub last: u64,
+    /// The changes include all that was committed before this.
+    current_at: Instant,
     share: Share,
-    ended: Option<ApiError>,
+    /// Why a change can make a whole query run again, if it can.
+    pub reruns: Option<String>,
+    pub ended: Option<ApiError>,
 }
 
-/// The changes between two boundaries.
+/// The changes between two boundaries, one on each line.
 struct Chunk {
     /// The id of the change before its first.
     after: u64,
-    /// One line for each change, and then the boundary's.
+    /// The log's `current_at` before this came.
+    was_current_at: Instant,
     lines: Bytes,
-    boundary_len: usize,
     weight: usize,
 }
 
@@ -90,14 +86,16 @@ impl Stream {
         // Ids start at a random number, so that an id from another life of the same query, or from
         // another node, is never taken for one of these. They stay exact as JavaScript's numbers.
         let last = fastrand::u64(1 << 32..1 << 52);
-        let log = Log { chunks: VecDeque::new(), last, share, ended: None };
+        let log = Log {
+            chunks: VecDeque::new(),
+            last,
+            current_at: Instant::now(),
+            share,
+            reruns: None,
+            ended: None,
+        };
         let (log, joining) = (watch::Sender::new(log), Mutex::default());
         Self { id: Id(fastrand::u128(..)), hash, log, joining }
-    }
-
-    pub fn listener(self: &Arc<Self>, start: Start) -> Listener {
-        let (stream, log) = (self.clone(), self.log.subscribe());
-        Listener { stream, log, start, ready: VecDeque::new(), last: 0, done: false }
     }
 
     pub fn has_listeners(&self) -> bool {
@@ -112,19 +110,37 @@ impl Stream {
         self.log.borrow().last
     }
 
-    /// Appends changes and a boundary, and keeps up to `keep` bytes of the latest.
-    pub fn publish(&self, changes: Lines, keep: usize) -> Worked<()> {
+    /// Notes that no change is missing from what was committed before `moment`.
+    pub fn set_current(&self, moment: Instant) {
+        self.log.send_if_modified(|log| {
+            log.current_at = moment.max(log.current_at);
+            false
+        });
+    }
+
+    pub fn set_reruns(&self, reason: Option<&str>) {
+        self.log.send_if_modified(|log| {
+            let differs = log.reruns.as_deref() != reason;
+            if differs {
+                log.reruns = reason.map(str::to_owned);
+            }
+            differs
+        });
+    }
+
+    /// Appends the changes up to `moment`, and keeps up to `keep` bytes of the latest.
+    pub fn publish(&self, changes: Lines, moment: Instant, keep: usize) -> Worked<()> {
         let after = self.last_id();
         let last = after + changes.count;
-        let boundary = line(&QueryEvent::Boundary { change_id: last });
-        let lines = changes.finish(&boundary)?;
+        let lines = changes.finish()?;
         // One large chunk, which is on disk, must not push out those that listeners are about to read.
         let weight = (lines.len() + CHUNK_OVERHEAD).min(keep / 4);
         self.log.send_if_modified(|log| {
             if log.ended.is_some() {
                 return false;
             }
-            log.chunks.push_back(Chunk { after, lines, boundary_len: boundary.len(), weight });
+            let was_current_at = std::mem::replace(&mut log.current_at, moment);
+            log.chunks.push_back(Chunk { after, was_current_at, lines, weight });
             log.last = last;
             log.share.want(keep);
             log.share.take(weight);
@@ -152,7 +168,7 @@ impl Stream {
 
 impl Log {
     /// The lines from the change after `last` to the next boundary, and the id there.
-    fn after(&self, last: u64, boundaries: bool) -> Result<Option<(Bytes, u64)>, ApiError> {
+    pub fn after(&self, last: u64) -> Result<Option<(Bytes, u64)>, ApiError> {
         if last == self.last {
             return Ok(None);
         }
@@ -160,86 +176,15 @@ impl Log {
         if next == 0 || last > self.last {
             return Err(start_over(format!("this subscription lacks the changes after {last}")));
         }
-        let Chunk { after, lines, boundary_len, .. } = &self.chunks[next - 1];
+        let Chunk { after, lines, .. } = &self.chunks[next - 1];
         let seen = lines.split_inclusive(|byte| *byte == b'\n').take((last - after) as usize);
-        let end = lines.len() - if boundaries { 0 } else { *boundary_len };
-        let lines = lines.slice(seen.map(<[u8]>::len).sum::<usize>()..end);
+        let lines = lines.slice(seen.map(<[u8]>::len).sum::<usize>()..);
         Ok(Some((lines, self.chunks.get(next).map_or(self.last, |chunk| chunk.after))))
     }
-}
 
-/// One client's place in a subscription.
-pub struct Listener {
-    stream: Arc<Stream>,
-    log: watch::Receiver<Log>,
-    start: Start,
-    ready: VecDeque<Bytes>,
-    /// The last change that it has been given, or that is in `ready`.
-    last: u64,
-    done: bool,
-}
-
-impl Listener {
-    pub fn id(&self) -> Id {
-        self.stream.id
-    }
-
-    /// Equal for subscriptions to the same statement and parameters.
-    pub fn hash(&self) -> String {
-        format!("{:032x}", self.stream.hash)
-    }
-
-    pub(crate) async fn begin(mut self, feed: &Feed) -> Result<Self, ApiError> {
-        if let Some(from) = self.start.from {
-            self.log.borrow().after(from, false)?;
-            self.last = from;
-            return Ok(self);
-        }
-        let (reply, first_lines) = oneshot::channel();
-        self.stream.joining.lock().push(Joiner { wants_rows: !self.start.skip_rows, reply });
-        feed.call();
-        let ended = async |log: &mut watch::Receiver<Log>| {
-            let log = log.wait_for(|log| log.ended.is_some()).await;
-            log.ok().and_then(|log| log.ended.clone()).unwrap_or_else(|| start_over("it ended"))
-        };
-        let (lines, last) = tokio::select! {
-            biased;
-            Ok(first) = first_lines => first,
-            error = ended(&mut self.log) => return Err(error),
-        };
-        (self.ready, self.last) = (lines.into(), last);
-        Ok(self)
-    }
-
-    /// The next whole lines. The last is always an `error` that says to start over.
-    pub async fn next(&mut self) -> Option<Bytes> {
-        if self.done || !self.ready.is_empty() {
-            return self.ready.pop_front();
-        }
-        loop {
-            let (next, ended) = {
-                let log = self.log.borrow_and_update();
-                (log.after(self.last, self.start.boundaries), log.ended.clone())
-            };
-            match (next, ended) {
-                (Ok(Some((lines, last))), _) => {
-                    self.last = last;
-                    return Some(lines);
-                }
-                (Err(error), _) | (_, Some(error)) => {
-                    self.done = true;
-                    let error =
-                        if error.code == Code::StartOver { error } else { start_over(error) };
-                    return Some(line(&QueryEvent::Error(error.error)));
-                }
-                (Ok(None), None) => {}
-            }
-            tokio::select! {
-                _ = self.log.changed() => {}
-                () = tokio::time::sleep(HEARTBEAT), if self.start.boundaries => {
-                    return Some(line(&QueryEvent::Boundary { change_id: self.last }));
-                }
-            }
-        }
+    /// The last moment at which the boundary after the change `last` was known to be the latest.
+    pub fn current_at(&self, last: u64) -> Instant {
+        let next = self.chunks.get(self.chunks.partition_point(|chunk| chunk.after < last));
+        next.map_or(self.current_at, |chunk| chunk.was_current_at)
     }
 }

@@ -1,19 +1,21 @@
 //! One subscription's work in each of its lane's rounds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, ChangeKind, Code, QueryEvent, Statement};
 use meshrow_core::rows::TableId;
+use meshrow_schema::Catalog;
 use meshrow_store::bound;
 
 use crate::changes::Changes;
-use crate::error::{Result, Stop, start_over};
+use crate::error::{Result, start_over};
 use crate::lines::{self, Lines, line};
 use crate::plan::Plan;
 use crate::query::Query;
-use crate::stream::{Joiner, Stream};
+use crate::stream::{Joiner, Stream, Welcome};
 use crate::unheard::Unheard;
 use crate::view::{View, select_by_key};
 use crate::watches::Watched;
@@ -25,30 +27,30 @@ const MOST_KEPT: usize = 16 << 20;
 
 /// What a client asked to follow.
 pub enum Topic {
-    Query(Statement),
+    /// With `numbered`, each line says which query it belongs to.
+    Queries { statements: Vec<Statement>, numbered: bool },
     /// The keys of this table's changed rows.
     Updates(String),
 }
 
-/// How much a subscription must do before it is up to date, besides following changes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Owed {
-    Nothing,
-    Rerun,
-    /// Plan for the current schema, and then rerun.
-    Replan,
-}
-
 pub struct Subscription {
     pub stream: Arc<Stream>,
-    pub owed: Owed,
+    /// It has missed changes, and must run its queries in full.
+    pub missed: bool,
+    /// The CPU time that it has taken of late.
+    pub usage: Duration,
+    /// The count of changes to the table of members at its last round.
+    pub members: u64,
     pub joiners: Vec<Joiner>,
     /// Present while nobody listens.
     pub unheard: Option<Unheard>,
     /// How many rounds in a row have given way to a checkpoint.
     pub stops: u32,
     topic: Topic,
-    query: Option<Query>,
+    /// One for each statement, once they are planned.
+    queries: Vec<Query>,
+    /// Which of them must run in full.
+    stale: BTreeSet<usize>,
     /// For [`Topic::Updates`], once it is known.
     table: Option<TableId>,
     /// Listeners have been given a result, so every difference from here on is a change.
@@ -61,61 +63,85 @@ impl Subscription {
     pub fn new(stream: Arc<Stream>, topic: Topic) -> Self {
         Self {
             stream,
-            owed: Owed::Replan,
+            missed: true,
+            usage: Duration::ZERO,
+            members: 0,
             joiners: Vec::new(),
             unheard: None,
             stops: 0,
             topic,
-            query: None,
+            queries: Vec::new(),
+            stale: BTreeSet::new(),
             table: None,
             started: false,
             unpublished: None,
         }
     }
 
+    fn statements(&self) -> &[Statement] {
+        match &self.topic {
+            Topic::Queries { statements, .. } => statements,
+            Topic::Updates(_) => &[],
+        }
+    }
+
     /// The CPU time of a full run, if it can share a lane with others at all.
     pub fn shared_cost(&self) -> Option<Duration> {
-        match (&self.topic, &self.query) {
-            (Topic::Updates(_), _) => None,
-            (_, None) => Some(Duration::ZERO),
-            (_, Some(query)) => (!query.rows.is_on_disk()).then_some(query.cost),
-        }
+        let costs = self.queries.iter().map(|it| (!it.rows.is_on_disk()).then_some(it.cost));
+        costs.sum::<Option<Duration>>().filter(|_| self.is_query())
     }
 
     /// About how much memory it takes.
     pub fn memory(&self) -> usize {
-        match (&self.topic, &self.query) {
-            (Topic::Query(statement), Some(query)) => 4 * statement.size() + query.rows.memory(),
-            _ => 0,
-        }
+        let queries = self.statements().iter().zip(&self.queries);
+        queries.map(|(statement, query)| 4 * statement.size() + query.rows.memory()).sum()
     }
 
     /// Whether running it again makes up for changes that it missed.
     pub fn is_query(&self) -> bool {
-        matches!(self.topic, Topic::Query(_))
+        matches!(self.topic, Topic::Queries { .. })
     }
 
-    pub fn is_volatile(&self) -> bool {
-        self.query.as_ref().is_some_and(|query| query.plan.inputs.volatile)
+    /// Whether it has work to do besides following changes.
+    pub fn is_due(&self) -> bool {
+        self.missed || !self.stale.is_empty() || !self.joiners.is_empty()
     }
 
-    pub fn watched(&self) -> std::borrow::Cow<'_, Watched> {
-        use std::borrow::Cow;
-        match &self.query {
-            Some(query) => Cow::Borrowed(&query.watched),
-            None => Cow::Owned(Watched {
-                tables: self.table.into_iter().collect(),
-                wide: true,
-                ..Watched::default()
-            }),
-        }
+    /// Whether its next round is likely to touch only the rows that changes reach.
+    pub fn will_follow(&self) -> bool {
+        !self.is_due() && self.queries.iter().all(|query| query.reruns().is_none())
+    }
+
+    /// Has the queries run again whose plan is `chosen`.
+    pub fn rerun_if(&mut self, chosen: impl Fn(&Plan) -> bool) {
+        self.stale.extend((0..self.queries.len()).filter(|at| chosen(&self.queries[*at].plan)));
+    }
+
+    /// Has the queries planned again that a schema change bears on.
+    pub fn notice_schema(&mut self, catalog: &Catalog) {
+        self.missed |= !self.is_query();
+        self.stale.extend(self.outdated(catalog));
+    }
+
+    fn outdated(&self, catalog: &Catalog) -> Vec<usize> {
+        let statements = self.statements();
+        let is_outdated = |at: &usize| {
+            self.queries.get(*at).is_none_or(|it| it.plan.is_outdated(&statements[*at], catalog))
+        };
+        (0..statements.len()).filter(is_outdated).collect()
+    }
+
+    pub fn watched(&self) -> Watched {
+        let mut watched = Watched::whole(self.table.into_iter().collect());
+        self.queries.iter().for_each(|query| watched.add(&query.watched));
+        watched
     }
 
     /// Brings listeners up to the view's snapshot, and says whether that took a full run.
     pub fn advance(&mut self, view: &View, changes: &Changes) -> Result<bool> {
         let started = Instant::now();
         self.joiners.retain(|joiner| !joiner.reply.is_closed());
-        if self.owed == Owed::Replan {
+        if self.missed || !self.stale.is_empty() {
             self.plan(view)?;
         }
         let wants_rows = self.joiners.iter().any(|joiner| joiner.wants_rows);
@@ -124,68 +150,72 @@ impl Subscription {
             Some(table) => self.notify(view, changes, table).map(|()| false)?,
             None => self.update(view, changes, listing.as_mut())?,
         };
-        (self.owed, self.started) = (Owed::Nothing, true);
+        (self.missed, self.started) = (false, true);
+        self.stale.clear();
         if let Some(changes) = self.unpublished.take() {
-            let result_bytes = self.query.as_ref().map_or(MOST_KEPT, |query| query.rows.bytes);
-            self.stream.publish(changes, result_bytes.clamp(LEAST_KEPT, MOST_KEPT))?;
+            let bytes = self.queries.iter().map(|query| query.rows.bytes).sum::<usize>();
+            let keep = if self.is_query() { bytes.clamp(LEAST_KEPT, MOST_KEPT) } else { MOST_KEPT };
+            self.stream.publish(changes, view.moment, keep)?;
         }
-        self.welcome(listing.map(|lines| lines.finish(&[])).transpose()?, started);
+        self.stream.set_current(view.moment);
+        self.stream.set_reruns(self.queries.iter().find_map(Query::reruns));
+        self.welcome(listing.map(Lines::finish).transpose()?, started);
         Ok(reran)
     }
 
     fn plan(&mut self, view: &View) -> Result<()> {
-        match &self.topic {
-            Topic::Updates(name) => {
-                let found = view.catalog.table(name).map(|table| table.id);
-                if found.is_none() || self.table.is_some_and(|table| Some(table) != found) {
-                    return Err(
-                        ApiError::new(Code::NotFound, format!("no such table: {name}")).into()
-                    );
-                }
-                self.table = found;
+        if let Topic::Updates(name) = &self.topic {
+            let found = view.catalog.table(name).map(|table| table.id);
+            if found.is_none() || self.table.is_some_and(|table| Some(table) != found) {
+                return Err(ApiError::new(Code::NotFound, format!("no such table: {name}")).into());
             }
-            Topic::Query(statement) => {
-                let plan = Plan::new(statement, view)?;
-                match &mut self.query {
-                    Some(query) if query.plan.columns == plan.columns => query.plan = plan,
-                    Some(_) if self.started => {
-                        return Err(
-                            start_over("a schema change gave the query other columns").into()
-                        );
-                    }
-                    _ => self.query = Some(Query::new(plan)),
+            self.table = found;
+        }
+        for at in self.outdated(&view.catalog) {
+            let plan = Plan::new(&self.statements()[at], view)?;
+            match self.queries.get_mut(at) {
+                Some(query) if query.plan.columns == plan.columns => query.plan = plan,
+                Some(_) if self.started => {
+                    return Err(start_over("a schema change gave the query other columns").into());
                 }
+                Some(query) => *query = Query::new(plan),
+                None => self.queries.push(Query::new(plan)),
             }
+            self.stale.insert(at);
         }
         Ok(())
+    }
+
+    /// The number by which lines name the query at this index, if they do.
+    fn number(&self, at: usize) -> Option<usize> {
+        matches!(self.topic, Topic::Queries { numbered: true, .. }).then_some(at)
     }
 
     fn update(
         &mut self,
         view: &View,
         changes: &Changes,
-        listing: Option<&mut Lines>,
+        mut listing: Option<&mut Lines>,
     ) -> Result<bool> {
-        let Some(query) = &mut self.query else { return Ok(false) };
-        let (last_id, started) = (self.stream.last_id(), self.started);
-        let unpublished = &mut self.unpublished;
-        let mut report = |kind, row, cells: &[u8]| match started {
-            true => open(unpublished, view).change(kind, row, cells, last_id),
-            false => Ok(()),
-        };
-        if self.owed == Owed::Nothing && (listing.is_none() || query.can_list()) {
-            match query.follow(view, changes, &mut report) {
-                Err(Stop::OverBudget) => {}
-                followed => {
-                    followed?;
-                    if let Some(listing) = listing {
-                        query.rows.each(|row| listing.row(row.id, row.cells))?;
-                    }
-                    return Ok(false);
+        let (last_id, started, mut reran) = (self.stream.last_id(), self.started, false);
+        for at in 0..self.queries.len() {
+            let (number, unpublished) = (self.number(at), &mut self.unpublished);
+            let mut report = |kind, row, cells: &[u8]| {
+                if !started {
+                    return Ok(());
                 }
+                let lines = open(unpublished, view);
+                lines.query = number;
+                lines.change(kind, row, cells, last_id)
+            };
+            if let Some(listing) = &mut listing {
+                listing.query = number;
             }
+            let changes = (!self.missed && !self.stale.contains(&at)).then_some(changes);
+            reran |=
+                self.queries[at].advance(view, changes, &mut report, listing.as_deref_mut())?;
         }
-        query.rerun(view, &mut report, listing).map(|()| true)
+        Ok(reran)
     }
 
     fn notify(&mut self, view: &View, changes: &Changes, table: TableId) -> Result<()> {
@@ -208,20 +238,18 @@ impl Subscription {
 
     /// Gives waiting listeners their first lines.
     fn welcome(&mut self, rows: Option<Bytes>, started: Instant) {
-        for Joiner { wants_rows, reply } in self.joiners.drain(..) {
-            let (last_id, time) = (self.stream.last_id(), started.elapsed().as_secs_f64());
-            let mut first = Vec::new();
-            if let Some(query) = &self.query {
-                first.push(line(&QueryEvent::Columns(query.plan.columns.clone())));
-                first.extend(rows.clone().filter(|rows| wants_rows && !rows.is_empty()));
-                first.push(line(&QueryEvent::EndOfQuery {
-                    time,
-                    change_id: Some(last_id),
-                    token: None,
-                }));
-            }
+        for Joiner { wants_rows, reply } in std::mem::take(&mut self.joiners) {
+            let columns = self.queries.iter().enumerate().map(|(at, query)| {
+                let columns = QueryEvent::Columns(query.plan.columns.clone());
+                line(&match self.number(at) {
+                    Some(number) => QueryEvent::Of(number, Box::new(columns)),
+                    None => columns,
+                })
+            });
+            let result = columns.chain(rows.clone().filter(|rows| wants_rows && !rows.is_empty()));
+            let (last, seconds) = (self.stream.last_id(), started.elapsed().as_secs_f64());
             // The client may have gone.
-            let _ = reply.send((first, last_id));
+            let _ = reply.send(Welcome { result: result.collect(), seconds, last });
         }
     }
 }

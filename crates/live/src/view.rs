@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
@@ -23,6 +23,8 @@ pub struct View {
     pub conn: Connection,
     pub catalog: Catalog,
     pub readers: Readers,
+    /// The snapshot holds all that was committed before this.
+    pub moment: Instant,
     /// The thread's CPU time, in microseconds, at which statements stop. Unlike wall time, it
     /// does not run on while the machine is busy with something else.
     limit: Arc<AtomicU64>,
@@ -58,7 +60,14 @@ impl View {
             is_past(&shared) || shared.load(Relaxed) < u64::MAX && must_stop(&held, 0).is_some()
         };
         conn.progress_handler(PROGRESS_STEPS, Some(should_stop))?;
-        Ok(Self { conn, catalog: Catalog::default(), readers: readers.clone(), limit, lease })
+        Ok(Self {
+            conn,
+            catalog: Catalog::default(),
+            readers: readers.clone(),
+            moment: Instant::now(),
+            limit,
+            lease,
+        })
     }
 
     /// Waits until the node's checkpoints allow a read. Call it before [`View::snapshot`].
@@ -72,7 +81,8 @@ impl View {
     }
 
     /// Fixes what every read sees, until [`View::release`].
-    pub fn snapshot(&self) -> Result<()> {
+    pub fn snapshot(&mut self) -> Result<()> {
+        self.moment = Instant::now();
         self.end_read()?;
         self.conn.prepare_cached("BEGIN")?.execute([])?;
         self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1")?.exists([])?;

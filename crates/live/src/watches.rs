@@ -18,11 +18,24 @@ pub type Slot = u64;
 #[derive(Clone, Default, PartialEq)]
 pub struct Watched {
     pub tables: Vec<TableId>,
-    /// Any change to the tables matters. Otherwise only one that has one of the `marks` does.
-    pub wide: bool,
+    /// Any change to these matters. To the others, only one that has one of the `marks` does.
+    pub wide: Vec<TableId>,
     pub marks: Vec<u64>,
     /// The columns whose values in a changed row give a [`value_mark`].
     pub probes: Vec<(TableId, Vec<ColumnId>)>,
+}
+
+impl Watched {
+    pub fn whole(tables: Vec<TableId>) -> Self {
+        Self { wide: tables.clone(), tables, ..Self::default() }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.tables.extend(&other.tables);
+        self.wide.extend(&other.wide);
+        self.marks.extend(&other.marks);
+        self.probes.extend_from_slice(&other.probes);
+    }
 }
 
 /// Marks the row with this key, as spelt by `key_bytes`.
@@ -95,7 +108,7 @@ impl Watches {
         for (watched, present) in [(old.as_ref(), false), (watched, true)] {
             let Some(Watched { tables, wide, marks, probes }) = watched else { continue };
             self.tables.set(tables, slot, present);
-            self.wide.set(if *wide { tables } else { &[] }, slot, present);
+            self.wide.set(wide, slot, present);
             self.marks.set(marks, slot, present);
             self.probes.set(probes, slot, present);
         }

@@ -26,7 +26,7 @@ pub struct Anchored {
     /// From the anchor outwards.
     hops: Vec<Hop>,
     /// Tables that cannot be followed back to the anchor.
-    detached: Vec<TableId>,
+    pub detached: Vec<TableId>,
 }
 
 /// Leads from a row of a table to the rows of its parent that it joins.

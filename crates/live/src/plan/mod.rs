@@ -66,6 +66,15 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Whether the schema has changed in a way that bears on it.
+    pub fn is_outdated(&self, statement: &Statement, catalog: &meshrow_schema::Catalog) -> bool {
+        let tokens = lexer::tokenize(&statement.sql);
+        let tokens = lexer::statements(&tokens).next().unwrap_or_default();
+        let sql = &statement.sql[..tokens.last().map_or(0, Token::end)];
+        Inputs::of(sql, &Parameters::of(tokens, &statement.params), catalog).schema
+            != self.inputs.schema
+    }
+
     fn refine(&mut self, select: &Select, params: &Parameters, view: &View) -> Result<()> {
         let equalities = equalities::find(select, params, &view.conn);
         self.inputs.tables = select.sources.iter().map(|source| source.table.id).collect();

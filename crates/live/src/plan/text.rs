@@ -1,6 +1,7 @@
 //! What the words of any statement show: its parameters, and what it may read.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use meshrow_api::{self as api, Params};
 use meshrow_core::rows::{TableId, Value};
@@ -58,6 +59,10 @@ pub struct Inputs {
     pub tables: BTreeSet<TableId>,
     /// The result may change by itself, with the clock or by chance.
     pub volatile: bool,
+    /// It reads the table of members, whose changes are not commits.
+    pub members: bool,
+    /// Differs after any schema change that may bear on the query.
+    pub schema: u64,
 }
 
 impl Inputs {
@@ -72,7 +77,27 @@ impl Inputs {
         let volatile = params.values.iter().any(now)
             || varies(&tokens)
             || views.iter().any(|view| varies(&tokenize(&view.sql)));
-        Self { tables: tables.iter().map(|table| table.id).collect(), volatile }
+        let mut texts: Vec<_> = views.iter().map(|view| view.sql.as_str()).collect();
+        texts.sort_unstable();
+        let words = texts.iter().flat_map(|sql| tokenize(sql)).chain(tokens);
+        let names: Vec<_> = words.map(|token| token.unquoted().to_ascii_lowercase()).collect();
+        let reads_schema =
+            |name: &String| ["sqlite_", "pragma_"].iter().any(|it| name.starts_with(it));
+
+        let mut schema = DefaultHasher::new();
+        (texts, names.iter().any(reads_schema).then_some(catalog.version)).hash(&mut schema);
+        for table in &tables {
+            (table.id, &table.sql, table.next_column_id).hash(&mut schema);
+            let indexes =
+                catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&table.name));
+            indexes.for_each(|index| index.sql.hash(&mut schema));
+        }
+        Self {
+            tables: tables.iter().map(|table| table.id).collect(),
+            volatile,
+            members: names.iter().any(|name| name == "meshrow_members"),
+            schema: schema.finish(),
+        }
     }
 }
 

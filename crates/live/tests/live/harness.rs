@@ -10,7 +10,8 @@ use meshrow_live::{Checked, Listener, Live, Start};
 use meshrow_store::{Collected, Database, Feed, Limits, Readers};
 
 const PATIENCE: Duration = Duration::from_secs(60);
-pub const BOUNDARIES: Start = Start { from: None, skip_rows: false, boundaries: true };
+pub const BOUNDARIES: Start =
+    Start { from: None, skip_rows: false, boundaries: true, incremental: false };
 
 /// A result's rows, as sorted JSON.
 pub type Rows = Vec<String>;
@@ -140,10 +141,11 @@ impl Client {
                 QueryEvent::Notify(kind, key) => {
                     changes.push(format!("{kind:?} {}", serde_json::to_string(&key).unwrap()));
                 }
-                QueryEvent::Boundary { change_id } => {
+                QueryEvent::Boundary { change_id, .. } => {
                     assert!(change_id == self.last_id || self.last_id == 0);
                     return Ok(changes);
                 }
+                QueryEvent::Of(..) => panic!("the stream has several queries"),
                 QueryEvent::Error(error) => return Err(error),
             }
         }

@@ -5,8 +5,9 @@ use std::convert::Infallible;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderValue, Uri};
-use axum::response::Response;
-use meshrow_api::{ApiError, QUERY_HASH_HEADER, QUERY_ID_HEADER};
+use meshrow_api::{
+    ApiError, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER, StreamPosition,
+};
 use meshrow_live::{Listener, Start};
 
 use super::body;
@@ -15,23 +16,45 @@ use super::reply::{self, Reply};
 use super::routes::App;
 use crate::ReadOptions;
 
+/// The last two apply only to a request that has statements.
+const SETTINGS: [&str; 7] =
+    ["from", "skip_rows", "boundaries", "incremental", "token", "after", "timeout"];
+
 pub(super) async fn subscribe(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (mut statement, _room) = body::statement(body).await?;
-    let params = Params::of(&head.uri, &["from", "skip_rows", "boundaries", "after", "timeout"])?;
-    let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
+    let params = Params::of(&head.uri, &SETTINGS)?;
+    let options = options(&params)?;
     app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
-    Ok(stream(app.node.subscribe(statement, start(&params)?, &options).await?))
+    stream(&app, &params, app.node.subscribe(statement, start(&params)?, &options)).await
+}
+
+pub(super) async fn subscribe_all(State(app): State<App>, request: Request) -> Reply {
+    let (head, body) = request.into_parts();
+    let (mut statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
+    let params = Params::of(&head.uri, &SETTINGS)?;
+    let options = options(&params)?;
+    app.node.normalise(&mut statements, &options).await?;
+    stream(&app, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
 }
 
 pub(super) async fn resume(State(app): State<App>, Path(id): Path<String>, uri: Uri) -> Reply {
-    let start = start(&Params::of(&uri, &["from", "skip_rows", "boundaries"])?)?;
-    Ok(stream(app.node.resume(&id, start).await?))
+    let params = Params::of(&uri, &SETTINGS[..5])?;
+    stream(&app, &params, app.node.resume(&id, start(&params)?)).await
+}
+
+pub(super) async fn position(State(app): State<App>, Path(id): Path<String>, uri: Uri) -> Reply {
+    let options = options(&Params::of(&uri, &SETTINGS[5..])?)?;
+    Ok(reply::json(&StreamPosition { change_id: app.node.stream_position(&id, &options).await? }))
 }
 
 pub(super) async fn updates(State(app): State<App>, Path(table): Path<String>, uri: Uri) -> Reply {
-    let boundaries = start(&Params::of(&uri, &["boundaries"])?)?.boundaries;
-    Ok(stream(app.node.updates(&table, boundaries).await?))
+    let params = Params::of(&uri, &["boundaries", "token"])?;
+    stream(&app, &params, app.node.updates(&table, start(&params)?.boundaries)).await
+}
+
+fn options(params: &Params<'_>) -> Result<ReadOptions, ApiError> {
+    Ok(ReadOptions { after: params.after()?, timeout: params.timeout()? })
 }
 
 fn start(params: &Params<'_>) -> Result<Start, ApiError> {
@@ -40,19 +63,32 @@ fn start(params: &Params<'_>) -> Result<Start, ApiError> {
         from: params.number("from")?.filter(|from| *from > 0),
         skip_rows: params.flag("skip_rows")?.unwrap_or(false),
         boundaries: params.flag("boundaries")?.unwrap_or(false),
+        incremental: params.flag("incremental")?.unwrap_or(false),
     })
 }
 
-fn stream(listener: Listener) -> Response {
-    let names =
-        [(QUERY_ID_HEADER, listener.id().to_string()), (QUERY_HASH_HEADER, listener.hash())];
+async fn stream(
+    app: &App,
+    params: &Params<'_>,
+    listening: impl Future<Output = Result<Listener, ApiError>>,
+) -> Reply {
+    let wants_tokens = params.flag("token")?.unwrap_or(true);
+    let (mut listener, node) = (listening.await?, app.node.clone());
+    if wants_tokens {
+        listener.send_tokens(Box::new(move || node.read_token()));
+    }
+    let names = [
+        (QUERY_ID_HEADER, listener.id().to_string()),
+        (QUERY_HASH_HEADER, listener.hash()),
+        (INCREMENTAL_HEADER, listener.is_incremental().to_string()),
+    ];
     let lines = futures_util::stream::unfold(listener, async |mut listener| {
         Some((Ok::<_, Infallible>(listener.next().await?), listener))
     });
     let mut response = reply::with_type(reply::NDJSON, Body::from_stream(lines));
     for (name, value) in names {
-        let value = HeaderValue::try_from(value).expect("hexadecimal digits fit a header");
+        let value = HeaderValue::try_from(value).expect("letters and digits fit a header");
         response.headers_mut().insert(name, value);
     }
-    response
+    Ok(response)
 }

@@ -19,6 +19,25 @@ impl Node {
         self.gated(self.0.live.subscribe(checked, start)).await
     }
 
+    /// Listens to several queries in one stream, with boundaries in common.
+    pub async fn subscribe_all(
+        &self,
+        statements: Vec<Statement>,
+        start: Start,
+        options: &ReadOptions,
+    ) -> Result<Listener, ApiError> {
+        self.wait_for(&options.after, options.timeout).await?;
+        let checked =
+            self.read_aside(None, |readers, _, _| Checked::several(statements, readers)).await?;
+        self.gated(self.0.live.subscribe(checked, start)).await
+    }
+
+    /// A change from which a subscription's stream includes the writes in `options.after`.
+    pub async fn stream_position(&self, id: &str, options: &ReadOptions) -> Result<u64, ApiError> {
+        self.wait_for(&options.after, options.timeout).await?;
+        self.gated(self.0.live.position(id)).await
+    }
+
     /// Listens to a subscription by its id.
     pub async fn resume(&self, id: &str, start: Start) -> Result<Listener, ApiError> {
         self.gated(self.0.live.resume(id, start)).await
@@ -30,10 +49,10 @@ impl Node {
     }
 
     /// Closing the gate ends every subscription, but not one that began just after.
-    async fn gated(
+    async fn gated<T>(
         &self,
-        listening: impl Future<Output = Result<Listener, ApiError>>,
-    ) -> Result<Listener, ApiError> {
+        listening: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
         self.readers()?;
         let listener = listening.await;
         self.readers().and(listener)

@@ -1,0 +1,191 @@
+//! One client's place in a subscription, which it follows at its own pace.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshrow_api::{ApiError, Code, QueryEvent};
+use meshrow_store::Feed;
+use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+
+use crate::error::start_over;
+use crate::lines::line;
+use crate::stream::{Id, Joiner, Log, Stream};
+
+/// How long a listener that asked for boundaries goes without a line.
+const HEARTBEAT: Duration = Duration::from_secs(5);
+/// A stream that has not been known to be current for this long is behind, and says so this often.
+const BEHIND: Duration = Duration::from_secs(1);
+/// Changes up to this size are sent in one piece with their boundary.
+const JOINED_BYTES: usize = 16 << 10;
+
+/// Gives a token that covers all that any read which has ended may have seen.
+pub type Tokens = Box<dyn Fn() -> Option<Arc<str>> + Send + Sync>;
+
+/// Where a listener starts, and what it is sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Start {
+    /// The last change that it has. Without one, it first gets the whole result.
+    pub from: Option<u64>,
+    /// Leaves the rows out of that result.
+    pub skip_rows: bool,
+    /// Marks each point at which the changes so far make up whole transactions.
+    pub boundaries: bool,
+    /// Refuses a subscription that is not incremental, and leaves one that ceases to be.
+    pub incremental: bool,
+}
+
+pub struct Listener {
+    stream: Arc<Stream>,
+    log: watch::Receiver<Log>,
+    start: Start,
+    tokens: Option<Tokens>,
+    ready: VecDeque<Bytes>,
+    /// The time that the first result took, until its end has been sent.
+    result_seconds: Option<f64>,
+    /// The last change that it has been given, or that is in `ready`.
+    last: u64,
+    said_behind: bool,
+    done: bool,
+}
+
+impl Listener {
+    pub(crate) fn new(stream: &Arc<Stream>, start: Start) -> Self {
+        Self {
+            stream: stream.clone(),
+            log: stream.log.subscribe(),
+            start,
+            tokens: None,
+            ready: VecDeque::new(),
+            result_seconds: None,
+            last: 0,
+            said_behind: false,
+            done: false,
+        }
+    }
+
+    /// Puts a token on the end of the first result, and on each boundary.
+    pub fn send_tokens(&mut self, tokens: Tokens) {
+        self.tokens = Some(tokens);
+    }
+
+    pub fn id(&self) -> Id {
+        self.stream.id
+    }
+
+    /// Equal for subscriptions to the same statements and parameters.
+    pub fn hash(&self) -> String {
+        format!("{:032x}", self.stream.hash)
+    }
+
+    /// Whether a change costs only the work on the rows that it reaches.
+    pub fn is_incremental(&self) -> bool {
+        self.log.borrow().reruns.is_none()
+    }
+
+    pub(crate) fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub(crate) async fn begin(mut self, feed: &Feed) -> Result<Self, ApiError> {
+        match self.start.from {
+            Some(from) => self.last = self.log.borrow().after(from).map(|_| from)?,
+            None => self.join(feed).await?,
+        }
+        let refusal = self.refusal(&self.log.borrow());
+        refusal.map_or(Ok(self), Err)
+    }
+
+    async fn join(&mut self, feed: &Feed) -> Result<(), ApiError> {
+        let (reply, welcome) = oneshot::channel();
+        self.stream.joining.lock().push(Joiner { wants_rows: !self.start.skip_rows, reply });
+        feed.call();
+        let ended = async |log: &mut watch::Receiver<Log>| {
+            let log = log.wait_for(|log| log.ended.is_some()).await;
+            log.ok().and_then(|log| log.ended.clone()).unwrap_or_else(|| start_over("it ended"))
+        };
+        let welcome = tokio::select! {
+            biased;
+            Ok(welcome) = welcome => welcome,
+            error = ended(&mut self.log) => return Err(error),
+        };
+        self.result_seconds = (!welcome.result.is_empty()).then_some(welcome.seconds);
+        (self.ready, self.last) = (welcome.result.into(), welcome.last);
+        Ok(())
+    }
+
+    fn refusal(&self, log: &Log) -> Option<ApiError> {
+        let reason = log.reruns.as_ref().filter(|_| self.start.incremental)?;
+        Some(ApiError::new(
+            Code::BadRequest,
+            format!("the subscription is not incremental: {reason}"),
+        ))
+    }
+
+    /// The next whole lines. The last is always an `error` that says to start over.
+    pub async fn next(&mut self) -> Option<Bytes> {
+        if self.done || !self.ready.is_empty() {
+            return self.ready.pop_front();
+        }
+        if let Some(time) = self.result_seconds.take() {
+            let (change_id, token) = (Some(self.last), self.token());
+            return Some(line(&QueryEvent::EndOfQuery { time, change_id, token }));
+        }
+        let began = Instant::now();
+        loop {
+            let (next, ended) = {
+                let log = self.log.borrow_and_update();
+                (log.after(self.last), log.ended.clone())
+            };
+            let ended = ended.or_else(|| self.refusal(&self.log.borrow()));
+            match (next, ended) {
+                (Ok(Some((lines, last))), _) => return Some(self.pass(lines, last)),
+                (Err(error), _) | (_, Some(error)) => {
+                    self.done = true;
+                    let error =
+                        if error.code == Code::StartOver { error } else { start_over(error) };
+                    return Some(line(&QueryEvent::Error(error.error)));
+                }
+                (Ok(None), None) => {}
+            }
+            tokio::select! {
+                biased;
+                _ = self.log.changed() => {}
+                () = tokio::time::sleep(BEHIND), if self.start.boundaries => {
+                    if self.said_behind || self.behind().is_some() || began.elapsed() >= HEARTBEAT {
+                        return Some(self.boundary());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Moves on to the change `last`, and gives the first of the lines that lead there.
+    fn pass(&mut self, changes: Bytes, last: u64) -> Bytes {
+        self.last = last;
+        if self.start.boundaries {
+            let boundary = self.boundary();
+            if changes.len() <= JOINED_BYTES {
+                return [changes, boundary].concat().into();
+            }
+            self.ready.push_back(boundary);
+        }
+        changes
+    }
+
+    fn boundary(&mut self) -> Bytes {
+        let behind = self.behind().map(|time| time.as_millis() as f64 / 1000.0);
+        self.said_behind = behind.is_some();
+        line(&QueryEvent::Boundary { change_id: self.last, token: self.token(), behind })
+    }
+
+    fn behind(&self) -> Option<Duration> {
+        Some(self.log.borrow().current_at(self.last).elapsed()).filter(|age| *age >= BEHIND)
+    }
+
+    fn token(&self) -> Option<String> {
+        self.tokens.as_ref()?().map(|token| (*token).to_owned())
+    }
+}

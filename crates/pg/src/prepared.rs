@@ -92,12 +92,32 @@ impl Prepared {
             }
             Command::Catalog => {
                 prepared.sql = catalog::translate(source, tokens);
-                prepared.infer_types(&catalog::describe(&prepared.sql)?, request);
+                let description = catalog::describe(&prepared.sql).map_err(|error| {
+                    let lacks = |name: &str| {
+                        let words = format!("no such table: {name} ").to_ascii_lowercase();
+                        error.to_string().to_ascii_lowercase().starts_with(&words)
+                    };
+                    let (tables, views) = schema.catalog.named_in(tokens);
+                    let mut names =
+                        tables.iter().map(|it| &it.name).chain(views.iter().map(|it| &it.name));
+                    match names.find(|name| lacks(name)) {
+                        Some(name) => Error::unsupported(format_args!(
+                            "reading {name} with the tables, functions or operators of pg_catalog"
+                        )),
+                        None => Error::from(error),
+                    }
+                })?;
+                prepared.infer_types(&description, request);
             }
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
-            Command::Ddl(_) => prepared.sql = sql::plain(source, tokens),
+            Command::Ddl(_) => {
+                if reading.dialect == Dialect::Postgres {
+                    sql::check_ddl(tokens, &schema.catalog)?;
+                }
+                prepared.sql = sql::plain(source, tokens);
+            }
             other => {
                 let field = |name: &str| Field { name: name.to_owned(), kind: Some(Type::Text) };
                 prepared.fields = other.column().map(field).into_iter().collect();

@@ -84,6 +84,8 @@ pub(crate) struct Reading {
     /// The client expects dates and intervals in the one style in which each is printed.
     pub prints_times: bool,
     pub prints_intervals: bool,
+    /// It expects floats with all their digits.
+    pub prints_floats: bool,
 }
 
 impl Default for Reading {
@@ -95,13 +97,15 @@ impl Default for Reading {
             zone_name,
             prints_times: true,
             prints_intervals: true,
+            prints_floats: true,
         }
     }
 }
 
 impl PartialEq for Reading {
     fn eq(&self, other: &Self) -> bool {
-        let parts = |it: &Self| (it.dialect, it.prints_times, it.prints_intervals);
+        let parts =
+            |it: &Self| (it.dialect, it.prints_times, it.prints_intervals, it.prints_floats);
         parts(self) == parts(other) && self.zone_name == other.zone_name
     }
 }
@@ -218,11 +222,14 @@ impl Settings {
             TOKEN => fail!(BAD_SETTING, "{TOKEN} can only be shown: set meshrow.after to wait"),
             _ => match (find(FIXED, name), find(INERT, name)) {
                 (Some((_, fixed)), _) if fixed.eq_ignore_ascii_case(value) => {}
-                (Some((name, fixed)), _) => fail!(BAD_SETTING, "{name} can only be {fixed}"),
+                (Some((name, fixed)), _) => fail!(NOT_SUPPORTED, "{name} can only be {fixed}"),
                 (_, Some((name, _))) => {
                     let reading = Arc::make_mut(&mut self.reading);
                     match name {
                         "IntervalStyle" => reading.prints_intervals = lower == "postgres",
+                        "extra_float_digits" => {
+                            reading.prints_floats = value.trim().parse().unwrap_or(1) > 0;
+                        }
                         "DateStyle" => {
                             let others = ["sql", "postgres", "german"];
                             reading.prints_times = !others.iter().any(|it| lower.contains(it));

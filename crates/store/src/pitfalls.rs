@@ -53,21 +53,30 @@ pub(crate) fn guard(table: &Table) -> String {
     body
 }
 
-/// The parameters, counted from 0, that are handed to a JSON function or operator as they are.
+/// The parameters, counted from 0, that are handed to a JSON function or operator as they are, or may
+/// reach one as a column of a subquery.
 pub(crate) fn json_parameters(sql: &str) -> Vec<usize> {
     let (mut found, mut numbers) = (Vec::new(), Numbers::default());
     // For each open parenthesis, whether a JSON function gets the values inside.
     let mut reads_json = vec![false];
+    let (mut columns, mut is_query, mut has_json) = (Vec::new(), vec![false], false);
+    let mut is_argument = false;
     let (mut tokens, mut previous) = (tokens(sql).peekable(), None::<Token>);
     while let Some(token) = tokens.next() {
         let inside = reads_json.last() == Some(&true);
         let follows = |words| previous.is_some_and(|it| it.is_any(words));
+        has_json |= token.is_any(&["->", "->>", "json_each", "json_tree"]);
         if token.is("(") {
+            has_json |= previous.is_some_and(is_json_function);
+            is_query.push(is_query.last() == Some(&true) && follows(&["VALUES", ","]));
             let passes = follows(PASSING) || follows(OPENERS);
             reads_json.push(previous.is_some_and(is_json_function) || inside && passes);
         } else if token.is(")") {
             reads_json.pop();
-        } else if token.is("SELECT") {
+            is_query.pop();
+        } else if token.is_any(&["SELECT", "VALUES"]) {
+            is_query.pop();
+            is_query.push(!is_query.is_empty());
             reads_json.pop();
             reads_json.push(false);
         } else if token.kind == Kind::Parameter {
@@ -75,12 +84,17 @@ pub(crate) fn json_parameters(sql: &str) -> Vec<usize> {
             let next = tokens.peek();
             let precedes = |words: &[&str]| next.is_some_and(|it| it.is_any(words));
             let whole = follows(OPENERS) && precedes(&[")", ",", "ELSE", "END", "WHEN"]);
-            if inside && whole || precedes(&["->", "->>"]) {
+            if inside && whole || precedes(&["->", "->>"]) || is_argument {
                 found.push(number);
+            } else if is_query.last() == Some(&true) && follows(&["(", ",", "SELECT"]) {
+                columns.push(number);
             }
         }
+        // The argument of `json_each` can also be given as a condition on its column `json`.
+        is_argument = has_json && token.is_any(&["=", "=="]) && follows(&["json"]);
         previous = Some(token);
     }
+    found.extend(columns.into_iter().filter(|_| has_json));
     found
 }
 

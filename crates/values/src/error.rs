@@ -6,6 +6,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 pub(crate) const UNSUPPORTED: &str = "0A000";
 pub(crate) const MANY_ROWS: &str = "21000";
+pub(crate) const TOO_LONG: &str = "22001";
 pub(crate) const OUT_OF_RANGE: &str = "22003";
 pub(crate) const BAD_TIME: &str = "22007";
 pub(crate) const TIME_OUT_OF_RANGE: &str = "22008";
@@ -13,7 +14,8 @@ pub(crate) const DIVISION_BY_ZERO: &str = "22012";
 pub(crate) const BAD_ARGUMENT: &str = "22023";
 pub(crate) const BAD_TEXT: &str = "22P02";
 pub(crate) const MISMATCH: &str = "42804";
-const STATES: [&str; 9] = [
+const STATES: [&str; 10] = [
+    TOO_LONG,
     UNSUPPORTED,
     MANY_ROWS,
     OUT_OF_RANGE,

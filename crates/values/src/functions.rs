@@ -25,6 +25,8 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_regular_if_valid", 2, |it| {
         Ok(normalise(&it.0[0], it.kind(1)?).unwrap_or_else(|_| it.0[0].clone()))
     }),
+    ("pg_storable", 2, |it| given(&it.0[0], it.kind(1)?)),
+    ("pg_time_bound", 2, |it| time_bound(&it.0[0], it.kind(1)?)),
     ("pg_arithmetic", 4, |it| match (it.text(1)?, it.kind(3)?) {
         (operator, Type::Numeric) => numeric::on_numerics(operator, &it.exact(0)?, &it.exact(2)?),
         (operator, kind) if kind.is_float() => {
@@ -108,6 +110,26 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
         }
     }),
     ("pg_json_storable", 1, |it| storable_json(it.text(0)?)),
+    ("pg_json_given", 2, |it| match &it.0[0] {
+        Value::Blob(numbers) => Ok(format!("{numbers:?}").replace(' ', "").into()),
+        Value::Text(text) if is_long_number(text) => storable_json(text),
+        other => Ok(other.clone()),
+    }),
+    ("pg_fit", 3, |it| match &it.0[0] {
+        Value::Text(whole) => Ok(text::fit(whole, it.integer(1)?, it.integer(2)? == 1)?.into()),
+        other => Ok(other.clone()),
+    }),
+    ("pg_numeric_storable", 1, |it| {
+        let number = it.exact(0)?.normalized();
+        match number.digits() <= 15
+            || number.is_integer() && number.abs() < BigDecimal::from(i64::MAX)
+        {
+            // With a point, SQLite would take a long integer for a float.
+            true => numeric::print(&number.with_scale(number.fractional_digit_count().max(0))),
+            false => Err(Error::unsupported("storing a numeric of over 15 digits")),
+        }
+    }),
+    ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
 
 /// Gives a connection PostgreSQL's operators.
@@ -227,6 +249,47 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         }
         _ => number.sqrt(),
     }))
+}
+
+/// The stored form of a value that a client gave.
+fn given(value: &Value, kind: Type) -> Result<Value> {
+    normalise(value, kind).map_err(|_| Error::invalid(kind.name(), &value.to_string()))
+}
+
+/// What a stored time can be sorted against: a time, or text of the same shape, such as `2027-01`.
+fn time_bound(value: &Value, kind: Type) -> Result<Value> {
+    const SHAPE: &str = "0000-00-00 00:00:00.000000";
+    given(value, kind).or_else(|error| {
+        let text = value.as_str().ok_or_else(|| error.clone())?.replacen('T', " ", 1);
+        match text.len() {
+            _ if !SHAPE.starts_with(&text.replace(|it: char| it.is_ascii_digit(), "0")) => {
+                Err(error)
+            }
+            // SQLite would take a bare year for a number.
+            1..=4 => Ok(format!("{text}-").into()),
+            _ => Ok(text.into()),
+        }
+    })
+}
+
+/// Whether this is a number with more digits than a float is sure to keep.
+pub fn is_long_number(text: &str) -> bool {
+    text.len() > 15 && text.trim_ascii().parse::<f64>().is_ok()
+}
+
+/// Under a type that it does not know, SQLite makes a number of text that looks like one.
+fn storable_text(value: &Value) -> Result<Value> {
+    let changes = |text: &&str| {
+        let is_number = text.trim_ascii().parse::<f64>().is_ok() && text.contains(char::is_numeric);
+        is_number && !text.parse::<i64>().is_ok_and(|integer| integer.to_string() == *text)
+    };
+    match value.as_str().filter(changes) {
+        None => Ok(value.clone()),
+        Some(text) => Err(Error::unsupported(format_args!(
+            "storing {text:.200} in a column that is not declared TEXT, where SQLite would make \
+             another number of it,"
+        ))),
+    }
 }
 
 /// A column declared `JSON` turns a bare number into one of SQLite's, which must print the same.

@@ -59,3 +59,22 @@ pub(crate) fn split_part<'a>(text: &'a str, delimiter: &str, place: i64) -> Resu
     };
     Ok(usize::try_from(at).ok().and_then(|at| text.split(delimiter).nth(at)).unwrap_or_default())
 }
+
+/// What a `varchar(length)` holds of `whole`, or a `char(length)` if `is_padded`.
+pub(crate) fn fit(whole: &str, length: i64, is_padded: bool) -> Result<&str> {
+    let end = whole.char_indices().nth(length as usize).map_or(whole.len(), |(at, _)| at);
+    let (kept, rest) = whole.split_at(end);
+    if rest.contains(|it| it != ' ') {
+        let kind = if is_padded { "character" } else { "character varying" };
+        return Err(Error::new(
+            crate::error::TOO_LONG,
+            format!("value too long for type {kind}({length})"),
+        ));
+    }
+    if is_padded && kept.trim_end_matches(' ').chars().count() < length as usize {
+        return Err(Error::unsupported(format_args!(
+            "padding a shorter value for a CHAR({length}), where a VARCHAR needs none,"
+        )));
+    }
+    Ok(kept)
+}

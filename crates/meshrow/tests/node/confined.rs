@@ -94,9 +94,7 @@ impl Confined {
     pub fn assert_was_unharmed(mut self) {
         let status = self.process.terminate();
         let log = self.process.log.take().unwrap().join().unwrap();
-        // The last node of a fleet to stop has no peer to hand its writes to.
-        let was_last = status.code() == Some(1) && log.contains("no peer confirmed");
-        assert!(status.success() || was_last, "{status}");
+        assert!(status.success(), "{status}: {log}");
         assert!(!log.contains("storage") && !log.contains("panicked"), "{log}");
         let peak = self.peak.join().unwrap();
         eprintln!("the node took {peak} MiB");

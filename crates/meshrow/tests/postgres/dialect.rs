@@ -22,11 +22,11 @@ async fn start() -> (Cluster, Client) {
     (cluster, client)
 }
 
-fn http(cluster: &Cluster) -> meshrow_client::Client {
+pub fn http(cluster: &Cluster) -> meshrow_client::Client {
     meshrow_client::Client::new(&cluster.fleet.node("n0").unwrap().http).unwrap()
 }
 
-async fn rows(http: &meshrow_client::Client, sql: &str, values: &[Value]) -> String {
+pub async fn rows(http: &meshrow_client::Client, sql: &str, values: &[Value]) -> String {
     let mut rows = http.query(Statement::new(sql, values.to_vec())).await.unwrap();
     let mut lines = Vec::new();
     while let Some(row) = rows.next().await.unwrap() {
@@ -193,7 +193,7 @@ async fn http_stores_and_finds_the_same_forms_and_refuses_what_has_none() {
         "t = 'soon'",
         "d = '2027-02-30'",
         "b = 2",
-        "(t, b) = ('2027-01-05 00:00:00.50', 1)",
+        "(t, b) = ('2027-01-05 00:00:00.5x', 1)",
     ] {
         let error =
             http.execute(&[Statement::new(format!("UPDATE c SET {set}"), [])]).await.unwrap_err();

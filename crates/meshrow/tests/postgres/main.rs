@@ -10,6 +10,7 @@ mod migrations;
 mod programs;
 mod protocol;
 mod transactions;
+mod typed;
 
 use meshrow_fleet::{Fleet, Options};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};

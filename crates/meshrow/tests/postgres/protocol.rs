@@ -76,7 +76,7 @@ async fn mistakes_have_their_sqlstate_and_leave_the_session_usable() {
         ("SET meshrow.strct = on", "42704"),
         ("SET meshrow.strict = maybe", "22023"),
         ("SET meshrow.after = 'soon'", "22023"),
-        ("SET client_encoding = 'LATIN1'", "22023"),
+        ("SET client_encoding = 'LATIN1'", "0A000"),
         ("SAVEPOINT outside", "25P01"),
     ] {
         for got in [state(client.batch_execute(sql).await), state(client.execute(sql, &[]).await)] {

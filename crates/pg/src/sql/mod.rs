@@ -3,6 +3,7 @@
 mod command;
 mod constants;
 mod copy;
+mod ddl;
 mod dialect;
 mod infer;
 mod lexer;
@@ -11,6 +12,7 @@ mod route;
 pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
+pub(crate) use ddl::check_ddl;
 pub(crate) use dialect::{Rewrite, locking_clauses, mixed, parameter_number, plain};
 pub(crate) use infer::{Typer, result_list};
 pub(crate) use lexer::tokenize;

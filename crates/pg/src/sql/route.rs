@@ -59,7 +59,7 @@ pub(crate) fn route(tokens: &[Token]) -> Result<Route> {
 }
 
 /// Whether PostgreSQL would reject any statement that has this token in this place.
-fn is_sqlites(tokens: &[Token], at: usize) -> bool {
+pub(super) fn is_sqlites(tokens: &[Token], at: usize) -> bool {
     let (previous, token, rest) = (&tokens[at - 1], &tokens[at], &tokens[at + 1..]);
     let next_is = |words: &[&str]| rest.first().is_some_and(|next| next.is_any(words));
     let starts_operand = || starts_operand(Some(previous));

@@ -35,21 +35,32 @@ pub(super) fn check_comparable(term: &Term) -> Result<()> {
 fn index_hint(column: &Term, sign: &str, other: &Term) -> Option<String> {
     let Origin::Irregular { stored, indexed: true } = &column.origin else { return None };
     let value = &other.sql;
-    let from = || format!("{stored} >= date({value}, '-2 day') AND ");
-    let until = || format!("{stored} < date(min({value}, '9999-12-28'), '+2 day') || '~~' AND ");
+    // Numbers, and text that starts with no digit, sort apart from the times. None may be missed.
+    let between = |from: bool, until: bool| {
+        let from = if from { format!("date({value}, '-2 day')") } else { "'0-'".into() };
+        let until = match until {
+            true => format!("date(min({value}, '9999-12-28'), '+2 day') || '~~'"),
+            false => "':'".into(),
+        };
+        let others =
+            format!("{stored} BETWEEN -9e999 AND '0-' OR {stored} BETWEEN ':' AND x'ffff'");
+        format!("({stored} >= {from} AND {stored} < {until} OR {others}) AND ")
+    };
     match (column.kind.known()?, sign) {
         _ if value.contains("random") => None,
         (Type::Uuid, "=") => Some(format!("{stored} IN ({}) AND ", uuid_spellings(value))),
-        (kind, "=") if kind.is_time() => Some(from() + &until()),
-        (kind, ">" | ">=") if kind.is_time() => Some(from()),
-        (kind, "<" | "<=") if kind.is_time() => Some(until()),
+        (kind, "=") if kind.is_time() => Some(between(true, true)),
+        (kind, ">" | ">=") if kind.is_time() => Some(between(true, false)),
+        (kind, "<" | "<=") if kind.is_time() => Some(between(false, true)),
         _ => None,
     }
 }
 
-fn uuid_spellings(value: &str) -> String {
+pub(super) fn uuid_spellings(value: &str) -> String {
     let digits = format!("replace({value}, '-', '')");
-    format!("{value}, upper({value}), {digits}, upper({digits}), unhex({digits})")
+    let braced = format!("'{{' || {value} || '}}'");
+    let texts = [value, &digits, &braced].map(|it| format!("{it}, upper({it})"));
+    format!("{}, unhex({digits})", texts.join(", "))
 }
 
 impl Translator<'_> {

@@ -176,11 +176,12 @@ impl Translator<'_> {
         for sources::Column { name, term } in columns {
             let term = self.settle(term)?.into_result();
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
-            let Reading { prints_times, prints_intervals, .. } = *self.reading;
+            let Reading { prints_times, prints_intervals, prints_floats, .. } = *self.reading;
             refuse_any(&[
                 (term.kind == Kind::Bits, "a bit string"),
                 (kind.is_some_and(Type::is_time) && !prints_times, "a DateStyle other than ISO"),
                 (kind == Some(Type::Interval) && !prints_intervals, "this IntervalStyle"),
+                (kind.is_some_and(Type::is_float) && !prints_floats, "extra_float_digits below 1"),
             ])?;
             list.push(format!("{} AS {}", term.collated(), meshrow_schema::quote(&name)));
             fields.push(Field { name, kind });

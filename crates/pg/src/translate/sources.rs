@@ -15,8 +15,9 @@ use super::{
 use crate::types::{Type, by_affinity};
 
 /// Types of PostgreSQL's whose operators SQLite would get wrong.
-const OPAQUE_TYPES: &str = "bit cidr citext daterange hstore inet int4range int8range interval macaddr \
-    money point time timetz tsrange tstzrange tsvector varbit xml";
+const OPAQUE_TYPES: &str = "bit cidr citext daterange hstore inet int4range int8range interval ltree \
+    macaddr macaddr8 money name numrange point time timetz tsquery tsrange tstzrange tsvector \
+    varbit xml";
 /// Names that mean something to PostgreSQL without being a column of the user's.
 const SYSTEM_NAMES: &str = "cmax cmin ctid current_catalog current_role current_schema current_user \
     default session_user tableoid user xmax xmin";

@@ -8,6 +8,7 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, as_sqlite_value, rounded};
+use super::comparisons::uuid_spellings;
 use super::sources::{Scope, column_kind};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported};
@@ -19,18 +20,45 @@ struct Target<'t> {
     column: &'t meshrow_schema::Column,
     kind: Kind,
     sizes: Vec<i64>,
+    /// The table, if this starts its key and may hold UUIDs in any spelling.
+    old_key_of: Option<&'t Table>,
 }
 
 impl<'t> Target<'t> {
-    fn of(column: &'t meshrow_schema::Column) -> Self {
+    fn of(table: &'t Table, column: &'t meshrow_schema::Column) -> Self {
         let (kind, sizes) = column_kind(&column.declared_type);
-        Self { column, kind, sizes }
+        let is_old_key = kind == Type::Uuid.into()
+            && table.key.first().is_some_and(|part| part.column == column.id)
+            && table.regular_columns().iter().all(|(it, _)| it.id != column.id);
+        Self { column, kind, sizes, old_key_of: is_old_key.then_some(table) }
+    }
+
+    /// A key that is already stored keeps its spelling, or it would become a second row.
+    fn as_stored_key(&self, sql: String) -> String {
+        let Some(table) = self.old_key_of.filter(|_| !sql.contains("random")) else { return sql };
+        let (table, key) = (quote(&table.name), format!("k.{}", quote(&self.column.name)));
+        let spellings = uuid_spellings(&sql);
+        format!("coalesce((SELECT {key} FROM {table} AS k WHERE {key} IN ({spellings})), {sql})")
+    }
+
+    /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
+    fn as_text(&self, sql: String) -> String {
+        let declared = self.column.declared_type.to_ascii_uppercase();
+        let is_text = ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word));
+        let is_padded = declared.starts_with("CHAR") && !declared.contains("VARYING");
+        match self.sizes[..] {
+            _ if !is_text => format!("pg_text_storable({sql})"),
+            [length] if self.kind != Kind::Opaque && declared.contains("CHAR") => {
+                format!("pg_fit({sql}, {length}, {})", u8::from(is_padded))
+            }
+            _ => sql,
+        }
     }
 
     fn named(table: &'t Table, name: &ObjectName) -> Result<Self> {
         let name = unqualified(name, "")?;
         match table.column(&name) {
-            Some(column) => Ok(Self::of(column)),
+            Some(column) => Ok(Self::of(table, column)),
             None => rejected("42703", format!("table {} has no column named {name}", table.name)),
         }
     }
@@ -86,10 +114,19 @@ impl<'a> Translator<'a> {
     }
 
     fn store(&mut self, term: Term, target: &Target) -> Result<String> {
-        let Kind::Known(kind) = target.kind else { return Ok(as_sqlite_value(term).sql) };
+        let Kind::Known(kind) = target.kind else {
+            let sql = as_sqlite_value(term).sql;
+            return Ok(if target.kind == Kind::Opaque { target.as_text(sql) } else { sql });
+        };
         let term = rounded(self.convert(term, kind, Context::Assignment)?, &target.sizes);
         Ok(match kind {
             Type::Json | Type::Jsonb => format!("pg_json_storable({})", term.sql),
+            Type::Numeric => format!("pg_numeric_storable({})", term.sql),
+            Type::Text => target.as_text(term.sql),
+            Type::Uuid if target.old_key_of.is_some() => {
+                self.charge(8 * term.sql.len())?;
+                target.as_stored_key(term.sql)
+            }
             _ => term.sql,
         })
     }
@@ -315,7 +352,7 @@ impl<'a> Translator<'a> {
 /// Without a list of columns, values go to the table's first columns.
 fn fit<'t>(targets: &mut Vec<Target<'t>>, table: &'t Table, count: usize) -> Result<()> {
     if targets.is_empty() {
-        targets.extend(table.columns.iter().take(count).map(Target::of));
+        targets.extend(table.columns.iter().take(count).map(|it| Target::of(table, it)));
     }
     match targets.len() == count {
         true => Ok(()),

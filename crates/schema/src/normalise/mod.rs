@@ -1,21 +1,29 @@
 //! Puts the values in a statement of SQLite's dialect into the stored forms of their columns.
 //!
-//! It covers what is inserted with `VALUES` or assigned with `SET`, and the constants and parameters
-//! that such a column is compared with. A value that cannot be read is left for the column's `CHECK`.
+//! It covers what is inserted with `VALUES` or assigned with `SET`, and the values that such a column
+//! is compared with. A stored value that cannot be read is left for the column's `CHECK`.
+
+mod compared;
 
 use std::collections::{HashMap, HashSet};
-use std::mem::take;
 
 use meshrow_api::{Params, Statement, Value};
 use meshrow_values::Type;
 
+use self::compared::Shapes;
 use crate::forms::regular_literal;
 use crate::lexer::{self, Kind, Token, closing, items, outermost, tokenize};
 use crate::syntax::Tokens;
 use crate::{Catalog, Column, Table};
 
-const COMPARISONS: &[&str] = &["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS"];
+/// The function that converts a value, and leaves one that it cannot read as it is.
+const LENIENT: &str = "pg_regular_if_valid";
+/// The one that fails instead, for `UPDATE OR IGNORE`. A failed `CHECK` would only skip the row.
+const STRICT: &str = "pg_storable";
 const SET_ENDERS: &[&str] = &["FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT", ";"];
+
+/// A value, the type that it should have, and the function that converts it.
+type Found<'t> = (Tokens<'t>, Type, &'static str);
 
 /// The columns of a schema that have one stored form.
 pub struct Normaliser {
@@ -47,9 +55,8 @@ impl Normaliser {
 
     /// Whether [`apply`](Self::apply) may change the statement.
     pub fn concerns(&self, statement: &Statement) -> bool {
-        let has_blob = matches!(&statement.params, Params::Positional(values)
-            if values.iter().any(|value| matches!(value, Value::Blob(_))));
-        let counts = |only_json: &bool| has_blob || !only_json;
+        let risks_json = risks_json(&statement.params);
+        let counts = |only_json: &bool| risks_json || !only_json;
         let is_listed =
             |token: Token| token.is_name() && self.names.get(&lower(&token)).is_some_and(counts);
         self.names.values().any(counts) && lexer::tokens(&statement.sql).any(is_listed)
@@ -61,10 +68,12 @@ impl Normaliser {
         let (tables, views) = self.catalog.named_in(&tokens);
         let mut derived = derived_names(&tokens);
         derived.extend(views.iter().flat_map(|view| derived_names(&tokenize(&view.sql))));
-        let search = Search { forms: &self.forms, tokens: &tokens, tables, derived };
-        let mut found = search.stored().unwrap_or_default();
-        found.extend(search.compared());
-        found.sort_by_key(|(value, _)| (value[0].offset, std::cmp::Reverse(value.len())));
+        let shapes = Shapes::new(&tokens);
+        let search = Search { forms: &self.forms, tokens: &tokens, shapes, tables, derived };
+        let (mut found, risks_json) =
+            (search.stored().unwrap_or_default(), risks_json(&statement.params));
+        found.extend(search.compared(&found));
+        found.sort_by_key(|(value, ..)| (value[0].offset, std::cmp::Reverse(value.len())));
 
         let places = sole_parameters(&tokens);
         let (mut sql, mut copied, mut closers) = (String::new(), 0, Vec::<(usize, Type)>::new());
@@ -76,33 +85,49 @@ impl Normaliser {
             *sql += &statement.sql[copied..to];
             copied = to + skip;
         };
-        found.dedup_by_key(|(value, _)| (value[0].offset, value.len()));
-        for (value, kind) in found {
+        found.dedup_by_key(|(value, ..)| (value[0].offset, value.len()));
+        for (value, kind, function) in found {
             let (first, end) = (value[0], value[value.len() - 1].end());
+            let is_single = value.len() == 1;
             let given = match (&mut statement.params, places.get(&first.offset)) {
-                (Params::Positional(values), Some(&at)) if value.len() == 1 => values.get_mut(at),
+                (Params::Positional(values), Some(&at)) if is_single => values.get_mut(at),
                 _ => None,
             };
-            if kind == Type::Json {
-                // In a request, an array of small numbers is taken for a blob.
-                if let Some(given) = given
-                    && let Value::Blob(numbers) = given
-                {
-                    *given = serde_json::Value::from(take(numbers)).to_string().into();
-                }
+            let function = if kind == Type::Json { "pg_json_given" } else { function };
+            let is_done = if kind == Type::Json {
+                !(risks_json && is_single && first.kind == Kind::Parameter)
             } else if let Some(given) = given {
-                *given = meshrow_values::normalise(given, kind).unwrap_or_else(|_| take(given));
-            } else if let Some(text) = regular_literal(&first, kind).filter(|_| value.len() == 1) {
+                let normal = meshrow_values::normalise(given, kind).map(|normal| *given = normal);
+                normal.is_ok() || function == LENIENT
+            } else if let Some(text) = regular_literal(&first, kind).filter(|_| is_single) {
                 copy_to(&mut sql, &mut closers, first.offset, first.text.len());
                 sql += &format!(" {text} ");
-            } else if value.len() > 1 || !is_plain_constant(&first) {
+                true
+            } else {
+                is_single && is_plain_constant(&first) && function == LENIENT
+            };
+            if !is_done {
                 copy_to(&mut sql, &mut closers, first.offset, 0);
-                sql += " pg_regular_if_valid(";
+                sql += &format!(" {function}(");
                 closers.push((end, kind));
             }
         }
         copy_to(&mut sql, &mut closers, statement.sql.len(), 0);
         statement.sql = sql;
+    }
+}
+
+/// Whether a JSON column would not keep one of these as the client meant it. In a request, an array
+/// of small numbers is taken for a blob. And SQLite rounds a long number that is given as text.
+fn risks_json(params: &Params) -> bool {
+    let is_risky = |value: &Value| match value {
+        Value::Blob(_) => true,
+        Value::Text(text) => meshrow_values::is_long_number(text),
+        _ => false,
+    };
+    match params {
+        Params::Positional(values) => values.iter().any(is_risky),
+        Params::Named(values) => values.values().any(is_risky),
     }
 }
 
@@ -157,6 +182,7 @@ fn derived_names(tokens: Tokens) -> HashSet<String> {
 struct Search<'t> {
     forms: &'t HashMap<(u32, u32), Type>,
     tokens: Tokens<'t>,
+    shapes: Shapes<'t>,
     tables: Vec<&'t Table>,
     derived: HashSet<String>,
 }
@@ -167,9 +193,10 @@ impl<'t> Search<'t> {
     }
 
     /// The values that the statement stores.
-    fn stored(&self) -> Option<Vec<(Tokens<'t>, Type)>> {
+    fn stored(&self) -> Option<Vec<Found<'t>>> {
         let (at, verb) = outermost(self.tokens).find(|(_, it)| it.is_any(&["INTO", "UPDATE"]))?;
         let mut rest = &self.tokens[at + 1..];
+        let ignores = verb.is("UPDATE") && lexer::starts_with(rest, &["OR", "IGNORE"]);
         rest = rest.get(if rest.first()?.is("OR") { 2 } else { 0 }..)?;
         rest = rest.get(if rest.get(1)?.is(".") { 2 } else { 0 }..)?;
         let name = rest.first()?.unquoted();
@@ -185,15 +212,20 @@ impl<'t> Search<'t> {
             };
             let end = outermost(list).find(ends).map_or(list.len(), |(at, _)| at);
             for assignment in items(&list[..end]) {
-                if let [name, equals, value @ ..] = assignment
-                    && equals.is("=")
-                {
-                    found.extend(self.form(table, &name.unquoted()).map(|kind| (value, kind)));
-                }
+                let Some((at, _)) = outermost(assignment).find(|(_, it)| it.is("=")) else {
+                    continue;
+                };
+                let names: Vec<_> = assignment[..at].iter().filter(|it| it.is_name()).collect();
+                let value = &assignment[at + 1..];
+                let values = if names.len() > 1 { self.shapes.row(value) } else { vec![value] };
+                let typed =
+                    |(name, value): (&Token, _)| Some((value, self.form(table, &name.unquoted())?));
+                found.extend(names.into_iter().zip(values).filter_map(typed));
             }
         }
         found.retain(|(value, _)| !value.is_empty());
-        Some(found)
+        let function = if ignores { STRICT } else { LENIENT };
+        Some(found.into_iter().map(|(value, kind)| (value, kind, function)).collect())
     }
 
     /// `rest` starts at the table's name.
@@ -229,57 +261,6 @@ impl<'t> Search<'t> {
             rest = if goes_on { &rest[close + 2..] } else { &[] };
         }
         Some(found)
-    }
-
-    /// The constants and parameters that a column is compared with, by itself.
-    fn compared(&self) -> Vec<(Tokens<'t>, Type)> {
-        let (tokens, mut found, mut known) = (self.tokens, Vec::new(), HashMap::new());
-        let is_edge = |at: Option<usize>| {
-            at.and_then(|at| tokens.get(at)).is_none_or(|it| {
-                it.is_any(&["(", ")", ",", ";"]) || it.kind == Kind::Word && !it.is("COLLATE")
-            })
-        };
-        let is = |at: usize, words: &[&str]| tokens.get(at).is_some_and(|it| it.is_any(words));
-        for (at, name) in tokens.iter().enumerate().skip(2).filter(|(_, it)| it.is_name()) {
-            let start = if tokens[at - 1].is(".") { at - 2 } else { at };
-            let after = at + 1 + usize::from(is(at + 1, &["NOT"]));
-            let mut values = match () {
-                () if is(at + 1, &[".", "("]) => continue,
-                () if start >= 3 && is(start - 1, COMPARISONS) && is_edge(Some(at + 1)) => {
-                    vec![start - 2]
-                }
-                () if !is_edge(start.checked_sub(1)) => continue,
-                () if is(after, COMPARISONS) => {
-                    vec![after + 1 + usize::from(is(after + 1, &["NOT"]))]
-                }
-                () if is(after, &["BETWEEN"]) && is(after + 2, &["AND"]) => {
-                    vec![after + 1, after + 3]
-                }
-                () if is(after, &["IN"]) && is(after + 1, &["("]) => {
-                    let is_item = |&at: &usize| {
-                        at < tokens.len()
-                            && tokens[at].kind != Kind::Symbol
-                            && is(at + 1, &[",", ")"])
-                    };
-                    let follows = |&at: &usize| is(at - 1, &["(", ","]) && is_item(&at);
-                    (after + 2..).step_by(2).take_while(follows).collect()
-                }
-                () => continue,
-            };
-            values.retain(|&value| {
-                let outer = if value < at { value - 1 } else { value + 1 };
-                tokens.get(value).is_some_and(is_given) && is_edge(Some(outer))
-            });
-            if values.is_empty() {
-                continue;
-            }
-            let key = ((start < at).then(|| lower(&tokens[start])), lower(name));
-            let kind = known.entry(key).or_insert_with_key(|(table, name)| self.named(table, name));
-            if let Some(kind) = *kind {
-                found.extend(values.into_iter().map(|at| (&tokens[at..=at], kind)));
-            }
-        }
-        found
     }
 
     /// The type of a column, if every column that the name could stand for has it.

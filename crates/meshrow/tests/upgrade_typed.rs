@@ -1,0 +1,44 @@
+//! Reads and writes, over the PostgreSQL port, typed columns that the previous release made.
+//!
+//! `MESHROW_RELEASED` must name that release's `meshrow` program.
+
+#[allow(dead_code)]
+#[path = "node/harness.rs"]
+mod harness;
+
+use harness::{BINARY, Http};
+use meshrow_fleet::{Fleet, Options};
+use serde_json::json;
+
+const UUID: &str = "abcdef87-2436-4587-8564-51e415501559";
+
+#[tokio::test]
+#[ignore = "needs the previous release's program"]
+async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses_no_digit() {
+    let released = std::env::var_os("MESHROW_RELEASED").expect("MESHROW_RELEASED is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    std::os::unix::fs::symlink(std::fs::canonicalize(released).unwrap(), &program).unwrap();
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(1, 1)).unwrap();
+    let node = fleet.node("n0").unwrap();
+    let (http, upper) = (Http::new(&node.http), UUID.to_uppercase());
+    http.migrate("CREATE TABLE t (id UUID PRIMARY KEY, price NUMERIC)").ok();
+    http.write(&format!("INSERT INTO t VALUES ('{upper}', 1)")).ok();
+    std::fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink(BINARY, &program).unwrap();
+    fleet.stop("n0").unwrap();
+    fleet.start("n0").unwrap();
+    http.await_health();
+
+    let (client, connection) =
+        tokio_postgres::connect(&node.pg, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let insert = format!("INSERT INTO t VALUES ('{upper}', 2.50)");
+    let long = "UPDATE t SET price = 12345678901234567890.12";
+    for (sql, state) in [(insert.as_str(), "23505"), (long, "0A000")] {
+        assert_eq!(client.batch_execute(sql).await.unwrap_err().code().unwrap().code(), state);
+    }
+    let upsert = format!("{insert} ON CONFLICT (id) DO UPDATE SET price = excluded.price");
+    client.batch_execute(&upsert).await.unwrap();
+    assert_eq!(http.rows("SELECT * FROM t"), json!([[upper, 2.5]]));
+}

@@ -1,0 +1,139 @@
+//! Refuses DDL that PostgreSQL would accept, but whose expressions mean something else to SQLite.
+//!
+//! A stored expression is always read by SQLite, on every node, so it cannot be translated. Those of
+//! an index are let through, since they change no answer.
+
+use std::collections::HashMap;
+
+use meshrow_schema::lexer::{Kind, Token, closing, items, starts_with};
+use meshrow_schema::{Catalog, TypeName};
+
+use super::route::is_sqlites;
+use crate::error::{Result, fail};
+use crate::types::Type;
+
+/// Functions that both dialects have, and that differ in their answers.
+const FUNCTIONS: &[&str] = &[
+    "CAST",
+    "concat",
+    "date",
+    "json_each",
+    "lower",
+    "random",
+    "round",
+    "substr",
+    "substring",
+    "upper",
+];
+const OPERATORS: &[&str] = &["LIKE", "->", "->>"];
+const ARITHMETIC: &[&str] = &["+", "-", "*", "/", "%"];
+/// Words of a table's definition that PostgreSQL would reject.
+const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL"];
+/// What may stand between a column and the constants that it is compared with.
+const LINKS: &[&str] =
+    &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
+
+pub(crate) fn check_ddl(tokens: &[Token], catalog: &Catalog) -> Result<()> {
+    let is_sqlites = |at: usize| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at);
+    if (1..tokens.len()).any(is_sqlites) {
+        return Ok(());
+    }
+    let typed = typed_columns(tokens, catalog);
+    let kind_of = |name: &Token| match name.is_any(&["CURRENT_DATE", "CURRENT_TIMESTAMP"]) {
+        true => Some(Type::Timestamptz),
+        false if name.is_name() => typed.get(&name.unquoted().to_ascii_lowercase()).copied(),
+        false => None,
+    };
+    for expression in expressions(tokens) {
+        if let Some(what) =
+            (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
+        {
+            fail!(
+                NOT_SUPPORTED,
+                "{what} is not supported in a view, check, default or generated column, which \
+                 SQLite would read in its own way. To store it with SQLite's meaning, first SET \
+                 meshrow.dialect = sqlite"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The times, UUIDs and booleans of the tables that the statement names or defines.
+fn typed_columns(tokens: &[Token], catalog: &Catalog) -> HashMap<String, Type> {
+    let (tables, _) = catalog.named_in(tokens);
+    let stored = tables.into_iter().flat_map(|table| &table.columns);
+    let stored = stored.map(|it| (it.name.clone(), TypeName::parse(&it.declared_type).name));
+    let defined = tokens.windows(3).filter(|it| it[0].is_any(&["(", ",", "ADD", "COLUMN"]));
+    let defined = defined.map(|it| (it[1].unquoted(), it[2].text.to_ascii_lowercase()));
+    let typed = |(name, declared): (String, String)| {
+        Some((name.to_ascii_lowercase(), Type::called(&declared).filter(|it| it.has_one_form())?))
+    };
+    stored.chain(defined).filter_map(typed).collect()
+}
+
+/// A view's query, or a table's checks, computed defaults and stored generated columns.
+fn expressions<'t>(tokens: &'t [Token<'t>]) -> Vec<&'t [Token<'t>]> {
+    if starts_with(tokens, &["CREATE", "VIEW"]) {
+        return vec![tokens];
+    }
+    let (mut found, mut at) = (Vec::new(), 2);
+    while at < tokens.len() {
+        let is_opened = tokens[at].is("(")
+            && (tokens[at - 1].is_any(&["CHECK", "DEFAULT"]) || tokens[at - 2].is("ALWAYS"));
+        if is_opened {
+            let Some(close) = closing(tokens, at) else { break };
+            if !tokens[at - 1].is("AS") || starts_with(&tokens[close + 1..], &["STORED"]) {
+                found.push(&tokens[at..=close]);
+            }
+            at = close;
+        }
+        at += 1;
+    }
+    found
+}
+
+/// Names what starts at this token, if the dialects differ on it.
+fn difference(
+    tokens: &[Token],
+    at: usize,
+    kind_of: &impl Fn(&Token) -> Option<Type>,
+) -> Option<String> {
+    let (before, token, rest) = (&tokens[..at], &tokens[at], &tokens[at + 1..]);
+    let next_is = |words: &[&str]| rest.first().is_some_and(|next| next.is_any(words));
+    let is_constant = || before.last().is_some_and(|it| it.kind == Kind::String);
+    if token.is_any(OPERATORS) || token.is_any(FUNCTIONS) && next_is(&["("]) {
+        return Some(token.text.to_owned());
+    }
+    if token.is("::") && !(is_constant() && next_is(&["text", "varchar", "character"])) {
+        return Some("a cast".into());
+    }
+    // SQLite binds `||` more tightly than arithmetic, and PostgreSQL less.
+    let is_sum = |sign: Option<&Token>| sign.is_some_and(|it| it.is_any(ARITHMETIC));
+    if token.is("||") && (is_sum(before.iter().nth_back(1)) || is_sum(rest.get(1))) {
+        return Some("|| beside arithmetic without parentheses".into());
+    }
+    if token.is("ORDER") {
+        let mut depth = 0;
+        let list = rest.iter().take_while(|it| {
+            depth += i32::from(it.is("(")) - i32::from(it.is(")"));
+            depth >= 0 && !it.is_any(&["LIMIT", "ORDER"])
+        });
+        let is_clear = |item: &&[Token]| item.iter().any(|it| it.is("NULLS"));
+        let is_clear = items(&rest[..list.count()]).iter().all(is_clear);
+        return (!is_clear).then(|| "ORDER BY without NULLS FIRST or NULLS LAST".into());
+    }
+    let kind = kind_of(token)?;
+    let start = at - if before.last().is_some_and(|it| it.is(".")) { 2.min(at) } else { 0 };
+    if kind.is_time() && (next_is(&["+", "-"]) || is_sum(tokens[..start].last())) {
+        return Some("arithmetic on a time".into());
+    }
+    let is_constant = |it: &&Token| it.kind == Kind::String;
+    let is_linked = |it: &&Token| it.is_any(LINKS) || is_constant(it);
+    let after = rest.iter().take_while(is_linked).filter(|_| !next_is(&[",", "AND"]));
+    let earlier =
+        tokens[..start].iter().nth_back(1).filter(|_| tokens[start - 1].is_any(&LINKS[..7]));
+    let mut constants = after.chain(earlier).filter(is_constant);
+    let irregular = constants.find(|it| !meshrow_values::is_regular(&it.unquoted(), kind))?;
+    Some(format!("{:.60}, which is not the stored form of a {},", irregular.text, kind.name()))
+}

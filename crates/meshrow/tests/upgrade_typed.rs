@@ -24,6 +24,8 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     let (http, upper) = (Http::new(&node.http), UUID.to_uppercase());
     http.migrate("CREATE TABLE t (id UUID PRIMARY KEY, price NUMERIC)").ok();
     http.write(&format!("INSERT INTO t VALUES ('{upper}', 1)")).ok();
+    http.migrate("CREATE TABLE r (host TEXT, at TIMESTAMPTZ, n INT, PRIMARY KEY (host, at))").ok();
+    http.write("INSERT INTO r VALUES ('a', '2027-01-05T09:00:00.250Z', 1)").ok();
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();
     fleet.stop("n0").unwrap();
@@ -41,4 +43,12 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     let upsert = format!("{insert} ON CONFLICT (id) DO UPDATE SET price = excluded.price");
     client.batch_execute(&upsert).await.unwrap();
     assert_eq!(http.rows("SELECT * FROM t"), json!([[upper, 2.5]]));
+    client.batch_execute("UPDATE t SET id = id").await.unwrap();
+    assert_eq!(http.rows("SELECT id FROM t"), json!([[UUID]]));
+
+    let upsert = "INSERT INTO r SELECT host, '2027-01-05T09:00:00.250Z', 2
+        FROM (VALUES ('a'), ('b')) AS hosts (host) ON CONFLICT (host, at) DO UPDATE SET n = 3";
+    client.batch_execute(upsert).await.unwrap();
+    let rows = json!([["a", "2027-01-05T09:00:00.250Z", 3], ["b", "2027-01-05 09:00:00.25", 2]]);
+    assert_eq!(http.rows("SELECT * FROM r"), rows);
 }

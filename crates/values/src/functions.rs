@@ -27,6 +27,7 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     }),
     ("pg_storable", 2, |it| given(&it.0[0], it.kind(1)?)),
     ("pg_time_bound", 2, |it| time_bound(&it.0[0], it.kind(1)?)),
+    ("pg_time_spellings", 1, |it| Ok(time_spellings(it.text(0)?).into())),
     ("pg_arithmetic", 4, |it| match (it.text(1)?, it.kind(3)?) {
         (operator, Type::Numeric) => numeric::on_numerics(operator, &it.exact(0)?, &it.exact(2)?),
         (operator, kind) if kind.is_float() => {
@@ -121,9 +122,7 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     }),
     ("pg_numeric_storable", 1, |it| {
         let number = it.exact(0)?.normalized();
-        match number.digits() <= 15
-            || number.is_integer() && number.abs() < BigDecimal::from(i64::MAX)
-        {
+        match number.digits() <= 15 || number.is_integer() && number.abs() < i64::MAX {
             // With a point, SQLite would take a long integer for a float.
             true => numeric::print(&number.with_scale(number.fractional_digit_count().max(0))),
             false => Err(Error::unsupported("storing a numeric of over 15 digits")),
@@ -270,6 +269,21 @@ fn time_bound(value: &Value, kind: Type) -> Result<Value> {
             _ => Ok(text.into()),
         }
     })
+}
+
+/// A JSON array of the usual ways to write a stored date or time in UTC.
+fn time_spellings(stored: &str) -> String {
+    let (date, time) = stored.split_once(' ').unwrap_or((stored, "00:00:00"));
+    let (time, fraction) = time.split_once('.').unwrap_or((time, ""));
+    let mut all = vec![date.to_owned()];
+    for digits in [fraction.len(), 3, 6] {
+        let point = if digits == 0 { "" } else { "." };
+        for zone in ["", "Z", "+00", "+00:00"] {
+            let clock = format!("{time}{point}{fraction:0<digits$}{zone}");
+            all.extend([format!("{date} {clock}"), format!("{date}T{clock}")]);
+        }
+    }
+    format!("{all:?}")
 }
 
 /// Whether this is a number with more digits than a float is sure to keep.

@@ -9,6 +9,7 @@ mod casts;
 mod comparisons;
 mod expressions;
 mod functions;
+mod old_keys;
 mod operators;
 mod parser;
 mod queries;

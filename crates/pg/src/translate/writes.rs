@@ -8,7 +8,7 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, as_sqlite_value, rounded};
-use super::comparisons::uuid_spellings;
+use super::old_keys::OldKey;
 use super::sources::{Scope, column_kind};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported};
@@ -20,25 +20,12 @@ struct Target<'t> {
     column: &'t meshrow_schema::Column,
     kind: Kind,
     sizes: Vec<i64>,
-    /// The table, if this starts its key and may hold UUIDs in any spelling.
-    old_key_of: Option<&'t Table>,
 }
 
 impl<'t> Target<'t> {
-    fn of(table: &'t Table, column: &'t meshrow_schema::Column) -> Self {
+    fn of(column: &'t meshrow_schema::Column) -> Self {
         let (kind, sizes) = column_kind(&column.declared_type);
-        let is_old_key = kind == Type::Uuid.into()
-            && table.key.first().is_some_and(|part| part.column == column.id)
-            && table.regular_columns().iter().all(|(it, _)| it.id != column.id);
-        Self { column, kind, sizes, old_key_of: is_old_key.then_some(table) }
-    }
-
-    /// A key that is already stored keeps its spelling, or it would become a second row.
-    fn as_stored_key(&self, sql: String) -> String {
-        let Some(table) = self.old_key_of.filter(|_| !sql.contains("random")) else { return sql };
-        let (table, key) = (quote(&table.name), format!("k.{}", quote(&self.column.name)));
-        let spellings = uuid_spellings(&sql);
-        format!("coalesce((SELECT {key} FROM {table} AS k WHERE {key} IN ({spellings})), {sql})")
+        Self { column, kind, sizes }
     }
 
     /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
@@ -58,7 +45,7 @@ impl<'t> Target<'t> {
     fn named(table: &'t Table, name: &ObjectName) -> Result<Self> {
         let name = unqualified(name, "")?;
         match table.column(&name) {
-            Some(column) => Ok(Self::of(table, column)),
+            Some(column) => Ok(Self::of(column)),
             None => rejected("42703", format!("table {} has no column named {name}", table.name)),
         }
     }
@@ -123,10 +110,6 @@ impl<'a> Translator<'a> {
             Type::Json | Type::Jsonb => format!("pg_json_storable({})", term.sql),
             Type::Numeric => format!("pg_numeric_storable({})", term.sql),
             Type::Text => target.as_text(term.sql),
-            Type::Uuid if target.old_key_of.is_some() => {
-                self.charge(8 * term.sql.len())?;
-                target.as_stored_key(term.sql)
-            }
             _ => term.sql,
         })
     }
@@ -158,7 +141,7 @@ impl<'a> Translator<'a> {
                 let rows = match plain_rows(query) {
                     Some(rows) => {
                         fit(&mut targets, table, rows[0].len())?;
-                        self.inserted_rows(&rows, &targets)?
+                        self.inserted_rows(&rows, table, &targets)?
                     }
                     None => self.inserted_query(query, table, &mut targets)?,
                 };
@@ -181,20 +164,30 @@ impl<'a> Translator<'a> {
         self.returning(sql, insert.returning.as_deref())
     }
 
-    fn inserted_rows(&mut self, rows: &[&[Expr]], targets: &[Target]) -> Result<String> {
-        let mut sql = "VALUES ".to_owned();
+    fn inserted_rows(
+        &mut self,
+        rows: &[&[Expr]],
+        table: &Table,
+        targets: &[Target],
+    ) -> Result<String> {
+        let (mut sql, key) = ("VALUES ".to_owned(), old_key(table, targets));
         for row in rows {
-            sql += &self.inserted_row(row, targets)?;
+            sql += &self.inserted_row(row, targets, key.as_ref())?;
         }
         for tokens in std::mem::take(&mut self.more_rows) {
-            sql += &self.inserted_row(&parser::row(self.source, tokens)?, targets)?;
+            sql += &self.inserted_row(&parser::row(self.source, tokens)?, targets, key.as_ref())?;
         }
         sql.pop();
         Ok(sql)
     }
 
     /// With a comma after it.
-    fn inserted_row(&mut self, row: &[Expr], targets: &[Target]) -> Result<String> {
+    fn inserted_row(
+        &mut self,
+        row: &[Expr],
+        targets: &[Target],
+        key: Option<&OldKey>,
+    ) -> Result<String> {
         if row.len() != targets.len() {
             return rejected(state::SYNTAX, "VALUES lists must all be the same length");
         }
@@ -206,6 +199,7 @@ impl<'a> Translator<'a> {
                 Some(_) => return generated(target),
             }
         }
+        key.map_or(Ok(()), |key| self.keep_spellings(key, &mut values))?;
         Ok(format!("({}),", values.join(",")))
     }
 
@@ -218,11 +212,16 @@ impl<'a> Translator<'a> {
         let select = self.query(query)?;
         let mut select = self.wrap(select);
         fit(targets, table, select.columns.len())?;
-        for (column, target) in select.columns.iter_mut().zip(targets) {
+        let mut values = Vec::new();
+        for (column, target) in select.columns.iter().zip(&*targets) {
             if target.column.generated.is_some() {
                 return generated(target);
             }
-            column.term = Term::new(self.store(column.term.clone(), target)?, Kind::Any);
+            values.push(self.store(column.term.clone(), target)?);
+        }
+        old_key(table, targets).map_or(Ok(()), |key| self.keep_spellings(&key, &mut values))?;
+        for (column, value) in select.columns.iter_mut().zip(values) {
+            column.term = Term::new(value, Kind::Any);
         }
         // Without a WHERE, SQLite would take ON CONFLICT for a join's condition.
         Ok(select.render() + " WHERE 1")
@@ -352,12 +351,17 @@ impl<'a> Translator<'a> {
 /// Without a list of columns, values go to the table's first columns.
 fn fit<'t>(targets: &mut Vec<Target<'t>>, table: &'t Table, count: usize) -> Result<()> {
     if targets.is_empty() {
-        targets.extend(table.columns.iter().take(count).map(|it| Target::of(table, it)));
+        targets.extend(table.columns.iter().take(count).map(Target::of));
     }
     match targets.len() == count {
         true => Ok(()),
         false => rejected(state::SYNTAX, format!("{count} values for {} columns", targets.len())),
     }
+}
+
+fn old_key(table: &Table, targets: &[Target]) -> Option<OldKey> {
+    let stored = targets.iter().map(|it| it.column).filter(|it| it.generated.is_none());
+    OldKey::of(table, &stored.collect::<Vec<_>>())
 }
 
 fn generated<T>(target: &Target) -> Result<T> {

@@ -71,8 +71,10 @@ of the pages, since an open read of that length would make the WAL grow.
 ## One donor's word
 A node that has applied a seal knows by itself whether it was left out, so it refuses a donor that says otherwise. A test flips each bit of a
 donor's encoded ledger. One flip in a count shifted every later field, and decoded as a fork that had retired the receiver; so a ledger must
-also be consistent in itself. For a seal that the node lacks, a second donor is awaited for 5 s and no longer, because the first may be the
-only member left.
+also be consistent in itself. For a seal or a retirement that the node lacks, a second donor must agree. At first that wait ended after 5 s whatever
+the others said, and a claimed retirement was believed at once. Both let one ledger evict a node. We then tried waiting for ever unless the donor was the only
+voter. In 2 of 480 simulated seeds the donor was the last live member, and the retired node went on answering with other rows. So the node now asks the
+donor's other members, and the wait ends only after 10 s in which none of them has answered.
 
 ## What the sweep found
 

@@ -38,6 +38,15 @@ only for the file's growth, which cutting the log can supply. The log can go onl
 A refused transaction filled the disk all the same. After `ROLLBACK TO`, the batch's commit still wrote its 31 MB of dirty pages.
 A large one is now rolled back whole, and the rest of the batch is done again.
 
+## What a review found
+
+| Staged | Before | Cause and fix |
+|---|---|---|
+| The disk fills just after a commit of 30 MB | Wedged | The ledger was saved after the commit, so the log could not be cut. It is now saved in any commit that is 4 MiB past the last. |
+| A node with 20 MiB free takes writes while its peer is away | They never spread | It cut its log to fit, and then refused to make a snapshot without a quarter of its file and 32 MiB free. A donor now stops only when its scratch file has taken more than is left. |
+| Three other programs, with reads of about 0.8 s that overlap | The WAL had 1,037 MB after 22 s | The writer waited 0.5 s for a gap. At the WAL's limit it now waits 4 s. |
+| An idle node | The WAL grew by 40 MB a day | Each pass of the scrub adds a frame, and only batches ran checkpoints. |
+
 ## Shrinking
 | Option | Outcome |
 |---|---|

@@ -82,7 +82,13 @@ Options that lost on paper:
 - **A new file had no seal for its first milliseconds.** In 2 of the first 1,000 random seeds another program's `ANALYZE` got in, and the node called its own file foreign or
   malformed. The file now appears only once it is sealed, and the write lock is held from the scan on.
 - **One seed of the second 1,000 went backwards.** A newcomer that restarts at another address gives up its state, and it took an image that its donor had made
-  5 s earlier. It now first asks for a newer one. The other 999 passed.
+  5 s earlier. The other 999 passed. Declining two old offers was not enough, since a donor that is behind makes old images for ever. The node now declines
+  every image that lacks writes which it holds, for as long as their author says that it will send them. Waiting for a silent author until it is retired
+  left outcasts stuck in 1 of 480 simulated seeds, so that wait ends after 10 s. The file also stays hidden until the node has caught up.
+- **A rebuild showed old states.** While a damaged node replayed its log, another program counted 5 of 40 rows; after a peer's snapshot, 6 of 26. The fence
+  cannot help, since it stops only new connections, and a program that reconnects on error makes one at once. So each seal now also sets SQLite's read
+  version to 3 until the node has caught up. That holds for open connections too, and lasts through a crash with the commit that carries it.
+- **A restored file had no seal** until the node first started, so a flipped bit or a write in between was taken for the truth.
 - **The scan doubled the disk writes** (3,830 bytes a row, with the same long writeback as the 740 above). We first measured it with `dd`. Sequential
   read-ahead caches a file in large units, each counted dirty as a whole, so the kernel wrote back early. The scan now asks for small units.
 - **Our second figures were too good,** at 740 bytes: the machines' writeback was set to ten minutes.

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
-use meshrow_core::ids::{FleetId, MemberId};
+use meshrow_core::ids::{FleetId, MemberId, OriginId, TxnId};
 use meshrow_core::ledger::Ledger;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,9 @@ pub struct Identity {
     /// See [`holdings`]. Format 1 does not have it.
     #[serde(default)]
     held: (u64, u64),
+    /// The last transaction of each open origin. Format 1 does not have it.
+    #[serde(default)]
+    last: Vec<(OriginId, u64)>,
     files: Files,
 }
 
@@ -107,7 +110,7 @@ impl Identity {
         replica.settle()?;
         let mut refresh = dir.identity_refresh.lock();
         refresh.take().map(thread::JoinHandle::join);
-        Ok(Self::of(member, replica).write(dir.path())?)
+        Ok(Self::of(member, replica.log.id(), &replica.ledger).write(dir.path())?)
     }
 
     /// Writes the file anew on another thread, so that no write waits for its syncs. The log must
@@ -115,7 +118,8 @@ impl Identity {
     pub fn refresh(dir: &Directory, member: MemberId, replica: &Replica) -> Result<(), Error> {
         let mut refresh = dir.identity_refresh.lock();
         if refresh.as_ref().is_none_or(thread::JoinHandle::is_finished) {
-            let (identity, path) = (Self::of(member, replica), dir.path().to_owned());
+            let (identity, path) =
+                (Self::of(member, replica.log.id(), &replica.ledger), dir.path().to_owned());
             *refresh = Some(thread::Builder::new().name(FILE.into()).spawn(move || {
                 if let Err(error) = identity.write(&path) {
                     tracing::warn!(%error, "cannot rewrite the identity file");
@@ -125,9 +129,10 @@ impl Identity {
         Ok(())
     }
 
-    fn of(member: MemberId, replica: &Replica) -> Self {
-        let (fleet, held) = (replica.ledger.fleet(), holdings(&replica.ledger));
-        Self { format: FORMAT, member, fleet, log: replica.log.id(), held, files: Files::default() }
+    fn of(member: MemberId, log: u64, ledger: &Ledger) -> Self {
+        let (fleet, held) = (ledger.fleet(), holdings(ledger));
+        let last = ledger.origins().iter().map(|(id, it)| (*id, it.version)).collect();
+        Self { format: FORMAT, member, fleet, log, held, last, files: Files::default() }
     }
 
     fn write(mut self, dir: &Path) -> io::Result<()> {
@@ -150,6 +155,11 @@ impl Identity {
         self.fleet != FleetId::default()
     }
 
+    /// Whether `ledger` has all that the member held. Its counts cannot tell, if it came from a peer.
+    pub fn is_covered_by(&self, ledger: &Ledger) -> bool {
+        self.last.iter().all(|&(origin, version)| ledger.contains(TxnId { origin, version }))
+    }
+
     /// Whether the file in `folder` is the one that was written, and no copy of it.
     pub fn is_original(&self, folder: &Path) -> io::Result<bool> {
         Ok(FileId::from(fs::metadata(folder.join(FILE))?) == self.files.identity)
@@ -170,5 +180,27 @@ impl Identity {
         } else {
             None
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::author::Author;
+    use meshrow_core::control::Card;
+
+    use super::*;
+
+    #[test]
+    fn a_ledger_with_as_many_transactions_need_not_have_the_same_ones() {
+        let [ours, theirs] = [1, 2].map(|origin| {
+            let address = ([127, 0, 0, 1], 1).into();
+            let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
+            let mut ledger = Ledger::default();
+            ledger.apply(&Author::new(OriginId(origin)).found(5, FleetId(1), MemberId(2), card));
+            ledger
+        });
+        let identity = Identity::of(MemberId(2), 7, &ours);
+        assert_eq!(holdings(&ours), holdings(&theirs));
+        assert!(identity.is_covered_by(&ours) && !identity.is_covered_by(&theirs));
     }
 }

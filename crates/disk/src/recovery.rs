@@ -69,8 +69,11 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
-    let rebuilding = set_aside.filter(|_| replica.ledger.member(member).is_none());
-    replica.db.set_hidden(rebuilding.is_some())?;
+    let is_member = replica.ledger.member(member).is_some();
+    let rebuilding = set_aside.filter(|_| !is_member);
+    if is_member || replica.ledger.is_empty() && rebuilding.is_none() {
+        replica.db.set_hidden(false)?;
+    }
     replica.db.admit_readers()?;
     Identity::save(dir, member, &mut replica)?;
 

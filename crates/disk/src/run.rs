@@ -58,9 +58,12 @@ impl Run {
             Action::State(state) => {
                 self.shared.is_ready.store(state == State::Ready, Relaxed);
                 self.tell_snapshots(snapshot::Input::State(state));
-                if state == State::Joining {
-                    self.enqueue(|queue| queue.tasks.push_back(Box::new(replay_set_aside)));
-                }
+                let task = match state {
+                    State::Joining => replay_set_aside,
+                    State::Ready => show_file,
+                    _ => return Some(action),
+                };
+                self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
                 return Some(action);
             }
             other => return Some(other),
@@ -140,8 +143,14 @@ fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
         let former = set_aside::replay(writer.dir, &mut writer.replica)?;
         writer.member = former.unwrap_or(writer.member);
         writer.restart = true;
+        return Ok(());
     }
-    Ok(())
+    show_file(writer)
+}
+
+/// A node that has caught up lets other programs read a file that it had hidden.
+fn show_file(writer: &mut Writer) -> Result<(), Error> {
+    Ok(writer.replica.db.set_hidden(false)?)
 }
 
 impl fmt::Debug for Run {

@@ -130,7 +130,9 @@ fn member_of(
     let Some(identity) = Identity::load_from(folder)? else { return Ok(None) };
     let is_same = match whole_log {
         _ if ledger.voters() == [identity.member] => identity.is_original(folder)?,
-        Some(log_id) => identity.mismatch(folder, log_id, ledger)?.is_none(),
+        Some(log_id) => {
+            identity.mismatch(folder, log_id, ledger)?.is_none() && identity.is_covered_by(ledger)
+        }
         None => false,
     };
     Ok(Some(identity.member).filter(|id| is_same && ledger.member(*id).is_some()))

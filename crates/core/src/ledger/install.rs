@@ -1,7 +1,9 @@
 //! What a donor's snapshot means for the node that receives it.
 
-use super::{Base, DIGESTS, Decreed, Ledger};
-use crate::ids::MemberId;
+use std::net::SocketAddr;
+
+use super::{Base, DIGESTS, Decreed, Ledger, Origin};
+use crate::ids::{MemberId, OriginId, TxnId};
 
 /// How to install a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,10 +110,10 @@ impl Ledger {
             .then_some("the donor's ledger contradicts a seal that both have applied")
     }
 
-    /// Whether nothing but the donor's account of its seals says that this node's state must go, and
-    /// some other member could say otherwise. A retirement is the word of the voters.
-    pub fn needs_second_opinion(&self, donor: &Self, me: MemberId) -> bool {
-        let is_decreed = self.is_retired(me) || self.closed_out || donor.is_retired(me);
+    /// Whether nothing but the donor's ledger says that this node's state must go, and some other
+    /// member could say otherwise.
+    pub fn needs_second_opinion(&self, me: MemberId) -> bool {
+        let is_decreed = self.is_retired(me) || self.closed_out;
         !is_decreed && self.members().filter(|(id, _)| *id != me).nth(1).is_some()
     }
 
@@ -121,11 +123,18 @@ impl Ledger {
             || self.origins.iter().any(|(origin, held)| held.version > other.version(*origin))
     }
 
-    /// Whether member `me` is further than the donor in some other member's running origin.
-    pub fn has_later_writes_than(&self, donor: &Self, me: MemberId) -> bool {
-        donor.origins.iter().any(|(&origin, theirs)| {
-            theirs.member != me && !donor.is_ended(origin) && self.version(origin) > theirs.version
-        })
+    /// Of each other member's origin that the donor has yet to get more of, this node's last
+    /// transaction and the member's address.
+    pub fn awaited_by(&self, donor: &Self, me: MemberId) -> Vec<(TxnId, SocketAddr)> {
+        let awaited = |(&origin, held): (&OriginId, &Origin)| {
+            let is_over = donor.is_closed(origin)
+                || !donor.origins.contains_key(&origin) && held.started <= donor.prune_point()
+                || donor.is_retired(held.member);
+            let id = TxnId { origin, version: held.version };
+            let author = donor.member(held.member).filter(|_| held.member != me)?;
+            (!is_over && !donor.contains(id)).then_some((id, author.card.address))
+        };
+        self.origins.iter().filter_map(awaited).collect()
     }
 
     /// How many transactions this node holds that the other lacks, of origins that are not closed.

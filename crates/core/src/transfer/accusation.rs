@@ -2,19 +2,22 @@
 
 use std::net::SocketAddr;
 
-use super::ImageId;
-use crate::ids::{Micros, SECOND};
+use super::{ImageId, Manifest};
+use crate::ids::{MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 
-/// How long other members have to bring this node a later seal, when only one donor says that a
-/// seal left it out. That donor may be the only member left, so its word must count in the end.
-const PATIENCE: Micros = 5 * SECOND;
+/// A donor may be the only member left, so its word counts once no other has answered for this long.
+const PATIENCE: Micros = 10 * SECOND;
 
-/// A donor's offer has said that a seal which this node lacks leaves out something that it holds.
+/// A donor's offer has said that decrees which this node lacks retire it, or leave out something
+/// that it holds.
 #[derive(Debug)]
 pub struct Accusation {
     by: SocketAddr,
     image: ImageId,
+    /// The donor's other members.
+    witnesses: Vec<MemberId>,
+    /// When it was made, or one of those last gave an offer that says no such thing.
     at: Micros,
     /// This node's, at the time. Once it has moved, the node has outlived the seal in question.
     prune_point: Micros,
@@ -26,33 +29,55 @@ impl Accusation {
         first: &mut Option<Self>,
         now: Micros,
         by: SocketAddr,
-        image: ImageId,
+        offer: &Manifest,
         held: &Ledger,
     ) -> bool {
-        let prune_point = held.prune_point();
+        let (prune_point, image) = (held.prune_point(), offer.id);
         first.take_if(|first| first.prune_point != prune_point);
-        let first = first.get_or_insert(Self { by, image, at: now, prune_point });
+        let witnesses = Vec::new();
+        let first = first.get_or_insert(Self { by, image, witnesses, at: now, prune_point });
+        let members = offer.ledger.members().map(|(id, _)| id);
+        first.witnesses = members.filter(|id| *id != offer.owner).collect();
         // One image may come through several relays.
         first.by != by && first.image != image || now >= first.at + PATIENCE
+    }
+
+    /// `member` has offered an image by which this node keeps its state.
+    pub fn on_dissent(&mut self, now: Micros, member: MemberId) {
+        if self.witnesses.contains(&member) {
+            self.at = now;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::author::Author;
+    use crate::control::Card;
+    use crate::ids::{FleetId, OriginId};
 
     #[test]
-    fn it_takes_a_second_donor_with_an_image_of_its_own_or_a_long_wait() {
-        let upheld = |offers: &[(Micros, u16, ImageId)]| {
+    fn it_takes_a_second_donor_with_an_image_of_its_own_or_a_long_wait_with_no_dissent() {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let card =
+            Card { name: "a".into(), region: "".into(), address: address(1), http: "".into() };
+        let (witness, mut ledger) = (MemberId(1), Ledger::default());
+        ledger.apply(&Author::new(OriginId(1)).found(1, FleetId(1), witness, card));
+        let upheld = |dissenter, offers: &[(Micros, u16, ImageId)]| {
             let mut first = None;
             let offer = |&(now, port, image)| {
-                let by = SocketAddr::from(([127, 0, 0, 1], port));
-                Accusation::is_upheld(&mut first, now, by, image, &Ledger::default())
+                let offer = Manifest::of_pages(image, ledger.clone(), 1, 1);
+                let upheld = Accusation::is_upheld(&mut first, now, address(port), &offer, &ledger);
+                first.iter_mut().for_each(|it| it.on_dissent(now, dissenter));
+                upheld
             };
             offers.iter().map(offer).collect::<Vec<_>>()
         };
         let relayed = [(0, 1, 7), (SECOND, 1, 8), (SECOND, 2, 7), (SECOND, 2, 9)];
-        assert_eq!(upheld(&relayed), [false, false, false, true]);
-        assert_eq!(upheld(&[(0, 1, 7), (PATIENCE, 1, 7)]), [false, true]);
+        assert_eq!(upheld(witness, &relayed), [false, false, false, true]);
+        let repeated = [0, 1, 2].map(|step| (step * PATIENCE / 2, 1, 7));
+        assert_eq!(upheld(MemberId(9), &repeated), [false, false, true]);
+        assert_eq!(upheld(witness, &repeated), [false; 3]);
     }
 }

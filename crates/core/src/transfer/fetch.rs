@@ -270,6 +270,21 @@ impl Fetch {
         self.ask_next(now);
     }
 
+    /// Adds a few of `members` to those who will be asked, for a second opinion on `donor`'s offer.
+    pub fn ask_also(
+        &mut self,
+        donor: SocketAddr,
+        members: impl Iterator<Item = SocketAddr>,
+        rng: &mut fastrand::Rng,
+    ) {
+        const ASKED: usize = 3;
+        let others = members.filter(|it| *it != donor && *it != self.site.address);
+        for address in rng.choose_multiple(others, ASKED) {
+            let far = !self.site.neighbours.contains(&address);
+            self.candidates.push_back(Candidate { address, far, relay: false, insist: true });
+        }
+    }
+
     /// The offer is of no use. Its donor is asked once more, since it may make a fresh image.
     pub fn decline(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
         if let Stage::Asking(Contact { to, .. }) = self.stage {

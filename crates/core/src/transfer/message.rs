@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::MemberId;
+use crate::ids::{MemberId, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
 /// An image is cut into chunks of this many bytes, each compressed alone.
@@ -127,4 +127,8 @@ pub enum Message {
     },
     /// The sender wants no more of the image.
     Leave(ImageId),
+    /// To its author, from an outcast that waits for this transaction to reach a donor.
+    WillYouSend(TxnId),
+    /// No, if the author lacks it or is an outcast itself.
+    WillSend(TxnId, bool),
 }

@@ -16,7 +16,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -27,11 +27,11 @@ pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
 use self::source::{Pacer, Source};
 use crate::engine::{Site, State};
-use crate::ids::{MemberId, Micros};
+use crate::ids::{MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
-/// How often an outcast asks for a newer image than it was offered.
-const MAX_STALE_OFFERS: u32 = 2;
+/// An outcast strands a write that no donor has once its author has been silent for this long.
+const AUTHOR_SILENCE: Micros = 10 * SECOND;
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,8 +97,8 @@ pub struct Transfer {
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
-    /// How many offers to replace this node's state were declined for being older than it.
-    stale_offers: u32,
+    /// Until when an outcast waits for each transaction that an offer lacked.
+    awaited: BTreeMap<TxnId, Micros>,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
     accusation: Option<Accusation>,
@@ -118,7 +118,7 @@ impl Transfer {
             fetch: None,
             partial: None,
             avoid: None,
-            stale_offers: 0,
+            awaited: BTreeMap::new(),
             changes_failed: false,
             accusation: None,
             pacer: Pacer::new(budget),
@@ -183,6 +183,14 @@ impl Transfer {
                 self.out.extend(answer.map(|answer| Output::Send(from, answer)));
             }
             Message::Leave(image) => self.source(image).into_iter().for_each(|s| s.leave(from)),
+            Message::WillYouSend(id) => {
+                let will = self.state != State::Outcast && held.contains(id);
+                self.out.push_back(Output::Send(from, Message::WillSend(id, will)));
+            }
+            Message::WillSend(id, will) => {
+                let until = if will { now + AUTHOR_SILENCE } else { now };
+                self.awaited.entry(id).and_modify(|it| *it = until);
+            }
             Message::Offer(manifest) => self.on_offer(now, from, manifest, held),
             reply => {
                 if let Some(fetch) = &mut self.fetch {
@@ -252,31 +260,34 @@ impl Transfer {
 
     fn on_offer(&mut self, now: Micros, from: SocketAddr, offer: Box<Manifest>, held: &Ledger) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
-        let useful = match offer.plan(held, self.me, fetch.outcast) {
+        let plan = offer.plan(held, self.me, fetch.outcast);
+        if plan != Install::Replace {
+            self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));
+        }
+        let useful = match plan {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
             Install::Replace
                 if !fetch.outcast
-                    && held.needs_second_opinion(&offer.ledger, self.me)
-                    && !Accusation::is_upheld(&mut self.accusation, now, from, offer.id, held) =>
+                    && held.needs_second_opinion(self.me)
+                    && !Accusation::is_upheld(&mut self.accusation, now, from, &offer, held) =>
             {
-                false
-            }
-            // A donor offers the same image for a while. Taking it would send reads backwards, and
-            // strand writes that the fleet has. If fresh images lack them too, the fleet does.
-            Install::Replace
-                if fetch.outcast
-                    && self.stale_offers < MAX_STALE_OFFERS
-                    && held.has_later_writes_than(&offer.ledger, self.me) =>
-            {
-                self.stale_offers += 1;
+                let others = offer.ledger.members().filter(|(id, _)| *id != self.me);
+                fetch.ask_also(from, others.map(|(_, it)| it.card.address), &mut self.rng);
                 false
             }
             Install::Replace => {
                 self.out.extend((!fetch.outcast).then_some(Output::LeftOut));
                 (fetch.outcast, fetch.held) = (true, None);
-                true
+                // The image may be old, or its donor behind. Taking it would send reads backwards.
+                let mut awaited = held.awaited_by(&offer.ledger, self.me);
+                awaited.retain(|(id, _)| {
+                    now < *self.awaited.entry(*id).or_insert(now + AUTHOR_SILENCE)
+                });
+                let ask = |&(id, to): &_| Output::Send(to, Message::WillYouSend(id));
+                self.out.extend(awaited.iter().map(ask));
+                awaited.is_empty()
             }
         };
         if !useful {

@@ -369,20 +369,41 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
 }
 
 #[test]
-fn an_outcast_asks_for_a_fresh_image_before_it_takes_one_older_than_its_own_state() {
-    let mut net = Net::new(&[0, 0], 1, 0, 0);
-    let (old, (donors, site)) = (net.nodes[0].held.clone(), net.surroundings(1));
-    let Node { transfer, held, .. } = &mut net.nodes[1];
-    held.clone_from(&old);
-    let next = crate::ids::TxnId { origin: OriginId(1), version: 2 };
-    held.apply(&crate::txn::Txn::of_rows(next, 9, vec![], vec![1].into()));
-    let taken = [1, 2, 3].map(|id| {
-        transfer.start(id * MILLI, donors.clone(), site.clone(), true, held);
-        transfer.tick(id * MILLI);
-        let (ledger, owner) = (old.clone(), DONOR);
-        let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
-        transfer.on_message(id * MILLI, address(0), Message::Offer(Box::new(offer)), held);
-        std::iter::from_fn(|| transfer.poll()).any(|output| matches!(output, Output::Receive(_)))
-    });
-    assert_eq!(taken, [false, false, true]);
+fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send() {
+    for end in ["the donor has them", "the author is an outcast", "the author is silent"] {
+        let mut net = Net::new(&[0, 0], 1, 0, 0);
+        let (old, (donors, site)) = (net.nodes[0].held.clone(), net.surroundings(1));
+        let [author, Node { transfer, held, .. }] = &mut net.nodes[..] else { unreachable!() };
+        held.clone_from(&old);
+        let next = crate::ids::TxnId { origin: OriginId(1), version: 2 };
+        held.apply(&crate::txn::Txn::of_rows(next, 9, vec![], vec![1].into()));
+        let mut takes = |id: u64, ledger: &Ledger, author: &mut Transfer| {
+            let (now, ledger, owner) = (id * 3 * SECOND, ledger.clone(), DONOR);
+            transfer.start(now, donors.clone(), site.clone(), true, held);
+            transfer.tick(now);
+            let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
+            transfer.on_message(now, address(0), Message::Offer(Box::new(offer)), held);
+            let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
+            for output in &outputs {
+                if let Output::Send(_, question @ Message::WillYouSend(_)) = output {
+                    author.on_message(now, address(1), question.clone(), held);
+                }
+            }
+            while let Some(Output::Send(_, answer)) = author.poll() {
+                transfer.on_message(now, address(0), answer, held);
+            }
+            outputs.iter().any(|output| matches!(output, Output::Receive(_)))
+        };
+        assert!((1..20).all(|id| !takes(id, &old, &mut author.transfer)));
+        let (id, image) = match end {
+            "the donor has them" => (20, &*held),
+            "the author is silent" => (25, &old),
+            _ => {
+                author.transfer.set_state(State::Outcast);
+                assert!(!takes(20, &old, &mut author.transfer));
+                (21, &old)
+            }
+        };
+        assert!(takes(id, image, &mut author.transfer), "{end}");
+    }
 }

@@ -13,7 +13,7 @@ use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_core::txn::Txn;
 
 use super::moment::{self, Moment};
-use super::shelf::{self, Packer, Shelf, Unpacker};
+use super::shelf::{Packer, Shelf, Unpacker};
 use super::{Context, Input, make, receive};
 use crate::Error;
 
@@ -26,8 +26,6 @@ pub fn make(
     cancel: &AtomicBool,
 ) -> Result<(), Error> {
     let (run, began) = (context.run, Instant::now());
-    let db_bytes = run.shared.stats.lock().db_bytes;
-    shelf::check_room(&context.dir.scratch(), db_bytes / 2)?;
     let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let (file, tail) = (moment::read(pages, context.dir)?, make::recent_log(context.log, &ledger));
     let manifest = Manifest::of_changes(id, ledger, base.clone());
@@ -112,6 +110,7 @@ impl<'a, F: FnMut(usize, bool)> ChunkWriter<'a, F> {
             return Err(given_up());
         }
         let chunk = self.packer.pack(self.id, self.index, &self.plain)?;
+        self.shelf.check_growth()?;
         self.shelf.push(&chunk)?;
         (self.on_chunk)(chunk.len(), self.plain.len() < CHUNK_BYTES);
         self.plain.clear();

@@ -268,6 +268,8 @@ fn replace(
     // First, so that no crash can leave the old member with the new state.
     writer.member = MemberId(random_id()?);
     Identity::save(writer.dir, writer.member, replica)?;
+    // Until it has caught up, it may lack writes of its own that the fleet has.
+    replica.db.set_hidden(true)?;
     replica.install(&staged.db, staged.donor, recent)?;
     writer.shared.stats.lock().snapshots_installed += 1;
     writer.restart = true;

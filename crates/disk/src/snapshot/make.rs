@@ -15,7 +15,7 @@ use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_store::{Blanked, Still};
 
 use super::moment::Moment;
-use super::shelf::{self, Packer};
+use super::shelf::Packer;
 use super::spare::Spare;
 use super::{Context, Input};
 use crate::Error;
@@ -94,10 +94,6 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
 }
 
 fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
-    let scratch = context.dir.scratch();
-    // For the pages that change meanwhile.
-    let db_bytes = context.run.shared.stats.lock().db_bytes;
-    shelf::check_room(&scratch, db_bytes / 4)?;
     let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let tail = recent_log(context.log, &ledger);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);

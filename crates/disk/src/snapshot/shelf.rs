@@ -38,6 +38,10 @@ impl Shelf {
         Ok(())
     }
 
+    pub fn check_growth(&self) -> io::Result<()> {
+        meshrow_store::budget::check_growth(&self.file)
+    }
+
     pub fn get(&self, index: usize) -> io::Result<Bytes> {
         let bounds = self.bounds.lock();
         let end = *bounds.get(index + 1).ok_or(io::ErrorKind::NotFound)?;

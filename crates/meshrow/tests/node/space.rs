@@ -313,3 +313,36 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
     assert!(remnants(&file_of(http)) > 0);
 }
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_node_with_little_room_still_hands_on_writes_that_its_log_has_dropped() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(100));
+    let secret = "--secret=0123456789abcdef";
+    assert!(meshrow("init", dir.path(), &[secret]).status().unwrap().success());
+    let mut peer = start(dir.path(), &[secret]);
+    fill(&peer.http);
+    let node = disk.start(&["--name=small", "--seed", &peer.peer, secret]);
+    peer.terminate();
+    disk.leave(20);
+    let write = || node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(500000))").token();
+    (0..60).for_each(|_| drop(write()));
+    let token = write();
+
+    let peer = start(dir.path(), &[secret, "--seed", &node.peer]);
+    assert_eq!(peer.http.rows_after(&token, "SELECT count(*) FROM items"), json!([[50_001]]));
+    assert_eq!(peer.http.status()["counters"]["snapshots_installed"], 1);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn other_programs_reads_that_always_overlap_keep_the_wal_near_its_share() {
+    let disk = SmallDisk::of(600);
+    let node = disk.start(&[]);
+    fill(&node.http);
+    let most = churn_beside(&node.http, &disk.file(), 700, 4, || {
+        let _read = disk.hold_read();
+        thread::sleep(Duration::from_millis(fastrand::u64(600..1200)));
+    });
+    assert!(most < 200 * MIB, "the WAL grew to {} MiB", most / MIB);
+}

@@ -21,7 +21,8 @@ fn strand(fleet: &TestFleet, transactions: u64) {
     let before = peer.status()["prune_point"].clone();
     eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);
     eventually("the fleet has pruned", || {
-        peer.status()["markers"] == 0 && peer.status()["prune_point"] != before
+        let statuses = [peer.status(), fleet.n(1).status()];
+        statuses.iter().all(|it| it["markers"] == 0 && it["prune_point"] != before)
     });
     fleet.heal().unwrap();
     eventually("its writes are stranded", || node.status()["stranded"] == transactions);

@@ -92,6 +92,18 @@ pub fn free_disk(path: &Path) -> u64 {
     free_bytes(rustix::fs::statvfs(path))
 }
 
+/// For one of the node's own scratch files, whose final size nobody knows. Fails once it has taken
+/// more than it leaves, on a disk that is nearly full.
+pub fn check_growth(file: &File) -> io::Result<()> {
+    const RESERVE: u64 = 64 << 20;
+    let free = free_bytes(rustix::fs::fstatvfs(file));
+    if free >= RESERVE || free >= file.metadata()?.len() {
+        return Ok(());
+    }
+    let message = format!("only {} MiB of the disk is still free", free >> 20);
+    Err(io::Error::new(io::ErrorKind::StorageFull, message))
+}
+
 /// If the disk cannot be asked, a write will say why.
 fn free_bytes(disk: rustix::io::Result<StatVfs>) -> u64 {
     disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))

@@ -12,7 +12,7 @@ mod temporary;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
-pub use self::disk::{Claim, ScratchFile, free_disk};
+pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
 pub use self::heap::{
     Reservation, check, check_rest, check_to_keep, memory, reserve, reserve_for_row,
     reserve_to_encode, set_memory, token_bytes, used,

@@ -1,6 +1,7 @@
 //! When the checkpointer asks the [`Drain`] for a gap among long reads, and when it gives up.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::drain::{Drain, Progress};
 
@@ -8,6 +9,9 @@ use crate::drain::{Drain, Progress};
 const FIRST_GAP_BYTES: u64 = 32 << 20;
 /// Attempts in one gap. A quick read, which takes no lease, may be in the way of any one.
 const TRIES: u32 = 3;
+/// Both the reads that are open and those that begin meanwhile must end within this time.
+const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE_AT_LIMIT: Duration = Duration::from_secs(4);
 
 pub(super) struct Gaps {
     pub drain: Arc<Drain>,
@@ -43,10 +47,11 @@ impl Gaps {
         false
     }
 
-    /// Whether the writer should wait for other programs' reads in this attempt. That helps if they
+    /// How long the writer should wait for other programs' reads in this attempt. That helps if they
     /// overlap, and not if one stays open.
-    pub fn is_worth_a_wait(&self) -> bool {
-        self.tries == 1 && self.stuck_at.is_some()
+    pub fn patience(&self) -> Option<Duration> {
+        let time = if self.seen < self.drain.limit() { PATIENCE } else { PATIENCE_AT_LIMIT };
+        (self.tries == 1 && self.stuck_at.is_some()).then_some(time)
     }
 
     /// Notes an attempt that a read was in the way of, and says whether to make another at once.

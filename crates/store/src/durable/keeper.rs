@@ -23,8 +23,6 @@ use crate::{Error, Result, file};
 const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
 
 const PAUSE: Duration = Duration::from_micros(50);
-/// How long the writer waits for other programs' reads, when they leave no gap by themselves.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Keeper {
     /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
@@ -110,13 +108,13 @@ impl Keeper {
 
     /// Copies the rest while the writer waits. The log will now start over, unless a reader was in
     /// the way.
-    pub fn finish(&mut self, is_patient: bool) -> Result<Outcome> {
+    pub fn finish(&mut self, patience: Option<Duration>) -> Result<Outcome> {
         self.guarded(|keeper| {
             keeper.write_record(false)?;
             keeper.pins[0].execute_batch("COMMIT")?;
-            match is_patient {
-                true => keeper.conn.busy_timeout(PATIENCE)?,
-                false => keeper.conn.busy_handler(Some(wait_for_readers))?,
+            match patience {
+                Some(time) => keeper.conn.busy_timeout(time)?,
+                None => keeper.conn.busy_handler(Some(wait_for_readers))?,
             }
             let outcome = checkpoint(&keeper.conn, "RESTART");
             keeper.conn.busy_timeout(file::BUSY_WAIT)?;

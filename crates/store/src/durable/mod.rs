@@ -208,8 +208,7 @@ impl Checkpointer {
     /// Says whether the log will start over.
     fn finish(&mut self, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
-        let Outcome { held, copied, .. } =
-            self.keeper.lock().finish(self.gaps.is_worth_a_wait())?;
+        let Outcome { held, copied, .. } = self.keeper.lock().finish(self.gaps.patience())?;
         if !held {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();

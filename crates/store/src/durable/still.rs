@@ -173,6 +173,7 @@ impl Lot {
     }
 
     fn write(&mut self, still: &Still) -> io::Result<()> {
+        crate::budget::check_growth(&still.aside)?;
         let first = still.count.fetch_add(self.pages.len() as u32, SeqCst);
         still.aside.write_all_at(&self.bytes, u64::from(first) * still.page_size as u64)?;
         self.bytes.clear();

@@ -34,7 +34,8 @@ const MEDDLING: [&str; 9] = [
     "PRAGMA mmap_size = 100000000",
     "PRAGMA journal_mode = WAL",
 ];
-const CLEAN_ERRORS: [&str; 4] = ["disk I/O error", "is locked", "unable to open", "readonly"];
+const CLEAN_ERRORS: [&str; 5] =
+    ["disk I/O error", "is locked", "unable to open", "readonly", "not a database"];
 
 #[derive(Default)]
 struct Record {

@@ -25,7 +25,7 @@ pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
 /// A node's position among the history's `node` events.
 pub type NodeId = usize;
-/// Numbers a transaction, a schema change or a write that changes nothing. Never 0, and rising within a stream.
+/// Numbers a transaction, a schema change, or an answer whose token others use. Never 0, and rising within a stream.
 pub type Id = u32;
 /// A row of the contested table: its key and the transactions that wrote its two cells.
 pub type ContestRow = (u32, Id, Id);
@@ -51,7 +51,10 @@ pub enum Event {
     Boundary(Boundary),
     Migration(Migration),
     Echo(Echo),
+    Wait(Wait),
+    Staleness(Staleness),
     Status(Status),
+    Crowding(Crowding),
     Fault(Fault),
     Settle(Settle),
     Contents(Contents),
@@ -201,7 +204,7 @@ pub struct Read {
     pub done: Time,
     /// The write whose token went in `?after=`.
     pub after: Option<Id>,
-    /// What others call its token, if it was inside a write.
+    /// What others call its token, if they may use it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<Id>,
     /// The first and last contested key asked for.
@@ -278,6 +281,36 @@ pub struct Echo {
     pub repeats: Option<(Id, String)>,
     /// The token.
     pub reply: Result<String, Failure>,
+}
+
+/// What `/v1/wait` said of a token, whether or not its time ran out.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Wait {
+    pub node: NodeId,
+    pub token: Id,
+    pub percent: usize,
+    pub sent: Time,
+    pub done: Time,
+    pub is_enough: bool,
+    pub members: usize,
+    pub missing: Vec<String>,
+}
+
+/// The nanoseconds for which the recorder ran, and waited for a core, in the second before `at`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Crowding {
+    pub at: Time,
+    pub ran: u64,
+    pub waited: u64,
+}
+
+/// A node's `stale_seconds`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Staleness {
+    pub node: NodeId,
+    pub sent: Time,
+    pub done: Time,
+    pub stale: Time,
 }
 
 /// A node's own account of itself, recorded when it changes.

@@ -38,6 +38,12 @@ impl Http {
         parse(&self.send(Request::get(format!("{url}{path}")), String::new()).await?)
     }
 
+    /// The reply's JSON, whatever its status.
+    pub async fn get_any(&self, url: &str, path: &str) -> Result<Value, Failure> {
+        let response = self.request(Request::get(format!("{url}{path}")), String::new());
+        parse(&self.patiently(async { text(response.await?).await }).await?)
+    }
+
     pub async fn post(
         &self,
         url: &str,
@@ -55,17 +61,37 @@ impl Http {
 
     /// The reply's bytes, without the last line, which holds the time taken.
     pub async fn query_text(&self, url: &str, params: &str, sql: &str) -> Result<String, Failure> {
+        Ok(self.query(url, params, sql).await?.0)
+    }
+
+    /// The same, and the token in that line.
+    async fn query(
+        &self,
+        url: &str,
+        params: &str,
+        sql: &str,
+    ) -> Result<(String, Option<String>), Failure> {
         let request = Request::post(format!("{url}/v1/queries{params}"));
         let mut text = self.send(request, json!(sql).to_string()).await?;
         let end = text.rfind("{\"eoq\"").ok_or_else(|| malformed("a result has no end"))?;
-        text.truncate(end);
-        Ok(text)
+        let end = parse(&text.split_off(end))?;
+        Ok((text, end["eoq"]["token"].as_str().map(String::from)))
     }
 
     /// The first cell of a query's first row.
     pub async fn cell(&self, url: &str, params: &str, sql: &str) -> Result<Value, Failure> {
-        let rows = rows(&self.query_text(url, params, sql).await?)?;
-        rows.first().map(|row| row[0].clone()).ok_or_else(|| malformed("a result has no row"))
+        Ok(self.cell_and_token(url, params, sql).await?.0)
+    }
+
+    pub async fn cell_and_token(
+        &self,
+        url: &str,
+        params: &str,
+        sql: &str,
+    ) -> Result<(Value, Option<String>), Failure> {
+        let (text, token) = self.query(url, params, sql).await?;
+        let cell = rows(&text)?.first().map(|row| row[0].clone());
+        Ok((cell.ok_or_else(|| malformed("a result has no row"))?, token))
     }
 
     /// Opens a reply that streams one JSON value on each line.
@@ -87,11 +113,15 @@ impl Http {
         outcome.map_err(|_| Failure::NoReply("the client gave up".into()))?
     }
 
-    async fn open(&self, request: Builder, body: String) -> Result<Response<Incoming>, Failure> {
+    async fn request(&self, request: Builder, body: String) -> Result<Response<Incoming>, Failure> {
         let request = request.body(body).map_err(|_| Failure::Unreachable)?;
         let unanswered =
             |error: Error| if error.is_connect() { Failure::Unreachable } else { broke(error) };
-        let response = self.client.request(request).await.map_err(unanswered)?;
+        self.client.request(request).await.map_err(unanswered)
+    }
+
+    async fn open(&self, request: Builder, body: String) -> Result<Response<Incoming>, Failure> {
+        let response = self.request(request, body).await?;
         if response.status().is_success() {
             return Ok(response);
         }

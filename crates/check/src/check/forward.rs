@@ -3,10 +3,16 @@
 //! A node's reads are made one after another, whichever way they go in. Within one life, each must hold every
 //! transaction and schema change that the one before held, and every write that the node acknowledged before
 //! the read was sent. Earlier reads and writes follow by induction. A read with `?after=` that gets an answer
-//! must hold that write and all that it found, also if it changed nothing.
+//! must hold that write and all that it found, also if it changed nothing or was a query. So must the next
+//! answer of each member that `/v1/wait` does not list as missing.
+
+use std::collections::HashSet;
 
 use super::Finding;
-use crate::model::{Holder, Model, View};
+use crate::{
+    history::Wait,
+    model::{Holder, Model, View, seconds},
+};
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let (mut across_restarts, mut tokens, mut unchanging) = (0, 0, 0);
@@ -47,7 +53,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         tokens += 1;
         unchanging += usize::from(model.txn(id).is_none());
         if let Some(lacking) = model.uncovered(view, id) {
-            let (view, write) = (view.describe(model), model.describe_write(id));
+            let (view, write) = (view.describe(model), model.describe_source(id));
             finding.violation(format_args!(
                 "{view} waited for the token of {write}, and lacks {lacking}"
             ));
@@ -55,7 +61,35 @@ pub fn check(model: &Model, finding: &mut Finding) {
     }
     finding.needs(across_restarts, "restarts with reads before and after");
     finding.note(tokens, "reads after a token");
-    finding.note(unchanging, "of a write that changed nothing");
+    finding.note(unchanging, "of a query or a write that changed nothing");
+    model.waits.iter().for_each(|wait| check_wait(model, wait, finding));
+    finding.note(model.waits.len(), "waits");
+    finding.note(model.waits.iter().filter(|wait| !wait.is_enough).count(), "that ran out of time");
+}
+
+/// The asked node surely knows of a member once it has shown one of that member's writes.
+fn check_wait(model: &Model, wait: &Wait, finding: &mut Finding) {
+    let name = format!("{}'s wait at {}", model.names[wait.node], seconds(wait.sent));
+    let held = wait.members.saturating_sub(wait.missing.len());
+    if wait.is_enough && held * 100 < wait.members * wait.percent {
+        finding.violation(format_args!(
+            "{name} took {held} of {} for {}%",
+            wait.members, wait.percent
+        ));
+    }
+    let before = model.view_before(wait.node, wait.sent);
+    let before = before.filter(|it| model.timeline.life(wait.node, it.sent, wait.done).is_some());
+    let shown = before.into_iter().flat_map(View::listed);
+    let known: HashSet<_> = shown.filter_map(|id| model.txn(id)?.life).collect();
+    for life in known.into_iter().filter(|life| !wait.missing.contains(&model.names[life.node])) {
+        if let Some(view) = model.view_after(life.node, wait.sent, wait.done)
+            && view.life == Some(life)
+            && let Some(lacking) = model.uncovered(view, wait.token)
+        {
+            let (view, source) = (view.describe(model), model.describe_source(wait.token));
+            finding.violation(format_args!("{view} lacks {lacking}, after {name} for {source}"));
+        }
+    }
 }
 
 fn check_pair(model: &Model, earlier: &View, later: &View, finding: &mut Finding) {

@@ -5,7 +5,8 @@
 //!
 //! Waiting shows as time. A cut-off node that waited for a peer would wait until some time limit, so no
 //! request may take [`SLOW`], and the typical request on a cut-off node may not be [`MARGIN`] slower than
-//! the typical one elsewhere. Both leave room for a busy machine.
+//! the typical one elsewhere. Both leave room for a busy machine. One that is far too busy still fails, and
+//! the finding says how much it slowed the recorder.
 //!
 //! A `BEGIN … COMMIT` block that gets `40001` has had its answer, and the client's next try is a new
 //! transaction. So each try is timed by itself, but only up to [`BLOCK_TRIES`] of them: a query string cannot
@@ -94,8 +95,9 @@ fn judge<'a>(
             let (node, outcome) =
                 (&model.names[node], failure.map_or("an answer".into(), |why| format!("{why:?}")));
             let (at, took) = (seconds(sent), seconds(took));
+            let slowdown = model.slowdown(sent, done);
             finding.violation(format_args!(
-                "a {what} on the running {node} at {at} got {outcome} after {took}"
+                "a {what} on the running {node} at {at} got {outcome} after {took}, at 1/{slowdown} of the machine's speed"
             ));
         }
         let times = if model.timeline.confined(node, sent, sent) == Some(1) {

@@ -9,6 +9,8 @@
 //! change that was acknowledged before it started, and each transaction that too few nodes lacked to make up a
 //! majority. And it must not answer at all while it has been shut in with fewer nodes than that.
 //!
+//! `stale_seconds` names a moment, and the node's next answer is held to the same two bars for that moment.
+//!
 //! An intact node answers alone only after 4 s. One that answers sooner has heard from a peer, and has the
 //! same bar.
 //!
@@ -16,8 +18,8 @@
 
 use super::Finding;
 use crate::{
-    history::{FaultKind, NodeId, SECOND, Time},
-    model::{Holder, Model, Txn, View},
+    history::{FaultKind, NodeId, SECOND, Staleness, Time},
+    model::{Holder, Model, Txn, View, seconds},
 };
 
 /// A peer that gave no answer this near to the catch-up was down.
@@ -25,6 +27,8 @@ const NEAR: Time = 2 * SECOND;
 const ALONE: Time = 4 * SECOND;
 /// A change of the voters shows in the history within this time.
 const VOTERS_SEEN: Time = 5 * SECOND;
+
+const ROUNDING: Time = SECOND / 1000;
 
 struct Arrival<'a> {
     node: NodeId,
@@ -66,12 +70,17 @@ pub fn check(model: &Model, finding: &mut Finding) {
     for (read, failure) in
         model.failed_reads.iter().filter(|(_, failure)| failure.code() == "bad_sql")
     {
-        let (node, at) = (&model.names[read.node], crate::model::seconds(read.sent));
+        let (node, at) = (&model.names[read.node], seconds(read.sent));
         finding.violation(format_args!("{node} answered at {at} without the tables: {failure:?}"));
     }
     finding.needs(stale, "first answers from an old or empty disk");
     finding.note(admitted, "also held to a majority of the voters");
     finding.note(intact, "from an intact one");
+    let judged = model.stalenesses.iter().filter(|claim| check_staleness(model, claim, finding));
+    let (judged, high) =
+        judged.fold((0, 0), |(all, high), it| (all + 1, high + usize::from(it.stale > ALONE)));
+    finding.note(judged, "figures of staleness");
+    finding.note(high, "of them over 4 s");
 }
 
 /// Says whether the history shows how large a majority was.
@@ -90,25 +99,50 @@ fn check_admission(model: &Model, arrival: &Arrival, finding: &mut Finding) -> b
     if model.timeline.confined(node, began, first.done).is_some_and(|size| size <= majority) {
         finding.violation(format_args!("{name} came with no majority of {voters} voters in reach"));
     }
-    // A node counts as a holder only if it kept its disk until the answer.
-    let others = model.views.iter().enumerate().filter(|&(other, _)| other != node);
-    let holders: Vec<_> = others
-        .filter_map(|(_, views)| views[..views.partition_point(|view| view.done < began)].last())
-        .filter(|view| {
-            view.life.is_some()
-                && view.life == model.timeline.life(view.node, view.sent, first.done)
-        })
-        .collect();
-    let is_common = |txn: &Txn| {
-        model.names.len() - 1 - holders.iter().filter(|view| view.holds(txn)).count() < majority
-    };
-    let mut listed = holders.iter().flat_map(|view| view.listed()).filter_map(|id| model.txn(id));
-    if let Some(txn) = listed.find(|txn| !first.holds(txn) && is_common(txn)) {
+    if let Some(txn) = held_by_every_majority(model, first, began, majority + 1) {
         let txn = model.describe(txn.id);
         finding
             .violation(format_args!("{name}, its first, lacks {txn}, which every majority held"));
     }
     true
+}
+
+/// Says whether the figure was judged.
+fn check_staleness(model: &Model, claim: &Staleness, finding: &mut Finding) -> bool {
+    let &Staleness { node, sent, done, stale } = claim;
+    let moment = sent.saturating_sub(stale + ROUNDING);
+    let Some(view) = model.view_after(node, sent, done) else { return false };
+    let is_suspect = model.timeline.confined(node, moment, done).is_some()
+        || model.lacking(view).any(|txn| txn.sent < moment);
+    let voters = is_suspect.then(|| model.timeline.fewest_voters(moment, done + VOTERS_SEEN));
+    let Some(majority) = voters.flatten().map(|voters| voters / 2 + 1) else { return !is_suspect };
+    let name = format!("{} was {} stale at {}", model.names[node], seconds(stale), seconds(sent));
+    if model.timeline.confined(node, moment, done).is_some_and(|size| size < majority) {
+        finding.violation(format_args!("{name}, and had been cut off from a majority for longer"));
+    } else if let Some(txn) = held_by_every_majority(model, view, moment, majority) {
+        let txn = model.describe(txn.id);
+        finding.violation(format_args!("{name}, and lacked {txn}, which every majority held"));
+    }
+    true
+}
+
+/// A transaction that the answer lacks, and that fewer than `nodes` nodes, its own included, may have lacked
+/// at `moment`. A node counts as a holder only if it kept its disk until the answer.
+fn held_by_every_majority<'a>(
+    model: &'a Model,
+    view: &View,
+    moment: Time,
+    nodes: usize,
+) -> Option<&'a Txn> {
+    let others = (0..model.names.len()).filter(|&other| other != view.node);
+    let holders: Vec<_> = others
+        .filter_map(|other| model.view_before(other, moment))
+        .filter(|it| model.timeline.life(it.node, it.sent, view.done).is_some())
+        .collect();
+    let joins = model.timeline.faults.iter().filter(|fault| fault.kind == FaultKind::Join);
+    let size = model.names.len() - joins.filter(|fault| fault.began > view.done).count();
+    let mut lacking = model.lacking(view).filter(|txn| txn.sent < moment);
+    lacking.find(|txn| size < nodes + holders.iter().filter(|it| it.holds(txn)).count())
 }
 
 fn arrivals(model: &Model) -> Vec<Arrival<'_>> {

@@ -107,10 +107,7 @@ fn check_echo(model: &Model, echo: &Echo, acknowledged: &[&Migration], finding: 
                 finding
                     .violation(format_args!("{node} spoke for the schema at {at}, cut off alone"));
             }
-            let views = &model.views[echo.node];
-            let next = views.get(views.partition_point(|view| view.sent < echo.done));
-            let next =
-                next.filter(|it| model.timeline.life(echo.node, echo.sent, it.done).is_some());
+            let next = model.view_after(echo.node, echo.sent, echo.done);
             let mut earlier = acknowledged.iter().filter(|change| change.done < echo.sent);
             if let Some(view) = next
                 && let Some(change) = earlier.find(|it| !view.schema().changes.contains(&it.id))

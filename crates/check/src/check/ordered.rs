@@ -20,9 +20,7 @@ use crate::{
 pub fn check(model: &Model, finding: &mut Finding) {
     let mut behind = 0;
     for view in model.all_views() {
-        let lacking: Vec<_> = (0..model.streams.len())
-            .filter_map(|stream| first_lacking(model, view, stream))
-            .collect();
+        let lacking: Vec<_> = model.lacking(view).collect();
         behind += usize::from(lacking.iter().any(|txn| txn.acknowledged < Some(view.sent)));
         check_holder(model, view, view.listed().filter_map(|id| model.txn(id)), &lacking, finding);
         check_count(model, view, finding);
@@ -74,16 +72,10 @@ fn check_cause(model: &Model, holder: &dyn Holder, txn: &Txn, finding: &mut Find
     };
     if let Some(lacking) = lacking {
         let (holder, txn) = (holder.describe(model), model.describe(txn.id));
-        let cause = model.describe_write(cause);
+        let cause = model.describe_source(cause);
         finding
             .violation(format_args!("{holder} has {txn}, made after {cause}, and lacks {lacking}"));
     }
-}
-
-fn first_lacking<'a>(model: &'a Model, view: &View, stream: usize) -> Option<&'a Txn> {
-    let (committed, newest) = (&model.streams[stream], view.newest_of(stream));
-    let from = committed.partition_point(|&id| id < newest[NEWEST - 1]);
-    model.txn(*committed[from..].iter().find(|id| !newest.contains(id))?)
 }
 
 fn check_holder<'a>(

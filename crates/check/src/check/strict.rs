@@ -88,7 +88,7 @@ fn check_found(model: &Model, id: Id, finding: &mut Finding) {
     for ending in &model.endings {
         if let Some(txn) = model.covered_by(id).find(|txn| txn.id != id && !ending.holds(txn)) {
             let (ending, txn) = (ending.describe(model), model.describe(txn.id));
-            let write = model.describe_write(id);
+            let write = model.describe_source(id);
             finding
                 .violation(format_args!("{ending} lacks {txn}, which the confirmed {write} found"));
         }

@@ -4,19 +4,18 @@ use super::{Holder, Model, Txn, View};
 use crate::history::{Id, Route};
 
 impl Model {
-    /// An answer that the token of write `id` covers: the write's own if it changed nothing, or else its
+    /// An answer that the token of `id` covers: its own if it changed nothing, or else its
     /// node's last before it. Only a plain insert need not cover what its node had applied.
     pub fn found_by(&self, id: Id) -> Option<&View> {
-        if let Some(&(node, at)) = self.unchanging.get(&id) {
+        if let Some(&(node, at)) = self.answers.get(&id) {
             return Some(&self.views[node][at]);
         }
         let txn = self.txn(id).filter(|txn| txn.attempts[0].route != Route::Statement)?;
-        let views = &self.views[txn.node];
-        let before = views[..views.partition_point(|view| view.done < txn.sent)].last();
+        let before = self.view_before(txn.node, txn.sent);
         before.filter(|view| view.life.is_some() && view.life == txn.life)
     }
 
-    /// The newest transactions of each stream that the token of write `id` covers.
+    /// The newest transactions of each stream that the token of `id` covers.
     pub fn covered_by(&self, id: Id) -> impl Iterator<Item = &Txn> {
         let results = self.txn(id).and_then(|txn| txn.results.as_ref());
         let cells = results.and_then(|it| it.found).into_iter().flat_map(|(a, b)| [a, b]);
@@ -25,7 +24,7 @@ impl Model {
         [id].into_iter().chain(cells).chain(deleted).chain(listed).filter_map(|id| self.txn(id))
     }
 
-    /// Names something that the token of write `id` covers, and the holder lacks.
+    /// Names something that the token of `id` covers, and the holder lacks.
     pub fn uncovered(&self, holder: &dyn Holder, id: Id) -> Option<String> {
         let txn = self.covered_by(id).find(|txn| !holder.holds(txn));
         let found = self.found_by(id).filter(|view| view.id == Some(id));
@@ -34,9 +33,9 @@ impl Model {
         txn.map(|txn| self.describe(txn.id)).or(change.map(|id| format!("schema change {id}")))
     }
 
-    /// Names write `id` in a finding, whether or not it changed anything.
-    pub fn describe_write(&self, id: Id) -> String {
-        match self.unchanging.get(&id) {
+    /// Names the write or the answer that gave a token.
+    pub fn describe_source(&self, id: Id) -> String {
+        match self.answers.get(&id) {
             Some(&(node, at)) => self.views[node][at].describe(self),
             None => self.describe(id),
         }

@@ -16,8 +16,8 @@ pub use txn::{Fate, Stamp, Txn};
 pub use view::{Ending, Holder, View};
 
 use crate::history::{
-    Boundary, Echo, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND, Schema,
-    Settle, Time, Via,
+    Boundary, Crowding, Echo, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND,
+    Schema, Settle, Staleness, Time, Via, Wait,
 };
 
 /// What somebody else did to the fleet for good, which the recorder could not see.
@@ -46,8 +46,11 @@ pub struct Model {
     pub boundaries: Vec<Boundary>,
     pub migrations: Vec<Migration>,
     pub echoes: Vec<Echo>,
-    /// Where in `views` the answers of writes that changed nothing are.
-    unchanging: HashMap<Id, (NodeId, usize)>,
+    crowding: Vec<Crowding>,
+    pub waits: Vec<Wait>,
+    pub stalenesses: Vec<Staleness>,
+    /// Where in `views` the answers that have a token are.
+    answers: HashMap<Id, (NodeId, usize)>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
@@ -91,6 +94,9 @@ impl Model {
                 Event::Boundary(boundary) => model.boundaries.push(boundary),
                 Event::Migration(migration) => model.migrations.push(migration),
                 Event::Echo(echo) => model.echoes.push(echo),
+                Event::Wait(wait) => model.waits.push(wait),
+                Event::Staleness(staleness) => model.stalenesses.push(staleness),
+                Event::Crowding(second) => model.crowding.push(second),
                 Event::Settle(settle) => model.settles.push(settle),
                 Event::Contents(contents) => model.endings.push(Ending::new(contents)),
                 _ => {}
@@ -137,7 +143,7 @@ impl Model {
             views.last().filter(|_| read.via == Via::File).map_or(read.sent, |view| view.sent);
         let life = self.timeline.life(read.node, asked, read.done);
         if read.via != Via::File || self.timeline.undisturbed(read.node, asked, read.done) {
-            self.unchanging.extend(read.id.map(|id| (id, (read.node, views.len()))));
+            self.answers.extend(read.id.map(|id| (id, (read.node, views.len()))));
             views.push(View::new(&read, life, newest.clone(), seen, schema.clone()));
         }
     }
@@ -165,10 +171,39 @@ impl Model {
         self.views.iter().flatten()
     }
 
+    /// The node's last answer that ended before this time.
+    pub fn view_before(&self, node: NodeId, time: Time) -> Option<&View> {
+        let views = &self.views[node];
+        views[..views.partition_point(|view| view.done < time)].last()
+    }
+
+    /// The node's first answer to a read that was sent after `to`, if it has had one life since `from`.
+    pub fn view_after(&self, node: NodeId, from: Time, to: Time) -> Option<&View> {
+        let views = &self.views[node];
+        let next = views.get(views.partition_point(|view| view.sent < to));
+        next.filter(|view| self.timeline.life(node, from, view.done).is_some())
+    }
+
+    /// Each stream's first committed transaction that the answer lacks.
+    pub fn lacking<'a>(&'a self, view: &View) -> impl Iterator<Item = &'a Txn> {
+        self.streams.iter().enumerate().filter_map(|(stream, committed)| {
+            let newest = view.newest_of(stream);
+            let from = committed.partition_point(|&id| id < newest[NEWEST - 1]);
+            self.txn(*committed[from..].iter().find(|id| !newest.contains(id))?)
+        })
+    }
+
     /// Every answer, and then the final contents.
     pub fn holders(&self) -> impl Iterator<Item = &dyn Holder> {
         let views = self.all_views().map(|view| view as &dyn Holder);
         views.chain(self.endings.iter().map(|ending| ending as &dyn Holder))
+    }
+
+    /// How many times longer than on an idle machine the recorder's work took between these times.
+    pub fn slowdown(&self, from: Time, to: Time) -> u64 {
+        let during = self.crowding.iter().filter(|it| (from..to + SECOND).contains(&it.at));
+        let (ran, waited) = during.fold((1, 0), |sum, it| (sum.0 + it.ran, sum.1 + it.waited));
+        1 + waited / ran
     }
 
     /// Names a transaction in a finding.

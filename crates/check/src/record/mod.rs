@@ -1,10 +1,12 @@
 //! Drives clients against every node, and writes down all that they send and get back.
 
+mod crowding;
 mod migrator;
 mod postgres;
 mod reader;
 mod settle;
 mod subscriber;
+mod tokens;
 mod writer;
 
 use std::{
@@ -24,7 +26,7 @@ use tokio::{sync::RwLock, task::JoinSet, time::sleep};
 use crate::{
     history::{Event, Id, Log, NodeId, SECOND, Status},
     http::Http,
-    workload::{Token, Workload},
+    workload::Workload,
 };
 
 /// Longer than any wait that the manual allows a request of ours.
@@ -119,8 +121,7 @@ pub(crate) struct Recorder {
     stopping: AtomicBool,
     last_id: AtomicU32,
     streams: AtomicUsize,
-    /// The newest tokens of a write that changed rows, and of one that changed nothing.
-    latest_tokens: [Mutex<Option<Token>>; 2],
+    tokens: tokens::Tokens,
 }
 
 impl Recorder {
@@ -155,10 +156,12 @@ impl Recorder {
             stopping: AtomicBool::new(false),
             last_id: AtomicU32::new(0),
             streams: AtomicUsize::new(0),
-            latest_tokens: Default::default(),
+            tokens: Default::default(),
         });
         recorder.create_tables(&targets).await?;
         targets.into_iter().for_each(|target| _ = recorder.add(target));
+        recorder.spawn(crowding::run(recorder.clone()));
+        (0..3).for_each(|client| recorder.spawn(tokens::wait_for_them(recorder.clone(), client)));
         if recorder.load.schema_rate > 0.0 {
             (0..2).for_each(|client| recorder.spawn(migrator::run(recorder.clone(), client)));
         }
@@ -234,15 +237,6 @@ impl Recorder {
 
     fn next_id(&self) -> Id {
         self.last_id.fetch_add(1, Relaxed) + 1
-    }
-
-    fn offer_token(&self, token: Token, changed: bool) {
-        *self.latest_tokens[usize::from(!changed)].lock().unwrap() = Some(token);
-    }
-
-    /// A new token of either kind, from any node.
-    fn latest_token(&self, rng: &mut fastrand::Rng) -> Option<Token> {
-        self.latest_tokens[rng.usize(..2)].lock().unwrap().clone()
     }
 
     /// The keys move on with time, so that a write in doubt clouds only a few.

@@ -8,9 +8,9 @@ use std::{
 use rusqlite::{Connection, OpenFlags};
 use tokio::time::sleep;
 
-use super::{Node, Recorder, postgres::Postgres};
+use super::{Node, Recorder, postgres::Postgres, tokens::Source};
 use crate::{
-    history::{Event, Failure, Id, Read, Schema, Seen, Status, Via},
+    history::{Event, Failure, Id, Read, SECOND, Schema, Seen, Staleness, Status, Time, Via},
     http::malformed,
     workload::{Probe, Token},
 };
@@ -18,6 +18,9 @@ use crate::{
 const POSTGRES: [Via; 4] = [Via::Postgres, Via::Postgres, Via::Copy, Via::Repeated];
 /// The members are listed at one status in this many.
 const MEMBERS_EVERY: usize = 5;
+
+/// A probe's cell, and the reply's token.
+type Answer = Result<(String, Option<String>), Failure>;
 
 pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     let mut rng = recorder.rng(("reader", node.id));
@@ -37,33 +40,36 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         // One that times out keeps the reader from other reads, so they come in runs that end there.
         let again = got_token && tokens.u8(..5) > 0;
         let after = match via == Via::Http && serving && (rng.u8(..20) == 0 || again) {
-            true => recorder.latest_token(&mut tokens),
+            true => recorder.tokens.any(&mut tokens),
             false => None,
         };
         if via == Via::Http && serving && after.is_none() && tokens.u8(..12) == 0 {
             let strict = tokens.f64() < 2.5 * recorder.load.strict_share;
             via = if strict { Via::StrictWrite } else { Via::Write };
         }
-        let id = matches!(via, Via::Write | Via::StrictWrite).then(|| recorder.next_id());
         let keys = recorder.hot_keys();
         let counted = rng.usize(..recorder.streams.load(Relaxed).max(1));
         let sql = recorder.workload.probe(keys, counted);
         let sent = recorder.log.now();
-        let text = match via {
-            Via::File => read_file(node.clone(), sql).await,
+        let url = node.target.postgres.as_deref().unwrap_or_default();
+        let answer = match via {
+            Via::File => read_file(node.clone(), sql).await.map(|text| (text, None)),
             Via::Postgres | Via::Copy | Via::Repeated => {
-                postgres.cell(node.target.postgres.as_deref().unwrap_or_default(), &sql, via).await
+                postgres.cell(url, &sql, via).await.map(|text| (text, None))
             }
             Via::Http => read_http(&recorder, &node, &sql, after.as_ref()).await,
-            Via::Write | Via::StrictWrite => {
-                read_in_write(&recorder, &node, &sql, via).await.map(|(text, token)| {
-                    id.into_iter().for_each(|id| recorder.offer_token((id, token.clone()), false));
-                    text
-                })
-            }
+            Via::Write | Via::StrictWrite => read_in_write(&recorder, &node, &sql, via).await,
         };
         let done = recorder.log.now();
-        let reply = text.and_then(|text| Probe::parse(&text)).map(|probe| previous.compress(probe));
+        let mut id = None;
+        let reply = answer.and_then(|(text, token)| {
+            let probe = Probe::parse(&text)?;
+            if let Some(token) = token {
+                let source = if via == Via::Http { Source::Query } else { Source::WriteOfNothing };
+                recorder.tokens.offer(source, (*id.insert(recorder.next_id()), token));
+            }
+            Ok(previous.compress(probe))
+        });
         serving = reply.is_ok() && via != Via::File;
         got_token = if via == Via::Http { serving && after.is_some() } else { got_token };
         let after = after.map(|(id, _)| id);
@@ -81,30 +87,19 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
     }
 }
 
-async fn read_http(
-    recorder: &Recorder,
-    node: &Node,
-    sql: &str,
-    after: Option<&Token>,
-) -> Result<String, Failure> {
+async fn read_http(recorder: &Recorder, node: &Node, sql: &str, after: Option<&Token>) -> Answer {
     let params = after.map(|(_, token)| format!("?after={token}&timeout=0.5")).unwrap_or_default();
-    let cell = recorder.http.cell(&node.target.url, &params, sql).await?;
-    Ok(cell.as_str().unwrap_or_default().into())
+    let (cell, token) = recorder.http.cell_and_token(&node.target.url, &params, sql).await?;
+    Ok((cell.as_str().unwrap_or_default().into(), token))
 }
 
-/// Gives the answer and the write's token.
-async fn read_in_write(
-    recorder: &Recorder,
-    node: &Node,
-    sql: &str,
-    via: Via,
-) -> Result<(String, String), Failure> {
+async fn read_in_write(recorder: &Recorder, node: &Node, sql: &str, via: Via) -> Answer {
     let params = if via == Via::StrictWrite { "strict=true&timeout=0.5" } else { "strict=false" };
     let (path, body) =
         (format!("/v1/transactions?{params}"), recorder.workload.changing_nothing(sql));
     let reply = recorder.http.post(&node.target.url, &path, &body, None).await?;
     match (reply["results"][1]["rows"][0][0].as_str(), reply["token"].as_str()) {
-        (Some(text), Some(token)) => Ok((text.into(), token.into())),
+        (Some(text), Some(token)) => Ok((text.into(), Some(token.into()))),
         _ => Err(malformed("a write's reply lacks its rows or its token")),
     }
 }
@@ -169,6 +164,10 @@ pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
         }
         let sent = recorder.log.now();
         let reply = recorder.http.get(&node.target.url, "/v1/status").await;
+        if let Some(stale) = reply.as_ref().ok().and_then(|it| it["stale_seconds"].as_f64()) {
+            let (done, stale) = (recorder.log.now(), (stale * SECOND as f64) as Time);
+            recorder.log.add(Event::Staleness(Staleness { node: node.id, sent, done, stale }));
+        }
         if let Some(status) =
             reply.ok().and_then(|reply| serde_json::from_value::<Status>(reply).ok())
         {

@@ -7,7 +7,7 @@ use std::{
 
 use tokio::time::sleep;
 
-use super::{Node, Recorder, postgres::Postgres};
+use super::{Node, Recorder, postgres::Postgres, tokens::Source};
 use crate::{
     history::{Edit, Event, Failure, Route, Write, Written},
     workload::{Plan, Workload},
@@ -74,6 +74,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
     let (mut postgres, mut routes) =
         (Postgres::default(), recorder.rng(("route", node.id, client)));
     let mut tokens = recorder.rng(("token", node.id, client));
+    let mut last_word = None;
     while recorder.pace(rate, &mut rng).await {
         let mut plan = plan(&recorder, &node, stream.number, &mut rng);
         if node.target.postgres.is_some() && routes.f64() < POSTGRES_SHARE {
@@ -87,7 +88,7 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
         let awaited = node.on_strict.lock().unwrap().clone();
         let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
         if tokens.f64() < AFTER_SHARE && awaited.is_none() && !plan.large && !plan.slow {
-            plan.after = recorder.latest_token(&mut tokens);
+            plan.after = recorder.tokens.latest(&mut tokens);
         }
         let mode = match strict {
             true if node.target.region.is_some() && routes.f64() < OTHER_REGION_SHARE => {
@@ -104,13 +105,18 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
         }
         let mut survives = stream.survives(&first);
         match &first.reply {
-            Ok(written) => recorder.offer_token((plan.id, written.token.clone()), true),
+            Ok(written) => {
+                let token = (plan.id, written.token.clone());
+                recorder.tokens.offer(Source::Write, token.clone());
+                last_word = if survives { Some(token) } else { last_word };
+            }
             Err(failure) if failure.may_have_committed() && plan.route == Route::Http => {
                 survives &= retry(&recorder, &node, &plan, &mut stream).await;
             }
             Err(_) => sleep(BACK_OFF).await,
         }
         if !survives {
+            last_word.take().into_iter().for_each(|token| recorder.tokens.offer_last_word(token));
             stream = Stream::new(&recorder);
         }
     }

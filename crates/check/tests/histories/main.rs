@@ -7,7 +7,8 @@ mod waits;
 use meshrow_check::{
     check::Promise::{self, *},
     history::{
-        Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Status, Via,
+        Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Staleness,
+        Status, Via, Wait,
     },
 };
 use script::{Script, error, schema};

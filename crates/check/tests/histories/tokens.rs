@@ -119,3 +119,40 @@ fn a_new_member_must_hold_what_every_majority_did_and_needs_one_in_reach() {
         assert_eq!(script.end(&[id]), broken);
     }
 }
+
+#[test]
+fn a_wait_must_list_each_member_that_lacks_the_write_and_must_not_round_its_share() {
+    for (missing, percent, broken) in
+        [(&["n1"][..], 50, &NONE[..]), (&["n1"], 90, &[Forward]), (&[], 50, &[Forward])]
+    {
+        let mut script = Script::new();
+        let [known, token] = [1, 0].map(|node| script.write(node));
+        script.read(0, &[known, token]);
+        let ((sent, done), missing) =
+            (script.span(), missing.iter().map(|&it| it.into()).collect());
+        let wait =
+            Wait { node: 0, token, percent, sent, done, is_enough: true, members: 3, missing };
+        script.add(Event::Wait(wait));
+        script.read(1, &[known]);
+        assert_eq!(script.end(&[known, token]), broken);
+    }
+}
+
+#[test]
+fn a_node_that_is_behind_or_cut_off_must_not_call_itself_fresh() {
+    for (is_cut_off, stale) in [(true, 1), (true, 3), (false, 1), (false, 3)] {
+        let mut script = Script::new();
+        script.add(Event::Status(Status { voters: 3, ..Status::default() }));
+        script.now += 5 * SECOND;
+        let id = script.write(0);
+        (0..2).for_each(|node| script.read(node, &[id]));
+        if is_cut_off {
+            script.fault(FaultKind::Partition, &[2]);
+        }
+        script.now += 2 * SECOND;
+        let (sent, done) = script.span();
+        script.add(Event::Staleness(Staleness { node: 2, sent, done, stale: stale * SECOND }));
+        script.read(2, &[id][..usize::from(is_cut_off)]);
+        assert_eq!(script.end(&[id]), if stale == 1 { &[NoStaleAnswers] } else { &NONE[..] });
+    }
+}

@@ -468,8 +468,10 @@ impl Engine {
         let health = self.strain.review(now, &self.durable);
         self.overlay.set_health(now, if self.is_ready() { health } else { Health::Starting });
         for (to, message) in self.overlay.take_outgoing() {
-            let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Live };
-            self.out.send_on(lane, to, Message::Overlay(message));
+            self.out.send_on(message.lane(), to, Message::Overlay(message));
+        }
+        if let Some(peers) = self.overlay.take_open() {
+            self.out.act(Action::KeepOpen(peers));
         }
         for (from, piece) in self.overlay.take_arrivals().collect::<Vec<_>>() {
             let wanted = piece.id.origin != self.origin && self.takes(&piece);

@@ -20,6 +20,7 @@ use self::clocks::Reading;
 pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
 use self::members::Members;
 use self::push::Push;
+use crate::engine::Lane;
 use crate::ids::Micros;
 use crate::txn::Piece;
 
@@ -50,9 +51,8 @@ impl Message {
         if let Self::Push(message) = self { message.pieces() } else { &[] }
     }
 
-    /// Whether this belongs in the transport's bulk lane, behind live changes.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Push(message) if message.is_bulk())
+    pub fn lane(&self) -> Lane {
+        if let Self::Push(message) = self { message.lane() } else { Lane::Live }
     }
 }
 
@@ -107,7 +107,6 @@ pub enum Health {
 pub struct Overlay {
     members: Members,
     push: Push,
-    now: Micros,
     out: Outbox,
 }
 
@@ -116,7 +115,7 @@ impl Overlay {
     /// own clock, without correction.
     pub fn new(me: SocketAddr, region: &str, seed: u64, now: Micros) -> Self {
         let members = Members::new(me, region, fastrand::Rng::with_seed(seed), now);
-        Self { push: Push::new(&members), members, now, out: Vec::new() }
+        Self { push: Push::new(&members), members, out: Vec::new() }
     }
 
     /// Addresses to try when no peer answers.
@@ -138,13 +137,11 @@ impl Overlay {
 
     /// A frame of any kind arrived.
     pub fn heard(&mut self, now: Micros, from: SocketAddr) {
-        self.now = now;
         self.members.heard(now, from, &mut self.out);
     }
 
     /// A connection could not be made, or broke.
     pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr) {
-        self.now = now;
         self.members.fail(now, addr);
         self.push.on_unreachable(now, addr, &self.members);
     }
@@ -171,20 +168,18 @@ impl Overlay {
 
     /// Spreads a piece of one of this node's own transactions.
     pub fn broadcast(&mut self, now: Micros, piece: Piece) {
-        self.now = now;
         self.push.broadcast(now, piece);
     }
 
     pub fn tick(&mut self, now: Micros, wall: Micros) {
         self.members.clocks.read_own(now, wall);
         self.members.tick(now, &mut self.out);
-        self.now = now;
         self.push.tick(now, &self.members);
     }
 
     /// When [`Self::tick`] is next due.
     pub fn deadline(&self) -> Micros {
-        self.members.deadline().min(self.push.deadline().unwrap_or(Micros::MAX))
+        self.members.deadline().min(self.push.deadline())
     }
 
     /// Until when nothing that comes from another region would be passed on.
@@ -193,14 +188,17 @@ impl Overlay {
     }
 
     pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Message)> {
-        self.push.flush(self.now, &self.members);
         self.out
             .extend(self.push.take_outgoing().map(|(to, message)| (to, Message::Push(message))));
         std::mem::take(&mut self.out)
     }
 
-    /// The pieces for this node itself, each with the peer that brought it. Call it after
-    /// [`Self::take_outgoing`], since a relay serves itself when it serves its region.
+    /// The peers whose links should be kept open, if they have changed.
+    pub fn take_open(&mut self) -> Option<Vec<SocketAddr>> {
+        self.push.take_open()
+    }
+
+    /// The pieces for this node itself, each with the peer that brought it.
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
         self.push.take_arrivals()
     }

@@ -15,7 +15,10 @@ pub struct Node {
     /// When each write first arrived.
     pub got: BTreeMap<u64, Micros>,
     pub copies: usize,
+    pub copies_sent: usize,
     pub frames_in: usize,
+    /// The peers that it wants its links to kept open.
+    pub open: Vec<usize>,
 }
 
 pub struct Fleet {
@@ -26,10 +29,6 @@ pub struct Fleet {
     pub local_delay: Micros,
     /// When each write was made.
     pub writes: Vec<Micros>,
-    /// The pairs between which writes were sent.
-    pub carried: BTreeSet<(usize, usize)>,
-    /// When each node last sent to each other.
-    pub used: BTreeMap<(usize, usize), Micros>,
     flying: BTreeMap<(Micros, u64), (usize, usize, Message)>,
     sent: u64,
 }
@@ -58,8 +57,6 @@ impl Fleet {
             cut,
             local_delay: MILLI,
             writes: vec![],
-            carried: BTreeSet::new(),
-            used: BTreeMap::new(),
             flying,
             sent: 0,
         };
@@ -81,7 +78,9 @@ impl Fleet {
             frozen: false,
             got: BTreeMap::new(),
             copies: 0,
+            copies_sent: 0,
             frames_in: 0,
+            open: Vec::new(),
         });
         node
     }
@@ -154,12 +153,14 @@ impl Fleet {
                 let local = self.nodes[from].region == self.nodes[to].region;
                 let due = self.now + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
-                self.carried.extend((!message.pieces().is_empty()).then_some((from, to)));
-                self.used.insert((from, to), self.now);
+                self.nodes[from].copies_sent += message.pieces().len();
                 self.flying.insert((due, self.sent), (from, to, message));
             }
         }
         let node = &mut self.nodes[from];
+        if let Some(open) = node.overlay.take_open() {
+            node.open = open.into_iter().map(index).collect();
+        }
         for (_, piece) in node.overlay.take_arrivals() {
             node.got.entry(piece.id.version).or_insert(self.now);
         }

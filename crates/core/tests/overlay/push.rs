@@ -1,3 +1,5 @@
+use std::cell::RefCell;
+
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::overlay::{Health, Relay};
 
@@ -25,14 +27,27 @@ fn worst_lag(fleet: &mut Fleet, first: usize, counts: impl Fn(usize) -> bool) ->
     lags.max().unwrap()
 }
 
-/// The nodes that have had the most frames, which are the relays.
+/// The nodes that have sent the most, which are the first entries.
 fn busiest(fleet: &Fleet, count: usize) -> Vec<usize> {
     let mut nodes: Vec<_> = (0..fleet.nodes.len()).collect();
-    nodes.sort_by_key(|node| std::cmp::Reverse(fleet.nodes[*node].frames_in));
+    nodes.sort_by_key(|node| std::cmp::Reverse(fleet.nodes[*node].copies_sent));
     nodes[..count].to_vec()
 }
 
-const PROMPT: Micros = WAN_DELAY + 45 * MILLI;
+fn with_role(fleet: &Fleet, role: Relay) -> Vec<usize> {
+    (0..fleet.nodes.len()).filter(|it| fleet.nodes[*it].overlay.relay() == Some(role)).collect()
+}
+
+/// Loses one in `n` of the frames that `lossy` picks.
+fn lose(fleet: &mut Fleet, n: u32, lossy: impl Fn(usize, usize) -> bool + 'static) {
+    let rng = RefCell::new(fastrand::Rng::with_seed(1));
+    fleet.cut = Box::new(move |from, to| lossy(from, to) && rng.borrow_mut().u32(..n) == 0);
+}
+
+/// Every hop and timer here takes a whole millisecond.
+const PROMPT: Micros = WAN_DELAY + 12 * MILLI;
+/// What a write may take when only the third plane brings it.
+const BY_A_SPARE: Micros = WAN_DELAY + 40 * MILLI;
 
 #[test]
 fn a_write_reaches_every_node_in_one_crossing() {
@@ -51,66 +66,115 @@ fn regions_of_one_and_of_two_hundred_serve_each_other() {
 }
 
 #[test]
-fn a_node_gets_little_more_than_one_copy() {
+fn a_plain_node_gets_one_copy_and_a_spare_entry_two() {
     let mut fleet = Fleet::new(150, 10);
     drive(&mut fleet, 3 * SECOND, |_| true);
     fleet.run(SECOND);
-    let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
-    assert!(copies * 100 <= 150 * fleet.writes.len() * 107, "{copies} copies");
+    let mut copies: Vec<_> = fleet.nodes.iter().map(|node| node.copies).collect();
+    copies.sort_unstable();
+    assert!(copies[75] <= fleet.writes.len(), "{copies:?}");
+    assert!(copies[129] * 100 <= fleet.writes.len() * 115, "{copies:?}");
+    assert!(copies[149] <= fleet.writes.len() * 2, "{copies:?}");
 }
 
 #[test]
-fn busy_relays_gather_batches_for_near_regions_and_their_spares_stay_spare() {
-    let mut fleet = Fleet::new(100, 20);
+fn a_busy_fleet_sends_one_batch_a_tick_and_its_spares_stay_spare() {
+    let mut fleet = Fleet::new(200, 20);
     let mut rng = fastrand::Rng::with_seed(1);
     let mut second = |fleet: &mut Fleet| {
         for node in &mut fleet.nodes {
             (node.frames_in, node.copies) = (0, 0);
         }
         for _ in 0..1000 {
-            fleet.write(rng.usize(..100));
+            fleet.write(rng.usize(..200));
             fleet.run(MILLI);
         }
     };
     (0..4).for_each(|_| second(&mut fleet));
-    // Each region makes 50 writes a second, so a frame for each would be 950.
-    let most = fleet.nodes.iter().map(|node| node.frames_in).max().unwrap();
-    assert!(most < 475, "{most} frames");
+    let mut frames: Vec<_> = fleet.nodes.iter().map(|node| node.frames_in).collect();
+    frames.sort_unstable();
+    assert!(frames[50] < 300, "{frames:?}");
     let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
-    assert!(copies < 1000 * (100 + 20 + 10), "{copies} copies");
-    assert!(worst_lag(&mut fleet, 0, |_| true) <= 180 * MILLI);
+    assert!(copies < 1000 * (200 + 2 * 20 + 4), "{copies} copies");
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT);
 }
 
 #[test]
-fn the_spare_plane_hides_any_one_frozen_relay() {
-    for rank in 0..8 {
+fn a_quiet_fleet_waits_for_no_tick() {
+    let mut fleet = Fleet::new(40, 4);
+    for node in 0..40 {
+        fleet.write(node);
+        fleet.run(100 * MILLI);
+    }
+    // The origin's tick, a hop to the exit, and one from the entry.
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= WAN_DELAY + 3 * MILLI);
+}
+
+#[test]
+fn the_other_planes_hide_any_two_frozen_nodes() {
+    for (a, b) in (0..20).flat_map(|a| [(a, (a + 4) % 20), (a, (a + 8) % 20), (a, (a + 1) % 20)]) {
         let mut fleet = Fleet::new(20, 4);
-        drive(&mut fleet, 2 * SECOND, |_| true);
+        drive(&mut fleet, SECOND / 2, |_| true);
         fleet.run(SECOND);
-        let (first, relay) = (fleet.writes.len(), busiest(&fleet, 8)[rank]);
-        fleet.nodes[relay].frozen = true;
-        drive(&mut fleet, 3 * SECOND, |_| true);
-        assert!(worst_lag(&mut fleet, first, |_| true) <= WAN_DELAY + 200 * MILLI, "rank {rank}");
         let first = fleet.writes.len();
-        drive(&mut fleet, SECOND, |_| true);
-        assert!(worst_lag(&mut fleet, first, |_| true) <= PROMPT, "rank {rank}, later");
+        (fleet.nodes[a].frozen, fleet.nodes[b].frozen) = (true, true);
+        drive(&mut fleet, 2 * SECOND, |_| true);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= BY_A_SPARE, "{a} and {b}");
+        let first = fleet.writes.len();
+        drive(&mut fleet, SECOND / 2, |_| true);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= PROMPT, "{a} and {b}, later");
     }
 }
 
 #[test]
-fn after_an_idle_spell_a_relay_is_replaced_over_links_that_were_kept_in_use() {
+fn loss_between_regions_costs_a_spare_its_wait() {
+    let mut fleet = Fleet::new(40, 4);
+    lose(&mut fleet, 50, |from, to| from % 4 != to % 4);
+    drive(&mut fleet, 10 * SECOND, |_| true);
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= BY_A_SPARE);
+}
+
+#[test]
+fn loss_inside_a_region_is_mended_there_even_if_nothing_follows() {
+    for gap in [MILLI, 100 * MILLI] {
+        let mut fleet = Fleet::new(20, 2);
+        lose(&mut fleet, 500 / if gap > MILLI { 1 } else { 5 }, |from, to| from % 2 == to % 2);
+        for write in 0..400 {
+            fleet.write(write % 20);
+            fleet.run(gap);
+        }
+        assert!(worst_lag(&mut fleet, 0, |_| true) <= BY_A_SPARE, "a write every {gap} µs");
+    }
+}
+
+#[test]
+fn a_busy_origin_shares_its_copying_with_its_region() {
+    let mut fleet = Fleet::with_regions([0; 12].into_iter().chain((0..150).map(|it| 1 + it / 3)));
+    for _ in 0..4 {
+        fleet.nodes.iter_mut().for_each(|node| node.copies_sent = 0);
+        for _ in 0..1000 {
+            fleet.write(0);
+            fleet.run(MILLI);
+        }
+    }
+    // One node for each plane would send 50,000 copies a second.
+    let most = fleet.nodes.iter().map(|node| node.copies_sent).max().unwrap();
+    assert!(most < 33_000, "{most} copies");
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= PROMPT);
+}
+
+#[test]
+fn after_an_idle_spell_the_links_that_were_kept_open_hide_a_frozen_entry() {
     let mut fleet = Fleet::new(40, 4);
     fleet.run(100 * SECOND);
-    let (idle, warm) = (fleet.now, std::mem::take(&mut fleet.used));
-    let is_main = |node: &usize| fleet.nodes[*node].overlay.relay() == Some(Relay::Main);
-    let mains: Vec<_> = (0..40).filter(is_main).collect();
+    let open: Vec<_> = fleet.nodes.iter().map(|node| node.open.clone()).collect();
+    assert!(open.iter().all(|peers| peers.len() <= 9 + 3), "{open:?}");
+    fleet.cut = Box::new(move |from, to| !open[from].contains(&to) && !open[to].contains(&from));
+    let mains = with_role(&fleet, Relay::Main);
+    assert_eq!(mains.len(), 4);
     fleet.nodes[mains[0]].frozen = true;
     drive(&mut fleet, 2 * SECOND, |_| true);
-    assert_eq!(mains.len(), 4);
-    assert!(!fleet.carried.is_empty());
-    for link in &fleet.carried {
-        assert!(warm.get(link).is_some_and(|used| used + 30 * SECOND > idle), "{link:?} was cold");
-    }
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= BY_A_SPARE);
 }
 
 /// Drives traffic for two seconds with each node's health as given, and returns the main relays.
@@ -121,8 +185,7 @@ fn relays_with(fleet: &mut Fleet, health: impl Fn(usize) -> Health) -> Vec<usize
         }
         drive(fleet, 100 * MILLI, |_| true);
     }
-    let is_main = |node: &usize| fleet.nodes[*node].overlay.relay() == Some(Relay::Main);
-    (0..fleet.nodes.len()).filter(is_main).collect()
+    with_role(fleet, Relay::Main)
 }
 
 #[test]
@@ -133,7 +196,7 @@ fn a_worn_relay_steps_down_without_a_pause_but_only_for_a_node_that_is_well() {
 
     let worn = before[0];
     relays_with(&mut fleet, |node| if node == worn { Health::Worn } else { Health::Well });
-    fleet.nodes.iter_mut().for_each(|node| node.frames_in = 0);
+    fleet.nodes.iter_mut().for_each(|node| node.copies_sent = 0);
     let after = relays_with(&mut fleet, |_| Health::Well);
     assert!(after.len() == 3 && !after.contains(&worn), "{after:?}");
     assert!(busiest(&fleet, 3).iter().all(|node| after.contains(node)));
@@ -158,7 +221,9 @@ fn nothing_is_lost_when_every_relay_freezes_at_once() {
     drive(&mut fleet, 2 * SECOND, |_| true);
     fleet.run(SECOND);
     let first = fleet.writes.len();
-    busiest(&fleet, 8).into_iter().for_each(|relay| fleet.nodes[relay].frozen = true);
+    let entries = [Relay::Main, Relay::Spare].map(|role| with_role(&fleet, role)).concat();
+    assert_eq!(entries.len(), 12);
+    entries.into_iter().for_each(|entry| fleet.nodes[entry].frozen = true);
     drive(&mut fleet, 6 * SECOND, |_| true);
     assert!(worst_lag(&mut fleet, first, |_| true) <= 3 * SECOND);
 }
@@ -216,7 +281,7 @@ fn relays_take_turns() {
     let mut served = std::collections::BTreeSet::new();
     for _ in 0..12 {
         for node in &mut fleet.nodes {
-            (node.frames_in, node.wall_at_zero) = (0, node.wall_at_zero + 900 * SECOND);
+            (node.copies_sent, node.wall_at_zero) = (0, node.wall_at_zero + 900 * SECOND);
         }
         fleet.run(3 * SECOND);
         drive(&mut fleet, 2 * SECOND, |_| true);
@@ -236,5 +301,6 @@ fn a_region_whose_nodes_are_far_apart_stops_sending_twice() {
     drive(&mut fleet, 5 * SECOND, |_| true);
     assert!(worst_lag(&mut fleet, first, |_| true) <= 550 * MILLI);
     let copies: usize = fleet.nodes.iter().map(|node| node.copies).sum();
-    assert!(copies <= 7 * (fleet.writes.len() - first), "{copies} copies");
+    // Three entries, less the origin if it is one, and the five nodes that the first serves.
+    assert!(copies <= 8 * (fleet.writes.len() - first), "{copies} copies");
 }

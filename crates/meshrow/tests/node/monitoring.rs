@@ -29,13 +29,13 @@ fn metrics_and_the_page_show_lag_and_a_node_that_is_down() {
 }
 
 #[test]
-fn each_region_has_one_main_relay_and_one_spare() {
-    let fleet = TestFleet::up(6, 2);
-    for region in [[0, 2, 4], [1, 3, 5]] {
+fn each_region_has_one_main_relay_and_two_spares() {
+    let fleet = TestFleet::up(8, 2);
+    for region in [[0, 2, 4, 6], [1, 3, 5, 7]] {
         eventually("the region's nodes agree on their parts", || {
             let mut roles = region.map(|node| fleet.n(node).status()["relay"].to_string());
             roles.sort();
-            roles == ["\"main\"", "\"spare\"", "null"]
+            roles == ["\"main\"", "\"spare\"", "\"spare\"", "null"]
         });
     }
 }

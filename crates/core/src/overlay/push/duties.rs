@@ -2,15 +2,75 @@
 
 use std::net::SocketAddr;
 
-use super::message::{Batch, Duty, Message, Plane};
-use super::routes::Route;
-use super::timing::{HOME_SILENCE, LONG_WAY, SPARE_WAIT, WORTH_RESENDING};
+use super::message::{Batch, Beat, Duty, Message, PLANES, Plane, is_large, size};
+use super::routes::{Route, first_of};
+use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local, tree};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Micros, SECOND};
 use crate::overlay::directory::Directory;
 use crate::txn::Piece;
 
+/// About what a packet's headers add to a batch.
+const PACKET_BYTES: usize = 60;
+
 impl Push {
+    /// Starts a batch of this node's own on its way.
+    pub(super) fn originate(&mut self, now: Micros, batch: Batch, directory: &Directory) {
+        let (me, others) = (directory.me(), directory.regions().len() - 1);
+        let large = is_large(&batch);
+        // The pieces of a large transaction take one plane each, so the three share the copying.
+        let planes = match large {
+            true => std::slice::from_ref(&PLANES[batch[0].index as usize % PLANES.len()]),
+            false => &PLANES,
+        };
+        let errand = |plane, goal| Errand { goal, plane, batch: batch.clone(), since: now };
+        if self.home(directory).0.is_small() {
+            batch.iter().for_each(|piece| self.serve(now, Plane::Third, me, piece));
+        } else {
+            planes.iter().for_each(|plane| self.run(now, errand(*plane, Goal::Home), directory));
+        }
+        if others == 0 {
+            return;
+        }
+        if large {
+            return self.run(now, errand(planes[0], Goal::Exit), directory);
+        }
+        self.exits.on_batch(now);
+        let bytes = ((size(&batch) + PACKET_BYTES) * others) as u64;
+        let mut taken = Vec::new();
+        for &plane in planes {
+            let home = self.home.as_ref().expect("it was ranked above");
+            taken.push(self.exits.choose(now, (plane, bytes), (me, &taken), home, &self.links));
+            for helper in std::mem::take(&mut self.exits.notices) {
+                self.assign(now, helper, Duty::Spread(plane), Batch::default(), None, directory);
+            }
+        }
+        // This node's own copying comes last, so that it does not hold up the other planes.
+        let mut work: Vec<_> = taken.into_iter().zip(PLANES).collect();
+        work.sort_by_key(|(exit, _)| *exit == me);
+        for (exit, plane) in work {
+            let fallback = errand(plane, Goal::Exit).fallback(|| Goal::Exit);
+            self.assign(now, exit, Duty::Spread(plane), batch.clone(), fallback, directory);
+        }
+    }
+
+    /// Gives a duty to a node of this region, which may be this one.
+    fn assign(
+        &mut self,
+        now: Micros,
+        to: SocketAddr,
+        duty: Duty,
+        batch: Batch,
+        fallback: Option<Errand>,
+        directory: &Directory,
+    ) {
+        if to == directory.me() {
+            self.carry_out(now, to, duty, batch, directory);
+        } else {
+            self.links.send(now, local(directory, to), duty, batch, fallback);
+        }
+    }
+
     pub(super) fn carry_out(
         &mut self,
         now: Micros,
@@ -19,78 +79,69 @@ impl Push {
         batch: Batch,
         directory: &Directory,
     ) {
-        let errand = Errand { goal: Goal::Abroad, batch: batch.clone(), since: now };
+        let errand = |plane| Errand { goal: Goal::Abroad, plane, batch: batch.clone(), since: now };
         match duty {
             Duty::Spread(plane) => {
-                batch.iter().for_each(|piece| self.to_abroad[plane as usize].push(piece.clone()));
-                match plane {
-                    Plane::Main => self.enter(now, from, &batch),
-                    Plane::Spare => self.stand_by(now, from, 0, &batch, directory),
+                let until = &mut self.exit_until[plane as usize];
+                if std::mem::replace(until, now + READINESS) <= now {
+                    self.review_at = now;
                 }
+                batch.iter().for_each(|it| self.to_abroad[plane as usize].push(now, it.clone()));
             }
-            Duty::Share => {
+            Duty::Share(plane) => {
                 let (source, (abroad, links)) = (directory.region_of(from), self.abroad(directory));
-                abroad.enter(now, Plane::Main, &errand, |r| Some(&r.region) != source, links);
-                self.enter(now, from, &batch);
+                abroad.enter(now, &errand(plane), |route| Some(&route.region) != source, links);
+                self.enter(now, plane, from, &batch);
             }
-            Duty::Enter => self.enter(now, from, &batch),
-            Duty::StandBy(held) => {
-                self.stand_by(now, from, Micros::from(held) * MILLI, &batch, directory)
-            }
-            Duty::Detour(regions) => {
+            Duty::Enter(plane) => self.enter(now, plane, from, &batch),
+            Duty::Detour(plane, regions) => {
                 let (abroad, links) = self.abroad(directory);
                 let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
-                let cut = abroad.enter_directly(now, Plane::Main, &errand, asked, links);
+                let cut = abroad.enter_directly(now, &errand(plane), asked, links);
                 if !cut.is_empty() {
                     let cut = cut.iter().map(|name| name.to_string()).collect();
                     links.out.push((from, Message::NoWay(cut)));
                 }
             }
-            Duty::Down(mut nodes) => {
-                self.load.add(now, batch.len());
-                self.served_until = now + HOME_SILENCE;
+            Duty::Down { beat, number, mut rest } => {
+                let missing = number.map(|it| self.mending.on_batch(from, it)).unwrap_or_default();
+                self.links
+                    .out
+                    .extend((!missing.is_empty()).then_some((from, Message::Missing(missing))));
+                if batch.is_empty() {
+                    return;
+                }
+                self.spares.iter_mut().for_each(|spares| spares.on_beat(now, beat));
                 batch.iter().for_each(|piece| _ = self.served.insert(now, piece));
                 self.arrivals.extend(batch.iter().map(|piece| (from, piece.clone())));
-                nodes.retain(|addr| *addr != directory.me());
-                self.run(now, errand.towards(Goal::Nodes(nodes)), directory);
+                rest.retain(|addr| *addr != directory.me());
+                self.send_down(now, (beat, &rest), &errand(Plane::First), directory);
             }
             Duty::Probe => {}
         }
     }
 
-    fn enter(&mut self, now: Micros, from: SocketAddr, batch: &[Piece]) {
-        self.served.enter(now);
-        self.main_until = now + SECOND;
-        let travelled = self.links.proven(from).unwrap_or(0) / 2;
-        let wanted = now + LONG_WAY.saturating_sub(travelled);
-        batch.iter().for_each(|piece| self.serve(now, wanted, from, piece));
+    fn enter(&mut self, now: Micros, plane: Plane, from: SocketAddr, batch: &[Piece]) {
+        self.entered_at[plane as usize] = Some(now);
+        for piece in batch {
+            if plane == Plane::First || piece.count() > 1 {
+                self.serve(now, plane, from, piece);
+            } else if !self.served.contains(piece) {
+                self.spares[plane as usize].keep(now, (from, piece.clone()));
+            }
+        }
     }
 
-    /// Keeps spare copies for as long as the main ones may take, which are `held` up on purpose.
-    fn stand_by(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        held: Micros,
-        batch: &[Piece],
-        directory: &Directory,
-    ) {
-        self.served.enter(now);
-        let (home, links) = self.home(directory);
-        let round_trip = match home.proven(links) {
-            Some((_, round_trip)) => round_trip,
-            None if directory.region().is_empty() => 150 * MILLI,
-            None => 0,
-        };
-        let until = now + held + SPARE_WAIT + 2 * round_trip;
-        batch.iter().for_each(|piece| self.served.keep_spare(until, from, piece));
+    /// Whether something has come in by a plane within the last second.
+    pub(super) fn is_entry(&self, now: Micros, plane: Plane) -> bool {
+        self.entered_at[plane as usize].is_some_and(|at| now < at + SECOND)
     }
 
-    /// Queues a piece for this region, unless the region has had it. It should go by `wanted`.
-    pub(super) fn serve(&mut self, now: Micros, wanted: Micros, from: SocketAddr, piece: &Piece) {
+    /// Queues a piece for this region, unless the region has had it.
+    pub(super) fn serve(&mut self, now: Micros, plane: Plane, from: SocketAddr, piece: &Piece) {
         if self.served.insert(now, piece) {
-            self.to_home.push(piece.clone());
-            self.to_home.hurry(wanted);
+            self.serving = if self.with_home.is_empty() { plane } else { self.serving.min(plane) };
+            self.to_home.push(now, piece.clone());
             self.with_home.push((from, piece.clone()));
         }
     }
@@ -103,40 +154,47 @@ impl Push {
 
     /// Takes an errand one hop, by the best way there is now.
     pub(super) fn run(&mut self, now: Micros, errand: Errand, directory: &Directory) {
-        let local = |addr| local(directory, addr);
-        match errand.goal.clone() {
-            Goal::Relay(plane) => {
+        let plane = errand.plane;
+        match &errand.goal {
+            Goal::Home | Goal::Exit => {
                 let (home, links) = self.home(directory);
-                if let Some(doubted) = home.retry(now, plane, links) {
-                    links.probe(now, local(doubted));
-                }
-                let (duty, batch, me) = (Duty::Spread(plane), errand.batch.clone(), directory.me());
-                match home.relay(plane, links).0.filter(|relay| *relay != me) {
-                    Some(relay) => links.send(now, local(relay), duty, batch, Some(errand)),
-                    None => self.carry_out(now, me, duty, batch, directory),
-                }
+                let (rank, duty) = match errand.goal {
+                    Goal::Home => (home.entries(plane), Duty::Enter(plane)),
+                    _ => (home.exits(plane), Duty::Spread(plane)),
+                };
+                let to = first_of(rank, links).unwrap_or(directory.me());
+                let fallback = errand.fallback(|| errand.goal.clone());
+                self.assign(now, to, duty, errand.batch, fallback, directory);
             }
             Goal::Abroad => {
                 let (abroad, links) = self.abroad(directory);
-                abroad.spread(now, Plane::Main, errand, links);
+                abroad.spread(now, errand, links);
             }
-            Goal::Region(region, plane) => {
+            Goal::Region(region) => {
                 let (abroad, links) = self.abroad(directory);
-                abroad.enter(now, plane, &errand, |route| route.region == region, links);
+                abroad.enter(now, &errand, |route| route.region == *region, links);
             }
-            Goal::Nodes(nodes) => {
-                let (doubted, trusted): (Vec<_>, Vec<_>) =
-                    nodes.into_iter().partition(|addr| self.links.is_doubted(*addr));
-                if let Some(addr) = self.retries.pick(now, &doubted) {
-                    self.links.probe(now, local(addr));
-                }
-                for branch in tree::branches(&trusted, &doubted) {
-                    let (head, duty) = (local(branch[0]), Duty::Down(branch[1..].to_vec()));
-                    let fallback =
-                        (!trusted.is_empty()).then(|| errand.towards(Goal::Nodes(branch)));
-                    self.links.send(now, head, duty, errand.batch.clone(), fallback);
-                }
-            }
+            Goal::Nodes(beat, nodes) => self.send_down(now, (*beat, nodes), &errand, directory),
+        }
+    }
+
+    pub(super) fn send_down(
+        &mut self,
+        now: Micros,
+        (beat, nodes): (Beat, &[SocketAddr]),
+        errand: &Errand,
+        directory: &Directory,
+    ) {
+        let (doubted, trusted): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|addr| self.links.is_doubted(**addr));
+        if let Some(addr) = self.retries.pick(now, &doubted) {
+            self.links.probe(now, local(directory, addr));
+        }
+        for branch in tree::branches(&trusted, &doubted) {
+            let (head, batch) = (branch[0], errand.batch.clone());
+            let duty = self.mending.duty(now, head, (beat, branch[1..].to_vec()), &batch);
+            let fallback = errand.fallback(|| Goal::Nodes(beat, branch));
+            self.links.send(now, local(directory, head), duty, batch, fallback);
         }
     }
 }

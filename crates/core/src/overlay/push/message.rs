@@ -1,17 +1,20 @@
 //! What crosses the wire. Each message names its receiver's duty, and any node carries out any
-//! duty, so nodes that disagree about who the relays are lose only some batching.
+//! duty, so nodes that disagree about who does what lose only some batching.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::engine::{Lane, MAX_DATAGRAM_FRAME};
 use crate::ids::{MILLI, Micros};
 use crate::txn::Piece;
 
 /// Small transactions, or one piece of a large one.
 pub type Batch = Arc<[Piece]>;
 
+/// The largest [`size`] of a batch that fits a datagram, beside the envelope and the duty.
+pub const DATAGRAM_BATCH_BYTES: usize = MAX_DATAGRAM_FRAME - 48;
 /// A longer transaction goes in the bulk lane. Its connections are seldom open, and dialling
 /// would cost a shorter one more time than it takes from those behind it.
 const MAX_LIVE_TXN_BYTES: u32 = 512 << 10;
@@ -24,99 +27,95 @@ pub fn is_bulk(batch: &[Piece]) -> bool {
     batch.first().is_some_and(|piece| piece.total > MAX_LIVE_TXN_BYTES)
 }
 
+/// About how many bytes the pieces take on the wire.
 pub fn size(batch: &[Piece]) -> usize {
-    batch.iter().map(|piece| piece.data.len()).sum()
+    batch.iter().map(|piece| piece.data.len() + 3).sum()
 }
 
-/// One of two paths between each pair of regions, through different relays at both ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One of three paths between each pair of regions, through different nodes at both ends. An entry
+/// passes on what comes by a later plane only if the earlier ones fail to bring it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Plane {
-    Main,
-    /// Sent in larger batches, and passed on only where the main copy fails to come.
-    Spare,
+    First,
+    Second,
+    Third,
 }
+
+pub const PLANES: [Plane; 3] = [Plane::First, Plane::Second, Plane::Third];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Duty {
-    /// Bring it to every region, yours included.
+    /// Bring it to every other region. With an empty batch, only get ready for that.
     Spread(Plane),
-    /// The same but for the sender's region, whose uplink is busy.
-    Share,
+    /// Bring it to every region but the sender's, whose uplink is busy.
+    Share(Plane),
     /// Bring it to your region.
-    Enter,
-    /// The same, if the main copy fails to come. That may be held back this many milliseconds.
-    StandBy(u8),
+    Enter(Plane),
     /// Bring it to these regions, which the sender cannot reach.
-    Detour(Vec<String>),
-    /// Bring it to these nodes of your region.
-    Down(Vec<SocketAddr>),
+    Detour(Plane, Vec<String>),
+    /// Apply it, and bring it to the `rest`, who are in your region.
+    Down {
+        beat: Beat,
+        /// Counts the datagrams from this sender to this receiver, so that a lost one shows.
+        number: Option<u16>,
+        rest: Vec<SocketAddr>,
+    },
     /// Only answer.
     Probe,
 }
 
+/// What a region's batch says of the entry that made it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub plane: Plane,
+    pub tick_millis: u8,
+}
+
 impl Duty {
-    /// How long the receiver may keep its receipt, hoping to send it along with something else.
-    /// It is short where many nodes wait behind a silent one and no spare copy serves them.
-    pub fn receipt_delay(&self) -> Micros {
+    /// How often the receiver is asked whether it is alive. That is most often where many nodes
+    /// wait behind a silent one and no other plane serves them.
+    pub fn ask_gap(&self) -> Micros {
         match self {
             Self::Probe => 0,
-            Self::Down(rest) if rest.is_empty() => 500 * MILLI,
-            Self::Enter => 250 * MILLI,
-            Self::Spread(Plane::Spare) => 300 * MILLI,
-            Self::StandBy(_) => 1000 * MILLI,
-            Self::Spread(Plane::Main) | Self::Down(_) => 60 * MILLI,
-            Self::Share | Self::Detour(_) => 100 * MILLI,
+            Self::Down { rest, .. } if !rest.is_empty() => 50 * MILLI,
+            Self::Spread(_) | Self::Share(_) => 100 * MILLI,
+            Self::Enter(_) | Self::Detour(..) | Self::Down { .. } => 500 * MILLI,
         }
     }
 }
 
-/// What a message's sender says of its own room for a relay's work.
+/// What a node says of its own room for an entry's work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offer {
     #[default]
     Willing,
-    /// It takes its turn, but no relay should step down in its favour.
+    /// It takes its turn, but no entry should step down in its favour.
     Reluctant,
     /// It is to be passed over while anyone else will do.
     Declining,
 }
 
-/// Confirms a numbered message and, by implication, the earlier ones.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Receipt {
-    pub number: u32,
-    /// Milliseconds since it arrived.
-    pub kept: u16,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Live {
-        number: u32,
-        offer: Offer,
-        receipt: Option<Receipt>,
+    Work {
+        /// The low bits of the sender's timer, if it wants them back in an answer.
+        ask: Option<u32>,
         duty: Duty,
         batch: Batch,
     },
-    /// Has no number, because it may wait long in its lane. A probe follows it in the live one.
-    Bulk {
-        duty: Duty,
-        batch: Batch,
-    },
-    Receipt(Receipt, Offer),
+    Answer(u32, Offer),
+    /// The numbers of a region's batches that did not come.
+    Missing(Vec<u16>),
     /// Answers a detour: the sender cannot reach these regions either.
     NoWay(Vec<String>),
 }
 
 impl Message {
     pub fn pieces(&self) -> &[Piece] {
-        match self {
-            Self::Live { batch, .. } | Self::Bulk { batch, .. } => batch,
-            Self::Receipt(..) | Self::NoWay(_) => &[],
-        }
+        if let Self::Work { batch, .. } = self { batch } else { &[] }
     }
 
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Bulk { .. })
+    pub fn lane(&self) -> Lane {
+        if is_bulk(self.pieces()) { Lane::Bulk } else { Lane::Datagram }
     }
 }

@@ -1,17 +1,19 @@
-//! Epidemic push through region relays.
+//! Push: how a write reaches every node in one crossing, and waits in one place only.
 //!
-//! A write goes from its origin to its region's relay, from there to the relay of every other
-//! region, and from each relay down a shallow tree in batches. A spare copy takes the same steps
-//! through other relays, and is passed down only if the main one does not come. Every hop is
-//! confirmed, and what goes unconfirmed is sent again by another way.
+//! A write takes three planes at once. On each it goes to an *exit* of its origin's region, which
+//! copies it straight away to an *entry* of every other region. The first plane's entry sends it
+//! round its region in the next tick's batch. The other entries keep their copies for a few
+//! milliseconds, and send only what the region has not had. So a lost packet and a dead node are
+//! the same event, and nobody has to notice either before the write arrives.
 
 mod abroad;
 mod duties;
+mod exits;
 mod links;
+mod mending;
 mod message;
 mod queues;
 mod routes;
-mod spacing;
 mod timing;
 mod tree;
 
@@ -19,46 +21,56 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use self::abroad::Abroad;
+use self::exits::Exits;
 use self::links::{Links, Target};
+use self::mending::Mending;
 pub use self::message::Message;
-use self::message::{Batch, Offer, Plane, is_large, size};
-use self::queues::{Arrival, Batcher, Pace, Served};
-use self::routes::{Retries, Route};
-use self::spacing::{Load, Spacing};
-use self::timing::{
-    ABROAD_PACE, BUSY, CLOSE_KNIT, HOME_PACE, LEAVE, MAX_SPACED_BYTES, WARM_GAP, WIDE,
-    WIDE_HOME_PACE,
-};
+use self::message::{Batch, Beat, Offer, PLANES, Plane, is_large};
+use self::queues::{Arrival, Batcher, Served, Spares};
+use self::routes::{Retries, Route, first_of, passed_over};
+use self::timing::{LEAVE, ORIGIN_CREDIT, ORIGIN_GAP_PER_REGION, REVIEW_GAP, TICK};
 use super::directory::Directory;
 use super::members::Members;
 use super::{Health, Relay};
-use crate::ids::Micros;
+use crate::ids::{MILLI, Micros};
 use crate::txn::Piece;
 
-const PLANES: &[Plane] = &[Plane::Main, Plane::Spare];
+/// Up to this size, every node of a region keeps a link to every other.
+const CLOSE_KNIT: usize = 40;
+/// How many of a rank's nodes that were passed over are watched for their return.
+const WATCHED: usize = 3;
 
 /// Where a batch has to get.
 #[derive(Clone)]
 enum Goal {
-    /// This region's relay.
-    Relay(Plane),
+    /// This region's entry.
+    Home,
+    /// This region's exit.
+    Exit,
     /// Every other region.
     Abroad,
-    Region(Arc<str>, Plane),
-    Nodes(Vec<SocketAddr>),
+    Region(Arc<str>),
+    Nodes(Beat, Vec<SocketAddr>),
 }
 
-/// A batch that this node is answerable for until the next one confirms it.
+/// A batch on its way.
 #[derive(Clone)]
 struct Errand {
     goal: Goal,
+    plane: Plane,
     batch: Batch,
     since: Micros,
 }
 
 impl Errand {
-    fn towards(&self, goal: Goal) -> Self {
-        Self { goal, batch: self.batch.clone(), since: self.since }
+    /// Whether the first plane carries the same batch.
+    fn is_spare(&self) -> bool {
+        self.plane != Plane::First && !is_large(&self.batch)
+    }
+
+    /// What to do if the next node turns out to be silent. One plane's effort is enough.
+    fn fallback(&self, goal: impl FnOnce() -> Goal) -> Option<Self> {
+        (!self.is_spare()).then(|| Self { goal: goal(), batch: self.batch.clone(), ..*self })
     }
 }
 
@@ -71,24 +83,30 @@ pub struct Push {
     /// Built on first use after the roster changes. Most nodes never need the second.
     home: Option<Route>,
     abroad: Option<Abroad>,
+    exits: Exits,
     own: Batcher,
-    to_abroad: [Batcher; 2],
-    load: Load,
-    spacing: Spacing,
-    to_home: Batcher,
-    /// What `to_home` holds, for this node. Handing it over with the batch, and not as it trickles
-    /// in, spares a relay a commit for every transaction.
-    with_home: Vec<Arrival>,
-    arrivals: Vec<Arrival>,
+    /// These wait for nothing. They only join what one wake-up has read.
+    to_abroad: [Batcher; 3],
+    /// Until when this node stays ready to be each plane's exit, having been asked to.
+    exit_until: [Micros; 3],
+    entered_at: [Option<Micros>; 3],
+    spares: [Spares; 3],
     served: Served,
+    to_home: Batcher,
+    /// The earliest plane that brought any of `to_home`.
+    serving: Plane,
+    /// What `to_home` holds, for this node. Handing it over with the batch, and not as it trickles
+    /// in, spares an entry a commit for every transaction.
+    with_home: Vec<Arrival>,
+    /// How late this node's batches have lately been, for want of CPU.
+    lateness: Micros,
+    mending: Mending,
+    arrivals: Vec<Arrival>,
     retries: Retries,
-    wide: bool,
-    warm_at: Micros,
+    review_at: Micros,
+    /// The peers that this node may need at any moment, and whether the host has yet to hear so.
+    open: (Vec<SocketAddr>, bool),
     on_leave_until: Micros,
-    /// Until then this node counts as a main relay, having done one's work.
-    main_until: Micros,
-    /// The relay's next batch is expected by then.
-    served_until: Micros,
     wall: Micros,
 }
 
@@ -98,65 +116,67 @@ impl Push {
             links: Links::new(members.directory.me()),
             home: None,
             abroad: None,
-            own: Batcher::new(Pace::even(0)),
-            to_abroad: ABROAD_PACE.map(Batcher::new),
-            to_home: Batcher::new(HOME_PACE),
-            load: Load::default(),
-            spacing: Spacing::default(),
-            with_home: Vec::new(),
-            arrivals: Vec::new(),
+            exits: Exits::default(),
+            own: Batcher::new(0, ORIGIN_CREDIT),
+            to_abroad: Default::default(),
+            exit_until: [0; 3],
+            entered_at: [None; 3],
+            spares: Spares::for_each_plane(),
             served: Served::default(),
+            to_home: Batcher::new(*TICK.start(), *TICK.start()),
+            serving: Plane::First,
+            with_home: Vec::new(),
+            lateness: 0,
+            mending: Mending::default(),
+            arrivals: Vec::new(),
             retries: Retries::default(),
-            wide: false,
-            warm_at: 0,
+            review_at: 0,
+            open: (Vec::new(), false),
             on_leave_until: 0,
-            main_until: 0,
-            served_until: 0,
             wall: members.clocks.wall(0),
         }
     }
 
     pub fn on_roster(&mut self, members: &Members) {
-        (self.home, self.abroad) = (None, None);
-        self.wide = members.directory.regions().len() >= WIDE;
-        self.to_home.pace = if self.wide { WIDE_HOME_PACE } else { HOME_PACE };
-        self.links.retain(|addr| members.directory.is_member(addr));
+        let directory = &members.directory;
+        (self.home, self.abroad, self.review_at) = (None, None, 0);
+        self.own.gap = ORIGIN_GAP_PER_REGION * (directory.regions().len() as Micros - 1);
+        self.links.retain(|addr| directory.is_member(addr));
+        self.exits.retain(|addr| directory.is_member(addr));
+        self.mending.retain(|addr| directory.is_member(addr));
     }
 
-    /// A worn relay steps down only for an understudy that is well, so a region always keeps one,
-    /// and a load that slows every node moves nothing.
+    /// A worn first entry steps down only for an understudy that is well, so a region always keeps
+    /// one, and a load that slows every node moves nothing.
     pub fn set_health(&mut self, now: Micros, health: Health, members: &Members) {
-        if health == Health::Worn && now < self.main_until {
+        if health == Health::Worn && self.is_entry(now, Plane::First) {
             let (home, links) = self.home(&members.directory);
             let is_well =
                 |addr| links.proven(addr).is_some() && links.offer_of(addr) == Offer::Willing;
-            if home.relay(Plane::Main, links).0 == Some(members.directory.me())
+            if home.entry(Plane::First, links) == Some(members.directory.me())
                 && home.understudy(links).is_some_and(is_well)
             {
                 self.on_leave_until = now + LEAVE;
             }
         }
-        let offer = match health {
+        self.links.offer = match health {
             _ if now < self.on_leave_until => Offer::Declining,
             Health::Starting => Offer::Declining,
             Health::Behind | Health::Worn => Offer::Reluctant,
             Health::Well => Offer::Willing,
         };
-        if (offer == Offer::Declining) != (self.links.offer == Offer::Declining) {
-            // The probes bring the news to those who hear nothing else from this node.
-            self.warm_at = now;
-        }
-        self.links.offer = offer;
     }
 
-    /// Queues a piece of this node's own until the next flush.
-    pub fn broadcast(&mut self, _: Micros, piece: Piece) {
-        self.own.push(piece);
+    /// Queues a piece of this node's own until the next tick.
+    pub fn broadcast(&mut self, now: Micros, piece: Piece) {
+        self.own.push(now, piece);
     }
 
     pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr, members: &Members) {
-        let lost = self.links.doubt(addr);
-        self.resend(now, lost, &members.directory);
+        if members.directory.is_member(addr) {
+            let lost = self.links.doubt(addr);
+            self.resend(now, lost, &members.directory);
+        }
     }
 
     pub fn on_message(
@@ -167,157 +187,150 @@ impl Push {
         members: &Members,
     ) {
         let directory = &members.directory;
-        let (duty, batch) = match message {
-            Message::Live { number, offer, receipt, duty, batch } => {
-                self.links.on_offer(from, offer);
-                receipt.into_iter().for_each(|receipt| self.links.on_receipt(now, from, receipt));
-                // A node without the roster cannot do a relay's work, so it lets itself be doubted.
-                if directory.is_listed() {
-                    self.links.owe(now, from, number, duty.receipt_delay());
+        match message {
+            Message::Work { ask, duty, batch } => {
+                // A node without the roster cannot pass anything on, so it lets itself be doubted.
+                if let Some(ask) = ask.filter(|_| directory.is_listed()) {
+                    self.links.answer(from, ask);
                 }
-                (duty, batch)
+                // Duties never lead in a circle, so they need no check for repeats.
+                self.carry_out(now, from, duty, batch, directory);
+                self.release_spares(now);
             }
-            Message::Bulk { duty, batch } => (duty, batch),
-            Message::Receipt(receipt, offer) => {
-                self.links.on_offer(from, offer);
-                return self.links.on_receipt(now, from, receipt);
+            Message::Answer(ask, offer) => self.links.on_answer(now, from, ask, offer),
+            Message::Missing(numbers) => {
+                for (duty, batch) in numbers.iter().filter_map(|it| self.mending.recall(from, *it))
+                {
+                    self.links.send(now, local(directory, from), duty, batch, None);
+                }
             }
             Message::NoWay(regions) => {
                 if let (Some(abroad), Some(helper)) = (&mut self.abroad, directory.region_of(from))
                 {
                     abroad.on_no_way(now, helper, &regions);
                 }
-                return;
             }
-        };
-        // Duties never lead in a circle, so they need no check for repeats.
-        self.carry_out(now, from, duty, batch, directory);
+        }
     }
 
-    pub fn deadline(&self) -> Option<Micros> {
-        let [main, spare] = &self.to_abroad;
-        let batchers = [&self.own, main, spare, &self.to_home].map(Batcher::deadline);
-        // Receipts can wait for the next batch, which wakes the node anyway.
-        let next_batch = self.served_until.max(self.to_home.deadline().unwrap_or(0));
-        let links = self.links.deadline().map(|due| due.max(next_batch));
-        batchers
-            .into_iter()
-            .chain([links, self.served.deadline(), self.spacing.deadline()])
+    pub fn deadline(&self) -> Micros {
+        let batchers = self.to_abroad.iter().chain([&self.own, &self.to_home]);
+        (batchers.map(Batcher::deadline))
+            .chain(self.spares.iter().map(Spares::deadline))
+            .chain([self.links.deadline(), self.mending.deadline()])
             .flatten()
-            .min()
+            .fold(self.review_at, Micros::min)
     }
 
-    /// A relay has no use for news before its next batch can go. Other nodes get only spare copies
-    /// from abroad, and look at those when the relay's batches wake them.
+    /// A first entry has no use for news before its next batch can go. The other entries look at
+    /// their copies when the first one's batch wakes them.
     pub fn rests_until(&self, now: Micros) -> Option<Micros> {
-        let until = match now < self.main_until {
-            true => self.to_home.next_chance(now),
-            false => self.served_until,
+        let plane = PLANES.into_iter().find(|plane| self.is_entry(now, *plane))?;
+        let until = match self.spares[plane as usize].next_beat() {
+            Some(beat) if plane != Plane::First => beat + MILLI,
+            _ => self.to_home.next_chance(),
         };
-        (now < until && self.wide).then_some(until)
+        (now < until).then_some(until)
     }
 
-    /// Does all that is due.
+    /// Does all that is due. Only a tick sends batches, so each has all that was read with its first.
     pub fn tick(&mut self, now: Micros, members: &Members) {
-        self.flush(now, members);
-        self.serve_home(now, &members.directory);
-        for &plane in PLANES {
-            let directory = &members.directory;
-            if self.home(directory).0.take_successor(plane) == Some(directory.me()) {
-                let (abroad, links) = self.abroad(directory);
-                abroad.keep_warm(now, plane, links);
-            }
-        }
-        if now >= self.warm_at && members.directory.is_listed() {
-            self.warm_at = now + WARM_GAP;
-            self.keep_warm(now, members);
-        }
-    }
-
-    /// Opens the links that this node would need for its next write, or if another node failed.
-    fn keep_warm(&mut self, now: Micros, members: &Members) {
-        let directory = &members.directory;
-        if directory.regions()[directory.region()].len() <= CLOSE_KNIT {
-            for addr in self.locals(directory) {
-                self.links.keep_warm(now, local(directory, addr));
-            }
-        }
-        for &plane in PLANES {
-            let (home, links) = self.home(directory);
-            if home.front(plane, links).contains(&directory.me()) {
-                let (abroad, links) = self.abroad(directory);
-                abroad.keep_warm(now, plane, links);
-            }
-        }
-    }
-
-    /// Doubts those who are late, and sends what is due, other than the region's batch.
-    pub fn flush(&mut self, now: Micros, members: &Members) {
         let directory = &members.directory;
         self.wall = members.clocks.wall(now);
         let lost = self.links.tick(now);
         self.resend(now, lost, directory);
-        let errand = |goal, batch| Errand { goal, batch, since: now };
         for batch in self.own.take(now) {
-            for &plane in PLANES.iter().take(if is_large(&batch) { 1 } else { 2 }) {
-                self.run(now, errand(Goal::Relay(plane), batch.clone()), directory);
-            }
+            self.originate(now, batch, directory);
         }
-        for &plane in PLANES {
+        for plane in PLANES {
             for batch in self.to_abroad[plane as usize].take(now) {
-                self.spread(now, plane, errand(Goal::Abroad, batch), directory);
+                self.run(now, Errand { goal: Goal::Abroad, plane, batch, since: now }, directory);
             }
         }
-        self.send_spaced(now, now, directory);
-        while let Some((from, piece)) = self.served.next_overdue(now) {
-            self.serve(now, now, from, &piece);
+        self.release_spares(now);
+        self.serve_home(now, directory);
+        for (to, beat) in self.mending.take_tails(now) {
+            let batch = Batch::default();
+            let duty = self.mending.duty(now, to, (beat, Vec::new()), &batch);
+            self.links.send(now, local(directory, to), duty, batch, None);
+        }
+        if now >= self.review_at {
+            self.review_at = now + REVIEW_GAP;
+            self.review(now, directory);
         }
     }
 
-    fn spread(&mut self, now: Micros, plane: Plane, errand: Errand, directory: &Directory) {
-        self.load.add(now, errand.batch.len() * directory.regions().len());
-        let busy = self.wide && self.load.per_second() > BUSY[plane as usize];
-        let small = !is_large(&errand.batch) && size(&errand.batch) <= MAX_SPACED_BYTES;
-        if plane == Plane::Main && busy && small {
-            let (abroad, links) = self.abroad(directory);
-            for (region, gap) in abroad.gaps(links) {
-                self.spacing.push(region, gap, &errand.batch);
+    fn release_spares(&mut self, now: Micros) {
+        for plane in PLANES {
+            while let Some((from, piece)) =
+                self.spares[plane as usize].next_overdue(now, &self.served)
+            {
+                self.serve(now, plane, from, &piece);
             }
+        }
+    }
+
+    fn serve_home(&mut self, now: Micros, directory: &Directory) {
+        let Some(due) = self.to_home.deadline().filter(|due| *due <= now) else { return };
+        // A node that cannot keep its own time has no CPU to spare, and nor may its neighbours.
+        self.lateness = (15 * self.lateness + (now - due).min(*TICK.end())) / 16;
+        self.to_home.gap = (8 * self.lateness).clamp(*TICK.start(), *TICK.end());
+        let tick_millis = self.to_home.gap.div_ceil(MILLI) as u8;
+        let (beat, nodes) = (Beat { plane: self.serving, tick_millis }, self.locals(directory));
+        self.arrivals.append(&mut self.with_home);
+        for batch in self.to_home.take(now) {
+            let errand = Errand { goal: Goal::Home, plane: Plane::First, batch, since: now };
+            self.send_down(now, (beat, &nodes), &errand, directory);
+        }
+    }
+
+    /// Looks for the return of this region's entries and exits, and lists the links that this node
+    /// would need for the next write.
+    fn review(&mut self, now: Micros, directory: &Directory) {
+        if !directory.is_listed() {
             return;
         }
-        if plane == Plane::Main {
-            // What waits must not be overtaken.
-            self.send_spaced(now, Micros::MAX, directory);
+        let (me, exit_until) = (directory.me(), self.exit_until);
+        let (home, links) = self.home(directory);
+        let ranks = PLANES.iter().flat_map(|plane| [home.entries(*plane), home.exits(*plane)]);
+        let mut open: Vec<_> = ranks.clone().filter_map(|rank| first_of(rank, links)).collect();
+        let passed = ranks.flat_map(|rank| passed_over(rank, links).iter().take(WATCHED));
+        let mut probed: Vec<_> = passed.copied().collect();
+        let first = home.entry(Plane::First, links);
+        let round_trip = first.and_then(|first| links.proven(first));
+        probed.extend(first.filter(|_| round_trip.is_none()));
+        probed.sort_unstable();
+        probed.dedup();
+        for addr in probed.into_iter().filter(|addr| *addr != me) {
+            links.probe(now, local(directory, addr));
         }
-        let (abroad, links) = self.abroad(directory);
-        abroad.main_is_spaced = busy;
-        abroad.spread(now, plane, errand, links);
-    }
-
-    fn send_spaced(&mut self, now: Micros, horizon: Micros, directory: &Directory) {
-        for (region, batch) in self.spacing.take(now, horizon) {
-            let goal = Goal::Region(region, Plane::Main);
-            self.run(now, Errand { goal, batch, since: now }, directory);
+        let is_exit = PLANES.map(|plane| {
+            now < exit_until[plane as usize] || first_of(home.exits(plane), links) == Some(me)
+        });
+        let locals = &directory.regions()[directory.region()];
+        if locals.len() <= CLOSE_KNIT || open.contains(&me) {
+            open.extend(locals);
         }
-    }
-
-    /// Only a tick does this, so that the batch has all the frames that were read with its first.
-    fn serve_home(&mut self, now: Micros, directory: &Directory) {
-        for batch in self.to_home.take(now) {
-            self.load.add(now, batch.len());
-            self.arrivals.append(&mut self.with_home);
-            let nodes = self.locals(directory);
-            self.run(now, Errand { goal: Goal::Nodes(nodes), batch, since: now }, directory);
+        self.spares.iter_mut().for_each(|spares| spares.round_trip = round_trip.unwrap_or(0));
+        for plane in PLANES.into_iter().filter(|plane| is_exit[*plane as usize]) {
+            let (abroad, links) = self.abroad(directory);
+            open.extend(abroad.entries(plane, links));
+        }
+        open.retain(|addr| *addr != me);
+        open.sort_unstable();
+        open.dedup();
+        if open != self.open.0 {
+            self.open = (open, true);
         }
     }
 
     pub fn relay(&self, members: &Members) -> Option<Relay> {
         let (directory, region) = (&members.directory, members.directory.region());
-        let mut home = Route::new(region, region.clone(), &directory.regions()[region]);
+        let mut home = Route::new(region.clone(), &directory.regions()[region], false);
         home.rank(self.wall);
-        let is_mine = |plane| home.relay(plane, &self.links).0 == Some(directory.me());
-        let role = PLANES.iter().zip([Relay::Main, Relay::Spare]).find(|it| is_mine(*it.0));
-        role.map(|(_, role)| role).filter(|_| directory.is_listed())
+        let is_mine = |plane: &Plane| home.entry(*plane, &self.links) == Some(directory.me());
+        let plane = PLANES.into_iter().find(is_mine).filter(|_| directory.is_listed())?;
+        Some(if plane == Plane::First { Relay::Main } else { Relay::Spare })
     }
 
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {
@@ -328,25 +341,31 @@ impl Push {
         self.arrivals.drain(..)
     }
 
+    pub fn take_open(&mut self) -> Option<Vec<SocketAddr>> {
+        std::mem::take(&mut self.open.1).then(|| self.open.0.clone())
+    }
+
     /// The other members of this region, first those that should have no work in its tree.
     fn locals(&mut self, directory: &Directory) -> Vec<SocketAddr> {
         let (home, links) = self.home(directory);
-        let relays = [Plane::Main, Plane::Spare].map(|plane| home.relay(plane, links).0);
+        let entries = PLANES.map(|plane| home.entry(plane, links));
+        let exits = PLANES.map(|plane| first_of(home.exits(plane), links));
         let understudy = home.understudy(links);
-        let spared = |addr: SocketAddr| {
-            relays.contains(&Some(addr))
+        let is_spared = |addr: SocketAddr| {
+            entries.contains(&Some(addr))
+                || exits.contains(&Some(addr))
                 || understudy == Some(addr)
                 || links.offer_of(addr) == Offer::Declining
         };
         let mut nodes = directory.regions()[directory.region()].clone();
         nodes.retain(|addr| *addr != directory.me());
-        nodes.sort_by_cached_key(|addr| !spared(*addr));
+        nodes.sort_by_cached_key(|addr| !is_spared(*addr));
         nodes
     }
 
     fn home(&mut self, directory: &Directory) -> (&mut Route, &mut Links<Errand>) {
         let region = directory.region();
-        let build = || Route::new(region, region.clone(), &directory.regions()[region]);
+        let build = || Route::new(region.clone(), &directory.regions()[region], true);
         let home = self.home.get_or_insert_with(build);
         home.rank(self.wall);
         (home, &mut self.links)

@@ -1,110 +1,90 @@
 //! Where pieces wait: to fill a batch, and to see whether a spare copy is needed.
 
-use std::collections::{BTreeMap, HashSet};
-
+use std::collections::{HashSet, VecDeque};
 use std::net::SocketAddr;
 
-use super::message::Batch;
-use crate::ids::{Micros, SECOND};
+use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, PLANES, Plane, size};
+use super::timing::{SPARE_MARGIN, TICK};
+use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::directory::mix;
 use crate::txn::{PIECE_BYTES, Piece};
 
 /// A piece, and the peer that brought it.
 pub type Arrival = (SocketAddr, Piece);
 
-/// How often batches go.
-#[derive(Clone, Copy)]
-pub struct Pace {
-    /// The usual time between two.
-    pub gap: Micros,
-    /// The time between two when a piece cannot wait for that.
-    pub hurried_gap: Micros,
-    /// How much of a lull may be made up for, by batches that follow each other sooner.
-    pub credit: Micros,
-}
+/// More than this at once is cheaper to send as a stream than in datagrams.
+const STREAM_BYTES: usize = 24 << 10;
 
-impl Pace {
-    pub const fn even(gap: Micros) -> Self {
-        Self { gap, hurried_gap: gap, credit: 0 }
-    }
-}
-
-/// Gathers pieces into batches. After a lull the first goes at once.
+/// Gathers pieces into batches, one in each `gap` on average. After a lull they go at once.
+#[derive(Default)]
 pub struct Batcher {
-    pub pace: Pace,
+    pub gap: Micros,
+    /// How much of a lull may be made up for, by batches that follow each other sooner.
+    credit: Micros,
     next: Micros,
-    /// When the most pressing piece should go.
-    wanted: Micros,
+    first_came: Micros,
     pieces: Vec<Piece>,
 }
 
 impl Batcher {
-    pub fn new(pace: Pace) -> Self {
-        Self { pace, next: 0, wanted: Micros::MAX, pieces: Vec::new() }
+    pub fn new(gap: Micros, credit: Micros) -> Self {
+        Self { gap, credit, ..Self::default() }
     }
 
-    pub fn push(&mut self, piece: Piece) {
+    pub fn push(&mut self, now: Micros, piece: Piece) {
+        if self.pieces.is_empty() {
+            self.first_came = now;
+        }
         self.pieces.push(piece);
     }
 
-    /// Brings the next batch forward to `wanted`, as far as the pace allows.
-    pub fn hurry(&mut self, wanted: Micros) {
-        self.wanted = self.wanted.min(wanted);
-    }
-
     pub fn deadline(&self) -> Option<Micros> {
-        (!self.pieces.is_empty()).then(|| self.wanted.clamp(self.earliest(), self.next))
+        (!self.pieces.is_empty()).then(|| self.next.max(self.first_came))
     }
 
-    /// When to look for pieces next, so that one that cannot wait still goes at the hurried pace.
-    pub fn next_chance(&self, now: Micros) -> Micros {
-        let Some(past) = now.checked_sub(self.earliest()) else { return self.earliest() };
-        let beat = self.earliest() + (past + 1).next_multiple_of(self.pace.hurried_gap);
-        self.deadline().map_or(now, |deadline| deadline.min(beat))
+    /// The earliest that another batch could go.
+    pub fn next_chance(&self) -> Micros {
+        self.next
     }
 
-    fn earliest(&self) -> Micros {
-        self.next.saturating_sub(self.pace.gap - self.pace.hurried_gap)
-    }
-
-    /// What is due, cut so that no batch is much longer than a piece of a large transaction.
+    /// What is due, cut to fit datagrams.
     pub fn take(&mut self, now: Micros) -> Vec<Batch> {
         if self.deadline().is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.next = self.next.clamp(now.saturating_sub(self.pace.credit), now) + self.pace.gap;
-        self.wanted = Micros::MAX;
+        self.next = self.next.max(now.saturating_sub(self.credit)) + self.gap;
+        let room = match size(&self.pieces) {
+            ..STREAM_BYTES => DATAGRAM_BATCH_BYTES,
+            _ => PIECE_BYTES,
+        };
         let (mut batches, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
         for piece in self.pieces.drain(..) {
-            if piece.count() > 1 {
+            let length = size(std::slice::from_ref(&piece));
+            if piece.count() > 1 || length > room {
                 batches.push([piece].into());
                 continue;
             }
-            bytes += piece.data.len();
-            open.push(piece);
-            if bytes >= PIECE_BYTES {
+            if bytes + length > room {
                 batches.push(std::mem::take(&mut open).into());
                 bytes = 0;
             }
+            bytes += length;
+            open.push(piece);
         }
         batches.extend((!open.is_empty()).then(|| open.into()));
         batches
     }
 }
 
-/// What is known to have been sent round this region lately, and spare copies of what is not.
+/// What is known to have been sent round this region lately.
 #[derive(Default)]
 pub struct Served {
     /// This generation and the last. Neither is iterated, so their order does not matter.
     keys: [HashSet<u64>; 2],
     turn_at: Micros,
-    /// Only relays need to know, so other nodes skip the work.
-    relay_until: Micros,
-    /// By when they are overdue, and then in the order that they came.
-    spares: BTreeMap<(Micros, u64), Arrival>,
-    kept: u64,
 }
 
+/// As long as a batch may be sent again.
 const GENERATION: Micros = 3 * SECOND;
 
 fn key(piece: &Piece) -> u64 {
@@ -112,43 +92,73 @@ fn key(piece: &Piece) -> u64 {
 }
 
 impl Served {
-    /// Notes that a piece is entering the region through this node.
-    pub fn enter(&mut self, now: Micros) {
-        self.relay_until = now + 60 * SECOND;
-    }
-
     /// Records a piece, and returns whether it is the first time.
     pub fn insert(&mut self, now: Micros, piece: &Piece) -> bool {
         if now >= self.turn_at {
             self.turn_at = now + GENERATION;
-            self.keys = [HashSet::new(), std::mem::take(&mut self.keys[0])];
+            self.keys.swap(0, 1);
+            self.keys[0] = HashSet::with_capacity(self.keys[1].len());
         }
-        now >= self.relay_until || {
-            let key = key(piece);
-            !self.keys[1].contains(&key) && self.keys[0].insert(key)
+        let key = key(piece);
+        !self.keys[1].contains(&key) && self.keys[0].insert(key)
+    }
+
+    pub fn contains(&self, piece: &Piece) -> bool {
+        self.keys.iter().any(|keys| keys.contains(&key(piece)))
+    }
+}
+
+/// The copies that came by one later plane, kept until an entry ahead of this one serves them.
+pub struct Spares {
+    plane: Plane,
+    /// Each with when it came.
+    kept: VecDeque<(Micros, Arrival)>,
+    /// When an entry ahead last served the region, and its tick.
+    ahead: (Micros, Micros),
+    /// To the first entry. It matters where a region's nodes are far apart.
+    pub round_trip: Micros,
+    /// The entries ahead have fallen silent, so nothing is kept for them.
+    leads: bool,
+}
+
+impl Spares {
+    pub fn for_each_plane() -> [Self; 3] {
+        PLANES.map(|plane| Self {
+            plane,
+            kept: VecDeque::new(),
+            ahead: (0, *TICK.start()),
+            round_trip: 0,
+            leads: false,
+        })
+    }
+
+    pub fn keep(&mut self, now: Micros, arrival: Arrival) {
+        self.kept.push_back((now, arrival));
+    }
+
+    pub fn on_beat(&mut self, now: Micros, beat: Beat) {
+        if beat.plane < self.plane {
+            (self.ahead, self.leads) = ((now, Micros::from(beat.tick_millis) * MILLI), false);
         }
     }
 
-    pub fn keep_spare(&mut self, until: Micros, from: SocketAddr, piece: &Piece) {
-        if !self.contains(piece) {
-            self.kept += 1;
-            self.spares.insert((until, self.kept), (from, piece.clone()));
-        }
+    /// When the entry ahead should send its next batch, if this one is waiting for it.
+    pub fn next_beat(&self) -> Option<Micros> {
+        (!self.leads).then_some(self.ahead.0 + self.ahead.1)
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.spares.first_key_value().map(|((until, _), _)| *until)
+        let step = self.ahead.1 + SPARE_MARGIN + 2 * self.round_trip;
+        let hold = if self.leads { 0 } else { self.plane as Micros * step };
+        self.kept.front().map(|(came, _)| came + hold)
     }
 
-    /// Drops the spares that are not needed, and returns one whose main copy is overdue.
-    pub fn next_overdue(&mut self, now: Micros) -> Option<Arrival> {
-        while self.spares.first_key_value().is_some_and(|(_, (_, piece))| self.contains(piece)) {
-            self.spares.pop_first();
-        }
-        self.spares.first_entry().filter(|spare| spare.key().0 <= now).map(|spare| spare.remove())
-    }
-
-    fn contains(&self, piece: &Piece) -> bool {
-        self.keys.iter().any(|keys| keys.contains(&key(piece)))
+    /// Drops the copies that are not needed, and returns one that has waited long enough.
+    pub fn next_overdue(&mut self, now: Micros, served: &Served) -> Option<Arrival> {
+        while self.kept.pop_front_if(|(_, (_, piece))| served.contains(piece)).is_some() {}
+        self.deadline().filter(|due| *due <= now)?;
+        let (came, arrival) = self.kept.pop_front()?;
+        self.leads |= self.ahead.0 < came;
+        Some(arrival)
     }
 }

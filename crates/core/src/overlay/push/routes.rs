@@ -1,42 +1,40 @@
-//! Which node of each region is its relay, and the way into a region.
+//! Which nodes of a region are its entries and exits, and the way into a region.
 //!
-//! Every node ranks a region's members by the same hash, and uses the first that it does not
-//! doubt. So there is no election. The hash changes with time, which moves the work around.
-//!
-//! Main copies from everywhere enter a region through one node, which can then batch them. Spare
-//! copies need no batching, so each region of origin picks its own entry and no node gets many.
+//! For each plane, every node ranks a region's members by the same hash, and uses the first that
+//! it does not doubt. So there is no election. The hash changes with time, which moves the work
+//! around, and for one plane at a time, so the other two cover the change.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::links::Links;
-use super::message::{Offer, Plane};
+use super::message::{PLANES, Plane};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::directory::{mix, scatter};
 
-/// How long a relay serves. Terms end at different times in each region and on each plane.
+/// How long an entry serves. Terms end at different times in each region and on each plane.
 const TERM: Micros = 900 * SECOND;
-/// Connections for the next term are dialled this long before it.
-const HANDOVER: Micros = 3 * SECOND;
+const STAGGER: Micros = TERM / PLANES.len() as Micros;
 const RETRY_GAP: Micros = 500 * MILLI;
-/// With this many relays failed, the fault is more likely in the path than in the nodes.
+/// With this many entries failed, the fault is more likely in the path than in the nodes.
 const SUSPICIOUS: usize = 2;
-/// How many of the candidates that were passed over are watched for their return.
-const WATCHED: usize = 3;
 /// How long a region that had no way into another is not asked again.
 const REFUSAL_LIFE: Micros = 20 * SECOND;
+
+/// Each plane's candidates, best first.
+type Ranks = [Vec<SocketAddr>; PLANES.len()];
 
 /// How to reach a region at the moment.
 #[derive(Clone, Copy)]
 pub enum Way {
-    /// Through a relay that there is no reason to doubt.
+    /// Through an entry that there is no reason to doubt.
     Open(SocketAddr),
     /// Worth a try, but the batch should go another way too.
     Unlikely(SocketAddr),
 }
 
-/// Picks doubted peers to probe in turn, at a bounded rate however many they are.
+/// Picks peers that were passed over to probe in turn, at a bounded rate however many they are.
 #[derive(Default)]
 pub struct Retries {
     next: Micros,
@@ -44,10 +42,10 @@ pub struct Retries {
 }
 
 impl Retries {
-    pub fn pick(&mut self, now: Micros, doubted: &[SocketAddr]) -> Option<SocketAddr> {
-        (!doubted.is_empty() && now >= self.next).then(|| {
+    pub fn pick(&mut self, now: Micros, passed: &[SocketAddr]) -> Option<SocketAddr> {
+        (!passed.is_empty() && now >= self.next).then(|| {
             (self.next, self.turn) = (now + RETRY_GAP, self.turn + 1);
-            doubted[self.turn % doubted.len()]
+            passed[self.turn % passed.len()]
         })
     }
 }
@@ -56,17 +54,38 @@ fn hash(region: &str) -> u64 {
     region.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte)))
 }
 
+/// Sorts the ranks by `key`, but so that the planes begin with different nodes as far as there are
+/// enough, and turn to each other's last.
+fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, SocketAddr) -> K) {
+    let mut heads = Vec::new();
+    for (plane, rank) in ranks.iter_mut().enumerate() {
+        rank.sort_by_cached_key(|addr| key(plane, *addr));
+        heads.push(*rank.iter().find(|addr| !heads.contains(*addr)).unwrap_or(&rank[0]));
+    }
+    for (rank, head) in ranks.iter_mut().zip(&heads) {
+        rank.sort_by_key(|addr| (addr != head, heads.contains(addr)));
+    }
+}
+
+/// The first of a rank that is available, or else the first that is not doubted.
+pub fn first_of<T>(rank: &[SocketAddr], links: &Links<T>) -> Option<SocketAddr> {
+    let available = rank.iter().find(|addr| links.is_available(**addr));
+    available.or_else(|| rank.iter().find(|addr| !links.is_doubted(**addr))).copied()
+}
+
+/// Those at the head of a rank that are not available.
+pub fn passed_over<'a, T>(rank: &'a [SocketAddr], links: &Links<T>) -> &'a [SocketAddr] {
+    &rank[..rank.iter().take_while(|addr| !links.is_available(**addr)).count()]
+}
+
 pub struct Route {
     pub region: Arc<str>,
-    /// A hash of the region that the route starts in.
-    source: u64,
-    /// Each plane's candidates, best first.
-    ranks: [Vec<SocketAddr>; 2],
-    retries: [Retries; 2],
-    /// The span of wall time for which `ranks` and `successors` hold.
+    entries: Ranks,
+    /// Empty except in the node's own region.
+    exits: Option<Ranks>,
+    retries: [Retries; PLANES.len()],
+    /// The span of wall time for which the ranks hold.
     valid: std::ops::Range<Micros>,
-    /// The next term's relays, from shortly before it until somebody asks for them.
-    successors: [Option<SocketAddr>; 2],
     /// The regions that had no way here either, and when they said so.
     refusals: BTreeMap<Arc<str>, Micros>,
     /// When this region's uplink should be done with the work that this node has given it.
@@ -75,106 +94,88 @@ pub struct Route {
 
 impl Route {
     /// `members` must not be empty.
-    pub fn new(source: &str, region: Arc<str>, members: &[SocketAddr]) -> Self {
+    pub fn new(region: Arc<str>, members: &[SocketAddr], is_home: bool) -> Self {
+        let ranks = || PLANES.map(|_| members.to_vec());
         Self {
             region,
-            source: hash(source),
-            ranks: [members.to_vec(), members.to_vec()],
+            entries: ranks(),
+            exits: is_home.then(ranks),
             retries: Default::default(),
             valid: 0..0,
-            successors: [None; 2],
             refusals: BTreeMap::new(),
             busy_until: 0,
         }
     }
 
-    pub fn size(&self) -> usize {
-        self.ranks[0].len()
+    /// Whether every node of the region is an entry.
+    pub fn is_small(&self) -> bool {
+        self.entries[0].len() <= PLANES.len()
     }
 
-    /// Brings the ranking up to date.
+    /// Whether a plane brings small transactions here. Even a lone node gets two copies, for loss.
+    pub fn has_plane(&self, plane: Plane) -> bool {
+        plane != Plane::Third || self.entries[0].len() >= PLANES.len()
+    }
+
+    /// Brings the ranks up to date.
     pub fn rank(&mut self, wall: Micros) {
         if self.valid.contains(&wall) {
             return;
         }
-        let left = TERM / 2 - self.local_time(wall) % (TERM / 2);
-        self.successors = [None; 2];
-        if left <= HANDOVER {
-            self.sort(wall.saturating_add(left));
-            self.successors = [self.ranks[0][0], self.ranks[1][0]].map(Some);
+        let name = hash(&self.region);
+        let time = wall.saturating_add(name % TERM);
+        self.valid = wall..wall.saturating_add(STAGGER - time % STAGGER);
+        // In a small region a change would move every plane at once, and relieve nobody.
+        let step = if self.is_small() { 0 } else { time / STAGGER };
+        let salt = |plane: usize| {
+            mix(name.wrapping_add(plane as u64)) ^ ((step + plane as u64) / PLANES.len() as u64)
+        };
+        deal(&mut self.entries, |plane, addr| scatter(addr, salt(plane)));
+        if let Some(exits) = &mut self.exits {
+            let heads = self.entries.each_ref().map(|rank| rank[0]);
+            let load = |addr| (addr == heads[0], heads.contains(&addr));
+            deal(exits, |plane, addr| (load(addr), scatter(addr, !salt(plane))));
         }
-        self.sort(wall);
-        self.valid =
-            wall..wall.saturating_add(if left <= HANDOVER { left } else { left - HANDOVER });
     }
 
-    /// Who will be a plane's relay in a moment, once for each term.
-    pub fn take_successor(&mut self, plane: Plane) -> Option<SocketAddr> {
-        self.successors[plane as usize].take()
+    pub fn entries(&self, plane: Plane) -> &[SocketAddr] {
+        &self.entries[plane as usize]
     }
 
-    fn local_time(&self, wall: Micros) -> Micros {
-        wall.saturating_add(hash(&self.region) % TERM)
+    /// Entries come last, since they have work enough.
+    pub fn exits(&self, plane: Plane) -> &[SocketAddr] {
+        self.exits.as_ref().map_or(&[], |exits| &exits[plane as usize])
     }
 
-    fn sort(&mut self, wall: Micros) {
-        let (name, time) = (hash(&self.region), self.local_time(wall));
-        let [main, spare] = &mut self.ranks;
-        main.sort_by_cached_key(|addr| scatter(*addr, name ^ (time / TERM)));
-        let salt = mix(name) ^ self.source ^ (time.saturating_add(TERM / 2) / TERM);
-        spare.sort_by_cached_key(|addr| scatter(*addr, salt));
-        // The spare plane turns to the main relay last. At home, where one node takes all of a
-        // plane, it also keeps clear of the one that would replace it.
-        let second = main.get(1).filter(|_| self.source == name);
-        spare.sort_by_key(|addr| (*addr == main[0], Some(addr) == second));
+    pub fn entry<T>(&self, plane: Plane, links: &Links<T>) -> Option<SocketAddr> {
+        first_of(self.entries(plane), links)
     }
 
-    /// The first candidate that is not doubted and, if possible, does not decline. With it, the
-    /// doubted ones at the head of the ranking.
-    pub fn relay<T>(&self, plane: Plane, links: &Links<T>) -> (Option<SocketAddr>, &[SocketAddr]) {
-        let rank = &self.ranks[plane as usize];
-        let passed = rank.iter().take_while(|addr| links.is_doubted(**addr)).count();
-        (self.available(plane, links).next().or(rank.get(passed).copied()), &rank[..passed])
-    }
-
-    /// Who would take over from the main relay.
+    /// Who would take over from the first entry.
     pub fn understudy<T>(&self, links: &Links<T>) -> Option<SocketAddr> {
-        self.available(Plane::Main, links).nth(1)
-    }
-
-    fn available<T>(&self, plane: Plane, links: &Links<T>) -> impl Iterator<Item = SocketAddr> {
-        let rank = self.ranks[plane as usize].iter().copied();
-        rank.filter(|addr| !links.is_doubted(*addr) && links.offer_of(*addr) != Offer::Declining)
-    }
-
-    /// The relay, the first few that were passed over for it and, on the main plane, the understudy.
-    pub fn front<T>(&self, plane: Plane, links: &Links<T>) -> Vec<SocketAddr> {
-        let relay = self.relay(plane, links).0;
-        let passed = self.ranks[plane as usize].iter().take_while(|addr| Some(**addr) != relay);
-        let understudy = self.understudy(links).filter(|_| plane == Plane::Main);
-        passed.take(WATCHED).copied().chain(relay).chain(understudy).collect()
+        self.entries[0].iter().copied().filter(|addr| links.is_available(*addr)).nth(1)
     }
 
     pub fn way<T>(&self, plane: Plane, links: &Links<T>) -> Way {
-        match self.relay(plane, links) {
-            (Some(relay), passed) if passed.len() < SUSPICIOUS => Way::Open(relay),
-            (Some(relay), _) if links.proven(relay).is_some() => Way::Open(relay),
-            (Some(relay), _) => Way::Unlikely(relay),
+        let rank = self.entries(plane);
+        let failed = rank.iter().take_while(|addr| links.is_doubted(**addr)).count();
+        match first_of(rank, links) {
+            Some(entry) if failed < SUSPICIOUS || links.proven(entry).is_some() => Way::Open(entry),
+            Some(entry) => Way::Unlikely(entry),
             // This node may be the one that cannot hear.
-            (None, passed) => Way::Unlikely(passed[0]),
+            None => Way::Unlikely(rank[0]),
         }
     }
 
-    /// A doubted candidate that is due to be probed.
+    /// An entry that was passed over and is due to be probed.
     pub fn retry<T>(&mut self, now: Micros, plane: Plane, links: &Links<T>) -> Option<SocketAddr> {
-        let passed = self.relay(plane, links).1.len();
-        self.retries[plane as usize].pick(now, &self.ranks[plane as usize][..passed])
+        self.retries[plane as usize].pick(now, passed_over(&self.entries[plane as usize], links))
     }
 
-    /// The main relay and its round trip, if it is known to answer.
-    pub fn proven<T>(&self, links: &Links<T>) -> Option<(SocketAddr, Micros)> {
-        let relay = self.relay(Plane::Main, links).0?;
-        Some((relay, links.proven(relay)?))
+    /// A plane's entry and its round trip, if it is known to answer.
+    pub fn proven<T>(&self, plane: Plane, links: &Links<T>) -> Option<(SocketAddr, Micros)> {
+        let entry = self.entry(plane, links)?;
+        Some((entry, links.proven(entry)?))
     }
 
     pub fn refused_by(&mut self, now: Micros, helper: Arc<str>) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 /// The most copies that one node sends inside its region.
-const DEGREE: usize = 8;
+const DEGREE: usize = 16;
 
 /// Returns branches, each a head followed by the nodes that it is to serve.
 ///
@@ -31,7 +31,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_node_is_in_one_branch_and_a_region_of_200_is_three_deep() {
+    fn every_node_is_in_one_branch_and_a_region_of_200_is_two_deep() {
         fn depth(nodes: &[SocketAddr]) -> usize {
             let branches = branches(nodes, &[]);
             assert!(branches.len() <= DEGREE && branches.concat() == nodes);
@@ -39,6 +39,6 @@ mod tests {
         }
         let nodes: Vec<_> = (0..200).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
         let depths: Vec<_> = (0..200).map(|count| depth(&nodes[..count])).collect();
-        assert_eq!((depths[8], depths[72], depths[199]), (1, 2, 3));
+        assert_eq!((depths[16], depths[17], depths[199]), (1, 2, 2));
     }
 }

@@ -22,6 +22,15 @@ pub struct Region {
     pub longitude: f64,
 }
 
+/// The bands of distance by which lag is reported, nearest first.
+pub const DISTANCES: [&str; 4] =
+    ["in one region", "under 20 ms apart", "20 to 80 ms apart", "over 80 ms apart"];
+
+/// Which of [`DISTANCES`] a one-way delay falls in.
+pub fn distance_of(millis: f64) -> &'static str {
+    DISTANCES[[1.0, 20.0, 80.0].partition_point(|limit| *limit <= millis)]
+}
+
 /// Every region. A fleet with fewer takes the first ones.
 pub fn regions() -> &'static [Region] {
     static REGIONS: LazyLock<Vec<Region>> = LazyLock::new(|| {

@@ -1,8 +1,8 @@
-//! One node's connections and link, modelled as the stand-in fleet shapes real ones.
+//! One node's connections and link, modelled on the real transport and on TCP.
 
 use std::collections::HashMap;
 
-use meshrow_core::engine::Lane;
+use meshrow_core::engine::{Lane, MAX_DATAGRAM_FRAME};
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::{LINK_MBIT, WAN_MBIT};
 
@@ -20,14 +20,42 @@ const IDLE: Micros = 120 * SECOND;
 const STALL: Micros = 4 * SECOND;
 const REDIAL: Micros = 250 * MILLI;
 
-/// The bytes of TCP and IP headers that carry a record.
-pub fn headers(bytes: usize) -> usize {
-    bytes.div_ceil(PACKET) * PACKET_HEADERS
+/// What TCP may send in the first round trip of a connection.
+const FIRST_WINDOW: usize = 10 * PACKET;
+/// How long TCP waits before it repeats a packet that no other has followed.
+const RETRANSMISSION: Micros = 200 * MILLI;
+/// A datagram's header and authentication tag.
+const DATAGRAM_OVERHEAD: usize = 21;
+/// IPv4 and UDP.
+const DATAGRAM_HEADERS: usize = 28;
+
+/// How a frame crosses the wire.
+#[derive(Clone, Copy)]
+pub struct Wire {
+    pub lane: Lane,
+    /// What the transport counts.
+    pub bytes: usize,
+}
+
+impl Wire {
+    /// The bytes of IP's headers, and TCP's or UDP's.
+    pub fn headers(self) -> usize {
+        match self.lane {
+            Lane::Datagram => DATAGRAM_HEADERS,
+            _ => self.bytes.div_ceil(PACKET) * PACKET_HEADERS,
+        }
+    }
+
+    /// The CPU that it takes at either end.
+    pub fn cost(self, script: &Script) -> Micros {
+        let packets = if self.lane == Lane::Datagram { 1 } else { 3 };
+        packets * script.setup.packet_micros + self.bytes as Micros / 1000
+    }
 }
 
 pub enum Fate {
-    /// When, and with how many bytes on the wire.
-    Arrives(Micros, usize),
+    Arrives(Micros, Wire),
+    Lost(Wire),
     /// The sender hears of the failure at this time, unless it is about to already.
     Fails(Option<Micros>),
 }
@@ -35,7 +63,11 @@ pub enum Fate {
 #[derive(Default)]
 struct Connection {
     open_from: Option<Micros>,
+    kept_open: bool,
     last_arrival: Micros,
+    last_use: Micros,
+    /// The most that it has carried in one round trip.
+    window: usize,
     failing_until: Micros,
 }
 
@@ -65,7 +97,7 @@ impl Port {
 
 pub struct Links {
     node: usize,
-    /// Never iterated, so its order cannot leak into a run.
+    /// Nothing depends on its order, so that cannot leak into a run.
     connections: HashMap<(usize, Lane), Connection>,
     sending: Port,
     pub receiving: Port,
@@ -78,6 +110,18 @@ impl Links {
         Self { node, connections, sending, receiving, rng }
     }
 
+    /// Dials the peers that have no connection, and lets the others' close when they fall idle.
+    pub fn keep_open(&mut self, now: Micros, peers: impl Iterator<Item = usize>, script: &Script) {
+        for connection in self.connections.values_mut().filter(|it| it.kept_open) {
+            (connection.kept_open, connection.last_use) = (false, now);
+        }
+        for peer in peers {
+            let connection = self.connections.entry((peer, Lane::Live)).or_default();
+            connection.kept_open = true;
+            connection.open_from.get_or_insert(now + 4 * script.delay(self.node, peer));
+        }
+    }
+
     pub fn send(
         &mut self,
         now: Micros,
@@ -87,7 +131,8 @@ impl Links {
         script: &Script,
     ) -> Fate {
         let delay = script.delay(self.node, to);
-        let connection = self.connections.entry((to, lane)).or_default();
+        let stream = if lane == Lane::Bulk { lane } else { Lane::Live };
+        let connection = self.connections.entry((to, stream)).or_default();
         let failure = match script.ails(to, now + delay) {
             _ if script.is_cut(self.node, to, now) => Some(STALL),
             Some(Ailment::Killed) if connection.open_from.is_some() => Some(2 * delay),
@@ -101,21 +146,40 @@ impl Links {
             return Fate::Fails(news);
         }
         let mut bytes = len + RECORD_OVERHEAD;
-        let open = connection.open_from.filter(|_| now < connection.last_arrival + IDLE);
+        let is_idle = !connection.kept_open && now >= connection.last_use + IDLE;
+        let open = connection.open_from.filter(|_| !is_idle);
         let open = *connection.open_from.insert(open.unwrap_or_else(|| {
-            bytes += HANDSHAKE_BYTES;
+            (bytes, connection.window) = (bytes + HANDSHAKE_BYTES, 0);
             now + 4 * delay
         }));
+        connection.last_use = now;
         let abroad = script.place_of[self.node] != script.place_of[to];
-        let mut arrival = self.sending.book(now, lane, bytes, abroad).max(open) + delay;
-        // TCP sends a lost packet again after two round trips, and twice that if it is lost again.
-        let loss = if abroad { script.loss() } else { 0.0 };
-        let (mut chance, mut stall) = (1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32), 4);
+        let loss = script.loss(abroad);
+        if lane == Lane::Datagram && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
+            let wire = Wire { lane, bytes: len + DATAGRAM_OVERHEAD };
+            let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
+            let is_lost = loss > 0.0 && self.rng.f64() < loss;
+            return if is_lost { Fate::Lost(wire) } else { Fate::Arrives(arrival, wire) };
+        }
+        let wire = Wire { lane: stream, bytes };
+        let mut arrival =
+            self.sending.book(now, stream, bytes + wire.headers(), abroad).max(open) + delay;
+        // The window doubles in each round trip that fills it.
+        connection.window = connection.window.max(FIRST_WINDOW);
+        let mut unsent = bytes;
+        while unsent > connection.window {
+            (unsent, arrival) = (unsent - connection.window, arrival + 2 * delay);
+            connection.window *= 2;
+        }
+        // A thin stream repeats a lost packet on a timer, and waits twice as long if it is lost again.
+        let mut chance = 1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32);
+        let is_thin = connection.last_arrival + 20 * MILLI < arrival;
+        let mut stall = 2 * delay + if is_thin { RETRANSMISSION } else { 10 * MILLI };
         while chance > 0.0 && self.rng.f64() < chance {
-            arrival += (stall * delay).max(10 * MILLI);
+            arrival += stall;
             (chance, stall) = (loss, 2 * stall);
         }
         connection.last_arrival = arrival.max(connection.last_arrival);
-        Fate::Arrives(connection.last_arrival, bytes)
+        Fate::Arrives(connection.last_arrival, wire)
     }
 }

@@ -33,8 +33,12 @@ pub struct Node {
     pub links: Links,
     /// When the engine's next tick is queued for.
     pub tick_at: Micros,
-    /// Frames from other regions that came while the engine rested.
-    pub unread: Vec<Event>,
+    /// What waits for the engine's thread, and the CPU that reading it will take.
+    pub unread: (Vec<Event>, Micros),
+    /// Whether any of that wakes a resting engine.
+    pub is_called: bool,
+    /// Until then the engine's thread works on what it has read and sent.
+    pub busy_until: Micros,
     pub jobs: Vec<Job>,
     /// What the writer is committing.
     pub batch: Vec<Job>,
@@ -63,7 +67,9 @@ impl Node {
             engine: Engine::new(boot, clocks(now)),
             links: Links::new(id, rng.fork()),
             tick_at: Micros::MAX,
-            unread: Vec::new(),
+            unread: Default::default(),
+            is_called: false,
+            busy_until: 0,
             jobs: Vec::new(),
             batch: Vec::new(),
             tally: Tally::default(),
@@ -72,9 +78,22 @@ impl Node {
         }
     }
 
-    /// A node that wakes for any reason reads all that has come.
-    pub fn read(&mut self, now: Micros) {
-        self.unread.drain(..).for_each(|event| self.engine.handle(clocks(now), event));
+    /// One turn of the engine's thread: it reads all that has come, and then ticks.
+    pub fn wake(&mut self, now: Micros, script: &Script) {
+        let (events, cpu) = std::mem::take(&mut self.unread);
+        self.work(now, script.setup.wake_micros + cpu, script);
+        self.is_called = false;
+        events.into_iter().for_each(|event| self.engine.handle(clocks(now), event));
+        if self.engine.deadline() <= now {
+            self.engine.tick(clocks(now));
+        }
+    }
+
+    /// Spends CPU on the engine's thread, and returns when that is done.
+    pub fn work(&mut self, now: Micros, cpu: Micros, script: &Script) -> Micros {
+        self.tally.engine_micros += if script.measured().contains(&now) { cpu } else { 0 };
+        self.busy_until = self.busy_until.max(now) + cpu;
+        self.busy_until
     }
 
     /// Starts a commit if there is work and none is running, and returns how long it takes.

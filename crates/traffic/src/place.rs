@@ -9,17 +9,19 @@ use meshrow_core::wire::{Envelope, Message};
 
 use super::World;
 use super::history::{address, node_at};
-use super::links::{Fate, headers};
-use super::node::{Job, Node, clocks};
+use super::links::{Fate, Wire};
+use super::node::{Job, Node};
 use super::report::Histogram;
 use super::scenario::Ailment;
 use meshrow_sim::queue::Queue;
 
 /// What reading the log, or a staged transaction, takes.
 const DISK_READ: Micros = 200;
+/// How long a sleeping thread takes to start running.
+const WAKING: Micros = 50;
 
 pub enum Happening {
-    Frame { from: usize, lane: Lane, frame: Bytes, wire_bytes: usize },
+    Frame { from: usize, wire: Wire, frame: Bytes },
     Engine(Event),
     Tick,
     Write(usize),
@@ -34,6 +36,8 @@ pub struct Place {
     pub leaving: Vec<(Micros, usize, Happening)>,
     /// The lag of the writes that were due in each quarter of a second of the measurement.
     pub timeline: Vec<Histogram>,
+    /// Lag less the pair's delay, for each band of distance.
+    pub excess: BTreeMap<&'static str, Histogram>,
     /// Bytes of transactions that came from other places.
     pub imported: u64,
 }
@@ -59,7 +63,14 @@ impl Place {
         }
         let steps = (script.setup.seconds * SECOND / TIMELINE_STEP) as usize;
         let timeline = vec![Histogram::default(); steps];
-        Self { nodes, queue, leaving: Vec::new(), timeline, imported: 0 }
+        Self {
+            nodes,
+            queue,
+            leaving: Vec::new(),
+            timeline,
+            excess: Default::default(),
+            imported: 0,
+        }
     }
 
     pub fn run_until(&mut self, limit: Micros, world: &World) {
@@ -79,35 +90,30 @@ impl Place {
         let (now, script) = (self.queue.now(), &world.script);
         let is_tick = node.tick_at == now || node.tick_at == Micros::MAX;
         match happening {
-            Happening::Frame { from, lane, frame, wire_bytes } => {
+            Happening::Frame { from, wire, frame } => {
                 let abroad = script.place_of[from] != script.place_of[node.id];
                 if script.measured().contains(&now) {
                     node.tally.frames_in += 1;
-                    node.tally.bytes_in += wire_bytes as u64;
-                    node.tally.header_bytes_in += headers(wire_bytes) as u64;
+                    node.tally.bytes_in += wire.bytes as u64;
+                    node.tally.header_bytes_in += wire.headers() as u64;
                     self.imported += if abroad { payload(&frame) } else { 0 };
                 }
-                let through = node.links.receiving.book(now, lane, wire_bytes, abroad);
+                let through = node.links.receiving.book(now, wire.lane, wire.bytes, abroad);
                 let event = Event::Frame { from: address(from), frame };
-                let far = script.label(from) != script.label(node.id);
-                match lane {
-                    Lane::Live | Lane::Datagram
-                        if far && node.engine.rests_until(now).is_some() =>
-                    {
-                        node.unread.push(event);
-                    }
-                    Lane::Live | Lane::Datagram => {
-                        node.unread.push(event);
-                        node.read(now);
-                    }
-                    Lane::Bulk => self.queue.at(through, (node.id, Happening::Engine(event))),
+                node.unread.1 += wire.cost(script);
+                if wire.lane == Lane::Bulk {
+                    return self.queue.at(through, (node.id, Happening::Engine(event)));
                 }
+                node.unread.0.push(event);
+                node.is_called |= script.label(from) == script.label(node.id);
             }
-            Happening::Engine(event) => node.engine.handle(clocks(now), event),
+            Happening::Engine(event) => {
+                node.unread.0.push(event);
+                node.is_called = true;
+            }
             Happening::Tick if is_tick => {
                 node.tick_at = Micros::MAX;
-                node.read(now);
-                node.engine.tick(clocks(now));
+                node.wake(now, script);
             }
             Happening::Tick => {}
             Happening::Write(index) => node.jobs.push(Job::Write(index)),
@@ -116,7 +122,7 @@ impl Place {
                 for index in node.commit(now, world) {
                     self.observe(node, index, world);
                 }
-                node.read(now);
+                node.is_called = true;
             }
             Happening::Restart => {
                 let fresh = Node::new(node.id, node.engine.ledger().clone(), now, script);
@@ -132,7 +138,10 @@ impl Place {
             let step = (write.due - script.measured().start) / TIMELINE_STEP;
             self.timeline[step as usize].add(lag);
             if script.judged().contains(&write.due) {
+                let delay = script.delay(write.node, node.id);
                 node.tally.lag.add(lag);
+                let band = meshrow_geo::distance_of(delay as f64 / MILLI as f64);
+                self.excess.entry(band).or_default().add(lag - delay);
             }
         }
     }
@@ -144,6 +153,10 @@ impl Place {
             let answer = match action {
                 Action::Send { to, lane, frame } => {
                     self.send(node, node_at(to), lane, frame, world)
+                }
+                Action::KeepOpen(peers) => {
+                    node.links.keep_open(now, peers.into_iter().map(node_at), &world.script);
+                    None
                 }
                 Action::Apply(txn) => {
                     let write = world.history.write(txn.id());
@@ -172,12 +185,15 @@ impl Place {
             }
         }
         if let Some(takes) = node.begin(now, &world.script) {
-            self.queue.after(takes, (id, Happening::Committed));
+            self.queue.at(node.busy_until.max(now) + WAKING + takes, (id, Happening::Committed));
         }
-        // A real timer fires on the millisecond.
-        let rest = (!node.unread.is_empty()).then(|| node.engine.rests_until(now).unwrap_or(now));
-        let deadline = node.engine.deadline().min(rest.unwrap_or(Micros::MAX));
-        let tick_at = if deadline <= now { now + 1 } else { deadline.next_multiple_of(MILLI) };
+        let read_at = match node.is_called {
+            true => now,
+            false if node.unread.0.is_empty() => Micros::MAX,
+            false => node.engine.rests_until(now).unwrap_or(now),
+        };
+        let due = node.engine.deadline().min(read_at).max(now);
+        let tick_at = if due < node.busy_until { node.busy_until } else { due + WAKING };
         if tick_at < node.tick_at {
             node.tick_at = tick_at;
             self.queue.at(tick_at, (id, Happening::Tick));
@@ -194,14 +210,17 @@ impl Place {
         world: &World,
     ) -> Option<(Micros, Event)> {
         let (now, script) = (self.queue.now(), &world.script);
-        let (at, wire_bytes) = match node.links.send(now, to, lane, frame.len(), script) {
-            Fate::Arrives(at, wire_bytes) => (at, wire_bytes),
-            Fate::Fails(news) => return Some((news?, Event::Unreachable(address(to)))),
-        };
+        let (at, wire) =
+            match node.links.send(node.busy_until.max(now), to, lane, frame.len(), script) {
+                Fate::Arrives(at, wire) => (Some(at), wire),
+                Fate::Lost(wire) => (None, wire),
+                Fate::Fails(news) => return Some((news?, Event::Unreachable(address(to)))),
+            };
+        node.work(now, wire.cost(script), script);
         if script.measured().contains(&now) {
-            node.tally.bytes_out += (wire_bytes + headers(wire_bytes)) as u64;
+            node.tally.bytes_out += (wire.bytes + wire.headers()) as u64;
         }
-        let happening = Happening::Frame { from: node.id, lane, frame, wire_bytes };
+        let (at, happening) = (at?, Happening::Frame { from: node.id, wire, frame });
         if script.place_of[to] == script.place_of[node.id] {
             self.queue.at(at, (to, happening));
         } else {

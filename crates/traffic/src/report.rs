@@ -1,33 +1,38 @@
 //! A run's figures.
 
 use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_geo::DISTANCES;
 use serde::{Deserialize, Serialize};
 
 use super::World;
 use super::place::{Place, TIMELINE_STEP};
 use super::scenario::{CALM, Setup};
 
-/// Counts of times by the millisecond, and of those that never ended.
+/// Counts of times, and of those that never ended.
 #[derive(Clone, Default)]
 pub struct Histogram {
     counts: Vec<u64>,
     never: u64,
 }
 
+/// Times are counted by the tenth of a millisecond up to this many, and then by the millisecond.
+const FINE_MILLIS: Micros = 50;
+
 impl Histogram {
     pub fn add(&mut self, time: Micros) {
-        self.add_many(((time + MILLI / 2) / MILLI) as usize, 1);
+        let slot = ((time + 50) / 100).min((time + MILLI / 2) / MILLI + 9 * FINE_MILLIS);
+        self.add_many(slot as usize, 1);
     }
 
-    fn add_many(&mut self, millis: usize, count: u64) {
-        if self.counts.len() <= millis {
-            self.counts.resize(millis + 1, 0);
+    fn add_many(&mut self, slot: usize, count: u64) {
+        if self.counts.len() <= slot {
+            self.counts.resize(slot + 1, 0);
         }
-        self.counts[millis] += count;
+        self.counts[slot] += count;
     }
 
     fn merge(mut self, other: &Self) -> Self {
-        other.counts.iter().enumerate().for_each(|(millis, count)| self.add_many(millis, *count));
+        other.counts.iter().enumerate().for_each(|(slot, count)| self.add_many(slot, *count));
         self.never += other.never;
         self
     }
@@ -38,12 +43,21 @@ impl Histogram {
 
     /// In milliseconds; `None` if it falls among those that never ended.
     fn quantile(&self, share: f64) -> Option<usize> {
+        self.fine_quantile(share).map(|millis| millis.round() as usize)
+    }
+
+    fn fine_quantile(&self, share: f64) -> Option<f64> {
         let (rank, mut seen) = ((self.total() as f64 * share).ceil() as u64, 0);
         let reached = |count: &u64| {
             seen += count;
             seen >= rank
         };
-        if rank == 0 { Some(0) } else { self.counts.iter().position(reached) }
+        let slot = if rank == 0 { 0 } else { self.counts.iter().position(reached)? } as f64;
+        Some((slot / 10.0).max(slot - 9.0 * FINE_MILLIS as f64))
+    }
+
+    fn percentiles(&self) -> [Option<f64>; 3] {
+        [0.5, 0.99, 0.999].map(|share| self.fine_quantile(share))
     }
 }
 
@@ -56,6 +70,7 @@ pub struct Tally {
     pub header_bytes_in: u64,
     pub bytes_out: u64,
     pub commits: u64,
+    pub engine_micros: u64,
     pub pulls_served: u64,
 }
 
@@ -69,6 +84,12 @@ pub struct Report {
     pub lag_p99: Option<usize>,
     pub lag_max: Option<usize>,
     pub worst_node_p99: Option<usize>,
+    /// Lag less the pair's own delay, at p50, p99 and p99.9.
+    #[serde(default)]
+    pub excess: [Option<f64>; 3],
+    /// The same by the pair's delay, of those that arrived.
+    #[serde(default)]
+    pub excess_by_distance: Vec<(String, [Option<f64>; 3])>,
     /// Pairs that had not arrived when the run ended.
     pub missing: u64,
     /// Encoded row effects alone.
@@ -78,6 +99,12 @@ pub struct Report {
     /// The same with TCP's and IP's headers.
     pub packet_bytes_per_row: f64,
     pub worst_node_bytes_per_row: f64,
+    /// With all headers, on the median node and on the worst.
+    #[serde(default)]
+    pub packet_bytes_per_row_by_node: [f64; 2],
+    /// The CPU of packets and wake-ups for a row change, on the median node and on the worst.
+    #[serde(default)]
+    pub network_micros_per_row_by_node: [f64; 2],
     /// Headers included.
     pub busiest_sender_mbit: f64,
     pub copies_into_region: f64,
@@ -117,6 +144,19 @@ impl Report {
         let peopled = places.iter().filter(|place| !place.nodes.is_empty()).count() as f64;
         let imported = places.iter().map(|place| place.imported).sum::<u64>() as f64;
         let round = |figure: f64| (figure * 100.0).round() / 100.0;
+        let by_node = |field| {
+            let mut figures: Vec<_> = each(field).collect();
+            figures.sort_unstable();
+            [figures.len() / 2, figures.len() - 1].map(|at| round(figures[at] as f64 / rows))
+        };
+        let bands = DISTANCES.map(|band| {
+            places
+                .iter()
+                .filter_map(|place| place.excess.get(band))
+                .fold(Histogram::default(), Histogram::merge)
+        });
+        let lost = Histogram { never: lag.never, ..Histogram::default() };
+        let named = DISTANCES.into_iter().zip(&bands).filter(|(_, band)| band.total() > 0);
         Self {
             setup: script.setup.clone(),
             floor_p99: floor.quantile(0.99),
@@ -124,11 +164,15 @@ impl Report {
             lag_p99: lag.quantile(0.99),
             lag_max: lag.quantile(1.0),
             worst_node_p99: worst.max_by_key(|p99| p99.unwrap_or(usize::MAX)).flatten(),
+            excess: bands.iter().fold(lost, Histogram::merge).percentiles(),
+            excess_by_distance: named.map(|(it, band)| (it.into(), band.percentiles())).collect(),
             missing: lag.never,
             effect_bytes_per_row: round(effects / rows),
             bytes_per_row: round(sum(|t| t.bytes_in) / count / rows),
             packet_bytes_per_row: round(sum(|t| t.bytes_in + t.header_bytes_in) / count / rows),
             worst_node_bytes_per_row: round(most(|t| t.bytes_in) / rows),
+            packet_bytes_per_row_by_node: by_node(|t| t.bytes_in + t.header_bytes_in),
+            network_micros_per_row_by_node: by_node(|t| t.engine_micros),
             busiest_sender_mbit: round(most(|t| t.bytes_out) * 8.0 / seconds / 1e6),
             copies_into_region: round(imported / stream / (peopled - 1.0).max(1.0)),
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),

@@ -40,7 +40,7 @@ pub enum Scenario {
     FreezeThird,
     /// 5% of the nodes take ten times as long to apply a row, and are left out of the lag
     Slow,
-    /// 1% of the packets between regions are lost
+    /// 1% of the packets between regions are lost, besides `--loss`
     Loss,
     /// The first region vanishes
     LostRegion,
@@ -77,12 +77,32 @@ pub struct Setup {
     pub seconds: u64,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The percentage of packets between regions that are lost
+    #[arg(long, default_value_t = 0.0)]
+    #[serde(default)]
+    pub loss: f64,
+    /// The percentage of packets inside a region that are lost
+    #[arg(long, default_value_t = 0.0)]
+    #[serde(default)]
+    pub local_loss: f64,
+    /// Block datagrams, so that everything goes by TCP
+    #[arg(long)]
+    #[serde(default)]
+    pub tcp: bool,
     /// What a writer's commit and sync take
-    #[arg(long, default_value_t = 2000)]
+    #[arg(long, default_value_t = 700)]
     pub commit_micros: Micros,
     /// What a writer takes for each row
-    #[arg(long, default_value_t = 12)]
+    #[arg(long, default_value_t = 15)]
     pub row_micros: Micros,
+    /// The engine thread's CPU for a datagram, sent or received. A TCP record takes three times that
+    #[arg(long, default_value_t = 5)]
+    #[serde(default)]
+    pub packet_micros: Micros,
+    /// Its CPU for a wake-up
+    #[arg(long, default_value_t = 25)]
+    #[serde(default)]
+    pub wake_micros: Micros,
 }
 
 /// A client's transaction.
@@ -195,9 +215,10 @@ impl Script {
             }
     }
 
-    /// The chance that a packet between regions is lost.
-    pub fn loss(&self) -> f64 {
-        if self.setup.scenario == Scenario::Loss { 0.01 } else { 0.0 }
+    /// The chance that a packet is lost.
+    pub fn loss(&self, abroad: bool) -> f64 {
+        let Setup { scenario, loss, local_loss, .. } = self.setup;
+        (if abroad { loss + f64::from(scenario == Scenario::Loss) } else { local_loss }) / 100.0
     }
 
     fn draw_ailments(&self) -> Vec<(Ailment, Range<Micros>)> {

@@ -3,8 +3,8 @@
 use clap::ValueEnum;
 use meshrow_traffic::{Report, Scenario, Setup, run};
 
-fn small(scenario: Scenario) -> Report {
-    run(&Setup {
+fn setup(scenario: Scenario) -> Setup {
+    Setup {
         scenario,
         nodes: 40,
         regions: 4,
@@ -12,9 +12,18 @@ fn small(scenario: Scenario) -> Report {
         rows: 40_000,
         seconds: 12,
         seed: 1,
-        commit_micros: 2000,
-        row_micros: 12,
-    })
+        loss: 0.0,
+        local_loss: 0.0,
+        tcp: false,
+        commit_micros: 700,
+        row_micros: 15,
+        packet_micros: 5,
+        wake_micros: 25,
+    }
+}
+
+fn small(scenario: Scenario) -> Report {
+    run(&setup(scenario))
 }
 
 #[test]
@@ -26,17 +35,22 @@ fn every_write_reaches_every_live_node_in_every_scenario() {
 }
 
 #[test]
-fn steady_traffic_keeps_near_the_floor_with_two_copies_for_a_region() {
-    let report = small(Scenario::Steady);
-    assert!(report.lag_p99.unwrap() <= report.floor_p99.unwrap() + 50, "{report:?}");
-    assert!(report.bytes_per_row <= 90.0 && report.copies_into_region <= 2.5, "{report:?}");
+fn steady_traffic_keeps_near_the_floor_with_three_copies_for_a_region() {
+    for tcp in [false, true] {
+        let report = run(&Setup { tcp, ..setup(Scenario::Steady) });
+        let [p50, p99, _] = report.excess.map(Option::unwrap);
+        assert!(p50 <= 6.0 && p99 <= 15.0, "{report:?}");
+        assert!(report.bytes_per_row <= 90.0 && report.copies_into_region <= 3.1, "{report:?}");
+    }
 }
 
 #[test]
 fn failed_nodes_and_lost_packets_hardly_show_in_the_lag() {
-    for scenario in [Scenario::Kill, Scenario::Freeze, Scenario::Loss, Scenario::LostRegion] {
-        let report = small(scenario);
-        assert!(report.lag_p99.unwrap() < 400, "{report:?}");
+    let lossy = Setup { local_loss: 1.0, ..setup(Scenario::Steady) };
+    let faults = [Scenario::Kill, Scenario::Freeze, Scenario::Loss, Scenario::LostRegion];
+    for setup in faults.map(setup).into_iter().chain([lossy]) {
+        let report = run(&setup);
+        assert!(report.excess[1].unwrap() <= 20.0, "{report:?}");
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use meshrow_geo::{DISTANCES, distance_of};
 use meshrow_workload::WriteKind;
 use serde::Serialize;
 
@@ -23,6 +24,8 @@ pub(crate) struct Lag {
     pub floor_ms: Option<Percentiles>,
     /// Each pair's lag less its own floor.
     pub above_floor_ms: Option<Percentiles>,
+    /// The same for each band of floors that has pairs, nearest first.
+    pub above_floor_by_distance: Vec<DistanceLag>,
     pub bulk_ms: Option<Percentiles>,
     pub never_arrived: usize,
     /// The observed nodes, the worst p99 first.
@@ -31,6 +34,12 @@ pub(crate) struct Lag {
     pub seconds: Vec<Option<Percentiles>>,
     pub bursts: Vec<BurstLag>,
     pub faults: Vec<FaultLag>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct DistanceLag {
+    pub distance: &'static str,
+    pub ms: Percentiles,
 }
 
 #[derive(Debug, Serialize)]
@@ -57,6 +66,7 @@ pub(crate) struct FaultLag {
     pub relays: Option<usize>,
     /// Of the writes due in the next 10 s.
     pub ms: Option<Percentiles>,
+    pub above_floor_ms: Option<Percentiles>,
 }
 
 struct Pair {
@@ -140,12 +150,14 @@ impl Pairs {
     }
 
     fn fault(&self, run: &Run, fault: &Done) -> FaultLag {
+        let pairs = self.due_in(fault.at..fault.at + AFTER_FAULT);
         FaultLag {
             at: fault.at.saturating_sub(run.measured_from()).as_secs_f64(),
             action: fault.action,
             nodes: fault.nodes.iter().map(|&node| run.fleet.name(node).to_owned()).collect(),
             relays: fault.relays,
-            ms: lag_of(self.due_in(fault.at..fault.at + AFTER_FAULT)),
+            ms: lag_of(pairs),
+            above_floor_ms: excess_of(pairs),
         }
     }
 
@@ -158,6 +170,10 @@ impl Pairs {
 
 fn lag_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
     Percentiles::of(pairs.into_iter().map(|pair| pair.lag_ms))
+}
+
+fn excess_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
+    Percentiles::of(pairs.into_iter().filter_map(|pair| Some(pair.lag_ms - pair.floor_ms?)))
 }
 
 /// The lag of the writes that these nodes made in a stretch of time.
@@ -184,12 +200,16 @@ impl Lag {
         let mut nodes: Vec<_> =
             run.observers.iter().filter_map(|&node| pairs.node(run, node)).collect();
         nodes.sort_by(|a, b| b.ms.p99.total_cmp(&a.ms.p99));
+        let at_distance = |distance| {
+            let band = |pair: &Pair| pair.floor_ms.map(|floor| distance_of(floor.into()));
+            let ms = excess_of(all().filter(|pair| band(pair) == Some(distance)))?;
+            Some(DistanceLag { distance, ms })
+        };
         Some(Self {
             ms: lag_of(all())?,
             floor_ms: Percentiles::of(all().filter_map(|pair| pair.floor_ms)),
-            above_floor_ms: Percentiles::of(
-                all().filter_map(|pair| Some(pair.lag_ms - pair.floor_ms?)),
-            ),
+            above_floor_ms: excess_of(all()),
+            above_floor_by_distance: DISTANCES.into_iter().filter_map(at_distance).collect(),
             bulk_ms: lag_of(all().filter(|pair| pair.bulk)),
             never_arrived: all().filter(|pair| pair.lag_ms.is_infinite()).count(),
             nodes,

@@ -94,6 +94,9 @@ fn lag_rows(f: &mut Formatter<'_>, lag: &Lag) -> Result {
     times(f, "Lag", Some(lag.ms))?;
     times(f, "  floor of the same pairs", lag.floor_ms)?;
     times(f, "  above each pair's floor", lag.above_floor_ms)?;
+    for band in &lag.above_floor_by_distance {
+        times(f, &format!("    {}", band.distance), Some(band.ms))?;
+    }
     if let Some(worst) = lag.nodes.first() {
         times(f, &format!("  worst node, {} in {}", worst.name, worst.region), Some(worst.ms))?;
     }
@@ -103,6 +106,7 @@ fn lag_rows(f: &mut Formatter<'_>, lag: &Lag) -> Result {
     }
     for fault in &lag.faults {
         times(f, &format!("  10 s after {} at {:.0} s", fault.action, fault.at), fault.ms)?;
+        times(f, "    above each pair's floor", fault.above_floor_ms)?;
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use crate::txn::Piece;
 /// Small transactions, or one piece of a large one.
 pub type Batch = Arc<[Piece]>;
 
-/// The largest [`size`] of a batch that fits a datagram, beside the envelope and the duty.
+/// The largest [`size`] of a batch that goes in datagrams, beside the envelope and the duty.
 pub const DATAGRAM_BATCH_BYTES: usize = MAX_DATAGRAM_FRAME - 48;
 /// A longer transaction goes in the bulk lane. Its connections are seldom open, and dialling
 /// would cost a shorter one more time than it takes from those behind it.

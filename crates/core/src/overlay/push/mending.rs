@@ -8,15 +8,17 @@ use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, Duty, size};
 use super::timing::TAIL_MARGIN;
 use crate::ids::{MILLI, Micros};
 
-/// How many batches a sender keeps for each receiver.
-const KEPT: u16 = 64;
+/// How many batches a sender keeps for each receiver. A longer gap is an outage, and left to repair.
+const KEPT: u16 = 16;
+/// So is an older one.
+const WORTH_MENDING: Micros = 500 * MILLI;
 /// How many times a receiver asks for one. Repair fetches what is still missing.
 const TRIES: u8 = 3;
 
 #[derive(Default)]
 struct Sending {
     numbered: u16,
-    recent: VecDeque<(Duty, Batch)>,
+    recent: VecDeque<(Micros, Duty, Batch)>,
     /// The beat of the last batch, until an empty one has followed it.
     open: Option<Beat>,
 }
@@ -53,7 +55,7 @@ impl Mending {
         if stream.recent.len() == usize::from(KEPT) {
             stream.recent.pop_front();
         }
-        stream.recent.push_back((duty.clone(), batch.clone()));
+        stream.recent.push_back((now, duty.clone(), batch.clone()));
         stream.open = (!batch.is_empty()).then_some(beat);
         if !batch.is_empty() {
             self.tails_at = Some(now + Micros::from(beat.tick_millis) * MILLI + TAIL_MARGIN);
@@ -96,9 +98,11 @@ impl Mending {
     }
 
     /// A batch that was sent to a node, if it is still kept.
-    pub fn recall(&self, to: SocketAddr, number: u16) -> Option<(Duty, Batch)> {
+    pub fn recall(&self, now: Micros, to: SocketAddr, number: u16) -> Option<(Duty, Batch)> {
         let stream = self.sending.get(&to)?;
-        stream.recent.iter().nth_back(stream.numbered.wrapping_sub(number).into()).cloned()
+        let back = stream.numbered.wrapping_sub(number).into();
+        let (sent, duty, batch) = stream.recent.iter().nth_back(back)?;
+        (now < sent + WORTH_MENDING).then(|| (duty.clone(), batch.clone()))
     }
 
     pub fn retain(&mut self, keep: impl Fn(SocketAddr) -> bool) {

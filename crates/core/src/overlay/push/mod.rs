@@ -199,7 +199,8 @@ impl Push {
             }
             Message::Answer(ask, offer) => self.links.on_answer(now, from, ask, offer),
             Message::Missing(numbers) => {
-                for (duty, batch) in numbers.iter().filter_map(|it| self.mending.recall(from, *it))
+                for (duty, batch) in
+                    numbers.iter().filter_map(|it| self.mending.recall(now, from, *it))
                 {
                     self.links.send(now, local(directory, from), duty, batch, None);
                 }

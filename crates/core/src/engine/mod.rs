@@ -342,6 +342,12 @@ impl Engine {
         self.overlay.rests_until(now)
     }
 
+    /// Whether anything waits for news that peers' rows are committed. If not, that news may be late.
+    pub fn awaits_commits(&self) -> bool {
+        let is_asked = self.strict.is_watching() || self.reach.is_asked();
+        is_asked || !self.is_ready() || !self.inbox.is_empty() || self.inbox.is_writer_busy()
+    }
+
     /// Whom this node's envelopes name.
     pub fn sender(&self) -> (crate::ids::FleetId, MemberId) {
         (self.out.fleet, self.member)

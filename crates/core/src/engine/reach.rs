@@ -94,6 +94,10 @@ struct Question {
 }
 
 impl Reach {
+    pub fn is_asked(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         let waits = self.waits.values().map(|wait| wait.ask_at.min(wait.expires));
         waits.chain(self.questions.values().map(|it| it.send_at.unwrap_or(it.expires))).min()

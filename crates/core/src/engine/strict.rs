@@ -168,6 +168,10 @@ impl Strict {
         });
     }
 
+    pub fn is_watching(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
     /// Many strict writes may wait at once, and one summary serves them all.
     fn may_ask_for_summary(&mut self, now: Micros) -> bool {
         let may = self.summary_at <= now;

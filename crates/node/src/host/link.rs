@@ -1,7 +1,7 @@
 //! How other threads talk to the engine's thread.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::control::Decree;
@@ -9,32 +9,35 @@ use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Goal, Lane, Reached};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::token::Position;
+use meshrow_core::txn::Txn;
 use meshrow_disk::Notice;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::Running;
+use super::mail::{self, Mailbox, Mailer};
 
 /// What reaches the host, besides frames.
 pub(crate) enum Input {
     Disk(Notice),
+    /// News of a commit that was made at this time, and postponed.
+    Committed(Instant, Vec<Txn>),
     Seeds(Vec<SocketAddr>),
     /// Dropped without a call while there is no engine.
     Call(Box<dyn FnOnce(&mut Running) + Send>),
 }
 
-/// The sending end of the host's inputs. Each sender bounds its own, so the channel need not.
+/// The sending end of the host's inputs.
 #[derive(Clone)]
-pub(crate) struct Link(mpsc::UnboundedSender<Input>);
+pub(crate) struct Link(Mailer);
 
 impl Link {
-    pub fn channel() -> (Self, mpsc::UnboundedReceiver<Input>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
+    pub fn channel() -> (Self, Mailbox) {
+        let (sender, receiver) = mail::open();
         (Self(sender), receiver)
     }
 
     pub fn send(&self, input: Input) {
-        // Once the host has stopped, dropping the input tells any caller so.
-        let _ = self.0.send(input);
+        self.0.send(input);
     }
 
     /// Gives `None` if there is no engine, or if it is replaced before it answers.

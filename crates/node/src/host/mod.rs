@@ -1,6 +1,7 @@
 //! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
 
 mod link;
+mod mail;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -11,14 +12,15 @@ use std::time::Duration;
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached};
-use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, Transport};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 pub(crate) use self::link::{Input, Link};
+use self::mail::Mailbox;
 use crate::clock::{self, Clock};
 use crate::gate::Gate;
 use crate::lag::LagMeter;
@@ -28,6 +30,8 @@ use crate::{Node, Seed};
 const BATCH: usize = 128;
 const BATCH_BYTES: usize = 256 << 10;
 const _: () = assert!(meshrow_core::engine::MAX_DATAGRAM_FRAME == meshrow_net::MAX_DATAGRAM_FRAME);
+/// The longest that news of a commit is postponed. The timer for that is set once in half this time.
+const DOZE: Micros = 40 * MILLI;
 const WARNING_GAP: Micros = 5 * SECOND;
 const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 
@@ -40,6 +44,9 @@ pub(crate) struct Host {
     /// `None` while the directory is not open.
     running: Option<Running>,
     next_warning: Micros,
+    /// The writer was given peers' transactions since the host last slept.
+    has_applied: bool,
+    doze_until: Micros,
     /// The sender whose envelope the transport was last told of.
     prefix: Option<(FleetId, MemberId)>,
 }
@@ -77,10 +84,21 @@ impl Running {
     }
 
     fn handle(&mut self, event: Event) {
+        self.handle_late(event, 0);
+    }
+
+    /// Handles what happened a while ago.
+    fn handle_late(&mut self, event: Event, age: Micros) {
         let now = self.clock.now();
         if let Event::Committed(txns) = &event {
             let timeline = self.engine.clocks().timeline();
-            self.lag.record(timeline, now.steady, txns, self.origin, self.engine.ledger());
+            self.lag.record(
+                timeline,
+                now.steady.saturating_sub(age),
+                txns,
+                self.origin,
+                self.engine.ledger(),
+            );
         }
         self.engine.handle(now, event);
     }
@@ -114,26 +132,35 @@ impl<T> Waiting<T> {
 impl Host {
     pub fn new(node: Node, transport: Transport, card: Card, clock: Clock) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
-        Self { node, transport, card, clock, seeds, running: None, next_warning: 0, prefix: None }
+        Self {
+            node,
+            transport,
+            card,
+            clock,
+            seeds,
+            running: None,
+            next_warning: 0,
+            has_applied: false,
+            doze_until: 0,
+            prefix: None,
+        }
     }
 
     /// Runs until it is dropped, or the kernel refuses it a timer.
-    pub async fn run(
-        mut self,
-        mut frames: Events,
-        mut inputs: mpsc::UnboundedReceiver<Input>,
-    ) -> io::Result<Infallible> {
+    pub async fn run(mut self, mut frames: Events, mut inputs: Mailbox) -> io::Result<Infallible> {
         // Tokio's timers are a millisecond late, and one that is put off still wakes the thread.
         let timer = FineTimer::new()?;
         let (mut deadline, mut rest) = (Micros::MAX, None);
         loop {
-            let wake = self.clock.instant(deadline.min(rest.unwrap_or(Micros::MAX)));
-            tokio::select! {
+            let wake = [rest, self.doze(&inputs)].into_iter().flatten().fold(deadline, Micros::min);
+            let (input, event) = tokio::select! {
                 biased;
-                Some(input) = inputs.recv() => self.on_input(input),
-                Some(event) = frames_of(&mut frames, rest.is_some()) => self.on_transport(event),
-                slept = timer.sleep_until(wake.into()) => slept?,
-            }
+                Some(input) = inputs.channel.recv() => (Some(input), None),
+                Some(event) = frames_of(&mut frames, rest.is_some()) => (None, Some(event)),
+                slept = timer.sleep_until(self.clock.instant(wake).into()) => slept.map(|()| (None, None))?,
+            };
+            inputs.rise().chain(input).for_each(|input| self.on_input(input));
+            event.into_iter().for_each(|event| self.on_transport(event));
             let drained = self.drain(&mut frames, &mut inputs);
             (deadline, rest) = self.tick().unwrap_or((Micros::MAX, None));
             rest = rest.filter(|_| drained);
@@ -143,11 +170,22 @@ impl Host {
         }
     }
 
+    /// While peers' writes keep coming and nobody waits for them, lets news of their commits wait.
+    /// Returns when to look for it at the latest.
+    fn doze(&mut self, inputs: &Mailbox) -> Option<Micros> {
+        let running = self.running.as_ref().filter(|it| !it.engine.awaits_commits())?;
+        let now = self.clock.steady();
+        if std::mem::take(&mut self.has_applied) && self.doze_until < now + DOZE / 2 {
+            self.doze_until = now + DOZE;
+        }
+        (now < self.doze_until).then(|| inputs.doze(running.origin)).map(|()| self.doze_until)
+    }
+
     /// Handles what is waiting, up to a batch, and returns whether that was all.
-    fn drain(&mut self, frames: &mut Events, inputs: &mut mpsc::UnboundedReceiver<Input>) -> bool {
+    fn drain(&mut self, frames: &mut Events, inputs: &mut Mailbox) -> bool {
         let mut bytes = 0;
         for _ in 0..BATCH {
-            let (input, event) = (inputs.try_recv().ok(), frames.try_recv());
+            let (input, event) = (inputs.channel.try_recv().ok(), frames.try_recv());
             if input.is_none() && event.is_none() {
                 return true;
             }
@@ -190,6 +228,12 @@ impl Host {
     fn on_input(&mut self, input: Input) {
         match input {
             Input::Disk(Notice::Event(event)) => self.feed(event),
+            Input::Committed(at, txns) => {
+                if let Some(running) = &mut self.running {
+                    running.handle_late(Event::Committed(txns), at.elapsed().as_micros() as Micros);
+                    self.perform_all();
+                }
+            }
             Input::Disk(Notice::Opened(opened)) => self.on_opened(*opened),
             Input::Disk(Notice::Failed(cause)) => {
                 tracing::error!(cause, "storage failed; refusing writes until it works again");
@@ -279,6 +323,7 @@ impl Host {
                     }
                 });
                 running.run.apply([first].into_iter().chain(more));
+                self.has_applied = true;
                 continue;
             }
             match running.run.perform(action) {

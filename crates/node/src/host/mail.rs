@@ -1,0 +1,87 @@
+//! The host's inputs, of which news of peers' commits need not wake it.
+//!
+//! A busy node commits hundreds of times a second, and its engine seldom has anything to do about
+//! that. So the host may doze: such news then waits for whatever wakes it next.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use meshrow_core::engine::Event;
+use meshrow_core::ids::OriginId;
+use meshrow_core::txn::Txn;
+use meshrow_disk::Notice;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::Input;
+
+/// More than this wakes the host, which may be holding further work for the writer.
+const MOST_POSTPONED_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct Postponed {
+    /// The node's own origin, while the host dozes.
+    dozing: Option<OriginId>,
+    commits: Vec<(Instant, Vec<Txn>)>,
+    bytes: usize,
+}
+
+/// The sending end. Each sender bounds its own inputs, so the channel need not.
+#[derive(Clone)]
+pub(crate) struct Mailer {
+    channel: mpsc::UnboundedSender<Input>,
+    postponed: Arc<Mutex<Postponed>>,
+}
+
+pub(crate) struct Mailbox {
+    pub channel: mpsc::UnboundedReceiver<Input>,
+    postponed: Arc<Mutex<Postponed>>,
+}
+
+pub(super) fn open() -> (Mailer, Mailbox) {
+    let ((sender, receiver), postponed) = (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
+    (
+        Mailer { channel: sender, postponed: postponed.clone() },
+        Mailbox { channel: receiver, postponed },
+    )
+}
+
+impl Mailer {
+    /// Inputs keep their order, since one that wakes the host takes the postponed ones with it.
+    pub fn send(&self, input: Input) {
+        let mut postponed = self.postponed.lock();
+        match input {
+            Input::Disk(Notice::Event(Event::Committed(txns))) if postponed.has_room_for(&txns) => {
+                postponed.bytes += txns.iter().map(Txn::encoded_len).sum::<usize>();
+                postponed.commits.push((Instant::now(), txns));
+            }
+            // Once the host has stopped, dropping the input tells any caller so.
+            input => postponed.take().chain([input]).for_each(|it| drop(self.channel.send(it))),
+        }
+    }
+}
+
+impl Mailbox {
+    /// Lets commits of other origins' rows wait until [`Self::rise`].
+    pub fn doze(&self, own: OriginId) {
+        let mut postponed = self.postponed.lock();
+        postponed.dozing = self.channel.is_empty().then_some(own);
+    }
+
+    /// What was postponed. It comes before all that is in the channel.
+    pub fn rise(&self) -> impl Iterator<Item = Input> + use<> {
+        self.postponed.lock().take()
+    }
+}
+
+impl Postponed {
+    fn has_room_for(&self, txns: &[Txn]) -> bool {
+        let Some(own) = self.dozing else { return false };
+        txns.iter().all(|txn| txn.id().origin != own && txn.control().is_none())
+            && self.bytes + txns.iter().map(Txn::encoded_len).sum::<usize>() <= MOST_POSTPONED_BYTES
+    }
+
+    fn take(&mut self) -> impl Iterator<Item = Input> + use<> {
+        std::mem::take(self).commits.into_iter().map(|(at, txns)| Input::Committed(at, txns))
+    }
+}

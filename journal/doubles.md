@@ -1,6 +1,6 @@
 # Weak assumptions in admission, pruning and clocks
 
-Each was found by reading the code, or in a failed seed, and then staged. All but the last had a fix.
+Each was found by reading the code, or in a failed seed, and then staged.
 
 | The assumption | The history that broke it | The fix |
 |---|---|---|
@@ -14,6 +14,7 @@ Each was found by reading the code, or in a failed seed, and then staged. All bu
 | The founder is not the sole voter for long | Its disk is wiped 0.2 s after two others join, before it has pinged them | It seats those that have just started at once |
 | A settled report covers all up to its time | A migration's rows are stamped before the reports and agreed after them. Their markers could go before a concurrent insert had met them | Earlier reports count only up to that stamp. Voiding them instead would let frequent migrations stop pruning |
 | A merge of files may leave out inserts that lost | The marker then goes too early for a repeat of the insert. Only the ledger kept that from happening | The stream carries the loser's time |
+| An inode number and a birth time tell a copy | Some file systems keep no birth time, and each rewrite frees the number for the next | The inode's generation stands in |
 | An address is a clock | In a fleet of two, a wrong clock restarts at another address and outvotes the right one | Only members' addresses count |
 | The newest stamp tells how long stamps stay ahead | A node is down for 30 s and boots cut off, so its edits look 30 s older | The ledger records the level |
 

@@ -6,8 +6,9 @@
 //! backup that was poured into the existing files. It also records how much the member held, which
 //! exposes older tables and an older log beside it.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
@@ -52,18 +53,37 @@ struct Files {
 }
 
 /// Device numbers are left out, because they change between boots.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct FileId {
     inode: u64,
     /// In nanoseconds, where the file system records it.
     born: Option<u64>,
+    /// Only where it does not. File systems soon use an inode number again, and this tells the uses apart.
+    #[serde(default)]
+    generation: Option<u32>,
 }
 
-impl From<Metadata> for FileId {
-    fn from(metadata: Metadata) -> Self {
+impl FileId {
+    fn of(file: &File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Self { inode: metadata.ino(), born: born.map(|since| since.as_nanos() as u64) }
+        let born = born.map(|since| since.as_nanos() as u64);
+        let generation = if born.is_none() { generation(file) } else { None };
+        Ok(Self { inode: metadata.ino(), born, generation })
     }
+
+    fn is_same_as(&self, recorded: &Self) -> bool {
+        (self.inode, self.born) == (recorded.inode, recorded.born)
+            && recorded.generation.is_none_or(|it| self.generation == Some(it))
+    }
+}
+
+#[allow(unsafe_code)]
+fn generation(file: &File) -> Option<u32> {
+    let mut words = [0u32; 2];
+    // SAFETY: the descriptor is open, and the request writes at most eight bytes.
+    let code = unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETVERSION, &raw mut words) };
+    (code == 0).then_some(words[0])
 }
 
 /// The number of decrees, and of the open origins' transactions. Only a decree closes origins, so
@@ -138,7 +158,7 @@ impl Identity {
     fn write(mut self, dir: &Path) -> io::Result<()> {
         let draft = dir.join(DRAFT);
         let mut file = File::create(&draft)?;
-        self.files.identity = file.metadata()?.into();
+        self.files.identity = FileId::of(&file)?;
         let mut head = serde_json::to_string(&self)?;
         head.pop();
         let crc = crc32fast::hash(head.as_bytes());
@@ -162,7 +182,7 @@ impl Identity {
 
     /// Whether the file in `folder` is the one that was written, and no copy of it.
     pub fn is_original(&self, folder: &Path) -> io::Result<bool> {
-        Ok(FileId::from(fs::metadata(folder.join(FILE))?) == self.files.identity)
+        Ok(FileId::of(&File::open(folder.join(FILE))?)?.is_same_as(&self.files.identity))
     }
 
     /// Why the directory is not the one that this identity was written for, if it is not. `ledger`

@@ -1,6 +1,7 @@
 //! Other programs that open the SQLite file, as the node runs, dies, loses power and recovers.
 
 mod cases;
+mod identity;
 mod random;
 mod rebuilds;
 mod volume;

@@ -26,10 +26,17 @@ pub fn unmount(path: &Path) {
 impl Volume {
     /// Its blocks take room in `dir` only once they are written.
     pub fn new(dir: &Path) -> Self {
+        Self::made_with(dir, &[])
+    }
+
+    pub fn made_with(dir: &Path, options: &[&str]) -> Self {
         let volume = Self { image: dir.join("image"), path: dir.join("volume") };
         File::create(&volume.image).unwrap().set_len(1 << 30).unwrap();
         fs::create_dir(&volume.path).unwrap();
-        run(Command::new("mkfs.ext4").args(["-qF", "-J", "size=4"]).arg(&volume.image));
+        run(Command::new("mkfs.ext4")
+            .args(["-qF", "-J", "size=4"])
+            .args(options)
+            .arg(&volume.image));
         volume.mount();
         volume
     }

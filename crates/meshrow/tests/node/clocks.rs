@@ -49,14 +49,14 @@ fn assert_time_is_kept(fleet: &TestFleet) {
     fleet.partition("n1").unwrap();
     sleep(Duration::from_millis(500));
     let before = seconds_of_lag();
-    for _ in 0..50 {
-        fleet.n(1).write("UPDATE items SET value = 'older' WHERE id = 1").ok();
-    }
+    let edit = |_| fleet.n(1).write("UPDATE items SET value = 'older' WHERE id = 1").token();
+    let older: Vec<_> = (0..50).map(edit).collect();
     sleep(Duration::from_secs(3));
     fleet.n(2).write("UPDATE items SET value = 'newer' WHERE id = 1").ok();
     fleet.heal().unwrap();
     fleet.converge();
-    assert_eq!(fleet.n(0).rows(VALUE), json!([["newer"]]));
+    // The tables are identical even before the edits that lost have arrived.
+    assert_eq!(fleet.n(0).rows_after(&older[49], VALUE), json!([["newer"]]));
     let mean = (seconds_of_lag() - before) / 50.0;
     assert!((2.5..600.0).contains(&mean), "writes that waited 3 s had a lag of {mean} s");
 

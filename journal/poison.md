@@ -73,3 +73,6 @@ what it does for other constraints, and a `BEFORE` trigger on every table would 
 when a client first uses `OR IGNORE` on it. The same trigger covers the `CHECK`s that hold typed columns to their stored form, which had
 made `OR IGNORE` drop a row for a UUID without dashes. Such a one-row commit takes 95,000 instructions where a plain insert takes 84,000, and took
 113,000 before the statement that makes sure of the trigger was cached.
+
+Correcting 20 of 5,000 bad rows, one at a time, in a table of 300,000 took 6.6 s and held other writes for up to 1.5 s, since each
+correction searched from the first row. Going on from the corrected row takes 0.16 s (one run each, on a busy machine).

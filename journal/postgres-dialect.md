@@ -68,3 +68,17 @@ The ranges overlap, except for simple reads and writes. Those writes gain becaus
 Views, checks and catalog queries keep SQLite's meaning. An index on an expression is not used by translated statements, since
 `lower` and `->>` give other values in the two dialects. PostgreSQL's errors for a `varchar(n)` that is too long, an `INTEGER` past 32 bits
 and an upsert that meets one row twice are not raised.
+
+## What a review changed
+
+About 290 statements written by hand were run against PostgreSQL 15, and 50 over HTTP. The translator held. The gaps were around it:
+
+| Found | Choice |
+|---|---|
+| In SQLite's dialect only `column op ?` was converted. `? BETWEEN at AND till`, `(at, id) > (?, ?)` and `at > coalesce(?, …)` picked wrong rows, and `at > unixepoch()` picked all | Read both sides of each comparison. A collation would cover every shape, but stock SQLite could then not read the file |
+| A view, check or generated column kept SQLite's `LIKE`, casts and NULL order in silence | Refuse those on the port. Stored DDL cannot call a translation's functions |
+| An upsert of a 0.1.0 key in capitals, or with a `T`, made a second row | Look the key up in its usual spellings. A search of the days around a time would find all, but costs a scan of them for each insert |
+| `BIT`, `MACADDR` and old `NUMERIC` columns changed their digits | Refuse the value |
+
+Still open: on 0.1.0's columns an index misses a UUID in mixed case and an unpadded date, and an insert misses a key with an offset from UTC.
+`REAL` holds 64 bits, and `CHAR(n)` does not ignore the trailing spaces of what it is compared with.

@@ -41,10 +41,7 @@ impl Review {
         let mut has_witness = |table: &Table, index: Option<&Index>| {
             let subject = (table.id, index.map(|it| it.name.clone()));
             let search = Search { conn, table, index };
-            let last = old.remove(&subject).map(|last| search.confirm(last, is_same_schema));
-            let Some(witness) =
-                last.transpose()?.flatten().map_or_else(|| search.scan(), |it| Ok(Some(it)))?
-            else {
+            let Some(witness) = search.find(old.remove(&subject), is_same_schema)? else {
                 return Ok(false);
             };
             warnings.push(witness.warning.clone());
@@ -100,6 +97,22 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// Goes on from the last witness, so that correcting rows one by one costs one scan in all.
+    fn find(&self, last: Option<Witness>, is_same_schema: bool) -> Result<Option<Witness>> {
+        let (Some(last), Some(column)) = (last, self.table.key_columns().next()) else {
+            return self.scan("1", None);
+        };
+        let (name, start) = (quote(&column.name), last.key.first().cloned());
+        let mut found = self.confirm(last, is_same_schema)?;
+        for sign in [">=", "<"] {
+            if found.is_none() {
+                let condition = format!("{name} {sign} ? COLLATE {}", self.table.key[0].collation);
+                found = self.scan(&condition, start.as_ref())?;
+            }
+        }
+        Ok(found)
+    }
+
     fn confirm(&self, last: Witness, is_same_schema: bool) -> Result<Option<Witness>> {
         let parts = self.table.key_columns().zip(&self.table.key);
         let equal =
@@ -116,13 +129,13 @@ impl Search<'_> {
     }
 
     /// Copies the rows one at a time, and looks closely at those that the copy refuses.
-    fn scan(&self) -> Result<Option<Witness>> {
+    fn scan(&self, condition: &str, bound: Option<&Value>) -> Result<Option<Witness>> {
         let (copy, columns) =
             (empty_copy(self.table)?, Vec::from_iter(self.table.stored_columns()));
         self.index.iter().try_for_each(|index| copy.execute_batch(&index.sql))?;
         let mut insert = Prepared::new(&copy, &insert_into(self.table, &columns))?;
-        let (mut select, mut bytes) = (self.select("1")?, 0);
-        let mut run = select.run([])?;
+        let (mut select, mut bytes) = (self.select(condition)?, 0);
+        let mut run = select.run(bound.map(Value::as_ref))?;
         copy.execute_batch("BEGIN")?;
         while run.step()? {
             let values = || (0..columns.len()).map(|at| run.get(at));

@@ -140,3 +140,16 @@ fn a_batch_that_is_rolled_back_takes_a_suspension_back() {
     b.apply(&[&row]);
     assert_eq!(b.rows("t").len(), 2);
 }
+
+#[test]
+fn the_search_goes_on_from_the_corrected_row_and_then_round_to_earlier_ones() {
+    let [mut a, mut b] = poisoned();
+    b.apply(&[&a.write(4, &["INSERT INTO t (id, meta, flag) VALUES (0, '{}', 0), (3, '{}', 0)"])]);
+    a.write(5, &["UPDATE t SET meta = 'oops' WHERE id IN (0, 3)"]);
+    a.apply(&[&b.write(6, &["UPDATE t SET flag = 1 WHERE id IN (0, 3)"])]);
+    for (time, id) in [(7, 2), (8, 3), (9, 0)] {
+        assert!(warning(&a).contains(&format!("the key {id} ")), "{}", warning(&a));
+        a.write(time, &[&format!("DELETE FROM t WHERE id = {id}")]);
+    }
+    assert_eq!(warning(&a), "");
+}

@@ -236,3 +236,17 @@ fn a_rolled_back_voter_that_waits_for_the_voters_does_not_count_itself() {
         Ok(())
     });
 }
+
+#[test]
+fn a_clone_that_booted_alone_steps_down_on_its_originals_word_with_no_peer_to_ask() {
+    play(2, |world| {
+        world.run(20 * SECOND)?;
+        world.crash(0);
+        let (image, clone) = (world.disk(1).clone(), world.add_host());
+        world.restore(clone, image, Restore::Undetected);
+        let cut = world.isolate(&[clone]);
+        world.start(clone)?;
+        world.network.heal(cut);
+        world.until("stepped down", |world| !world.answers(clone))
+    });
+}

@@ -132,7 +132,7 @@ pub struct History {
     /// Disks that were destroyed, rolled back, or replaced by a snapshot.
     pub lost: BTreeSet<u64>,
     /// For each admitted member, what each disk held then, by lineage.
-    pub admissions: BTreeMap<MemberId, BTreeMap<u64, Holdings>>,
+    pub admissions: BTreeMap<(MemberId, u64), BTreeMap<u64, Holdings>>,
     /// Members whose disk's clone has started in their name.
     pub usurped: BTreeSet<MemberId>,
     /// Each origin's member, and the time of its first transaction.

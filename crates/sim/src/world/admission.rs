@@ -12,12 +12,12 @@ use crate::network::Host;
 use crate::verdict::Check;
 
 impl World {
-    pub(super) fn note_admissions(&mut self, batch: &[Admission]) {
+    pub(super) fn note_admissions(&mut self, number: u64, batch: &[Admission]) {
         for Admission { candidate, .. } in batch {
             let members = self.living().into_iter().filter(|host| self.disk(*host).past.served);
             let held =
                 members.map(|host| (self.disk(host).past.lineage, self.held(host))).collect();
-            self.history.admissions.insert(candidate.member, held);
+            self.history.admissions.insert((candidate.member, number), held);
         }
     }
 
@@ -29,7 +29,9 @@ impl World {
         if returning || past.tampered {
             return;
         }
-        let Some(then) = self.history.admissions.get(member) else {
+        // A stale request can displace it, and have it admitted again before it hears of either.
+        let number = ledger.admitted(*member).map_or(0, |it| it.number);
+        let Some(then) = self.history.admissions.get(&(*member, number)) else {
             return self.violate(
                 Check::NoStaleAnswers,
                 format!("n{host} answers, and was never admitted"),

@@ -24,6 +24,7 @@ pub struct Startup {
     /// Its member had caught up and started before this run.
     pub returning: bool,
     pub heard_at: Micros,
+    pub has_heard: bool,
 }
 
 impl World {
@@ -39,7 +40,13 @@ impl World {
         });
         let Disk { ledger, member, .. } = self.disk(host);
         let returning = ledger.member(*member).is_some_and(|me| me.started.is_some());
-        Startup { returning, undisturbed: floor.is_some(), floor, heard_at: self.now() }
+        Startup {
+            returning,
+            undisturbed: floor.is_some(),
+            floor,
+            heard_at: self.now(),
+            has_heard: false,
+        }
     }
 
     pub(super) fn on_state(&mut self, host: Host, mut state: State) {
@@ -107,8 +114,11 @@ impl World {
             && self.living().into_iter().all(|peer| peer == host || reachable(peer));
         let past = &self.disk(host).past;
         let intact = past.served && !past.tampered && !self.settings.waits_for_voters;
+        let is_usurped = self.history.usurped.contains(&self.disk(host).member);
         let run = self.run_mut(host);
         run.startup.undisturbed &= calm;
+        // A peer may have told it that its clone has gone on in its name.
+        let intact = intact && !(is_usurped && run.startup.has_heard);
         if intact && run.state != State::Outcast && now > run.startup.heard_at + ALONE_WITHIN {
             self.violate(
                 Check::Local,
@@ -247,7 +257,7 @@ impl World {
             self.history.retired.insert(*member);
         }
         if let Decree::Admit(batch) = decree {
-            self.note_admissions(batch);
+            self.note_admissions(number, batch);
         }
         self.count(match decree {
             Decree::Schema { .. } | Decree::Migration(_) => "decree: schema",

@@ -125,7 +125,7 @@ impl World {
         }
         match happening {
             Happening::Frame { from, frame } => {
-                run.startup.heard_at = now;
+                (run.startup.heard_at, run.startup.has_heard) = (now, true);
                 trace!(
                     self,
                     3,

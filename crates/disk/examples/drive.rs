@@ -23,9 +23,11 @@ use std::{fs, thread};
 
 use clap::Parser;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::TxnId;
+use meshrow_core::ids::{OriginId, TxnId};
+use meshrow_core::rows::{Effect, Op, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Options};
+use meshrow_workload::Table;
 
 use crate::host::{Host, block_on, card};
 use crate::meter::{Meter, percentiles};
@@ -51,15 +53,20 @@ struct Args {
     /// Statements that another client runs meanwhile, a second apart.
     #[arg(long)]
     large: Vec<String>,
+    /// A second peer updates this many rows of `health` in one transaction, after a second.
+    #[arg(long, default_value_t = 0)]
+    bulk: u32,
 }
 
 fn main() {
     meshrow_store::configure();
     let args = Args::parse();
     Directory::lock(&args.dir).unwrap().found(card("a"), 1).unwrap();
-    // An origin of an earlier run stands in for the peer.
+    // Origins of earlier runs stand in for peers.
     let peer = Host::start(&args.dir, Options::default()).opened.origin;
+    let second = Host::start(&args.dir, Options::default()).opened.origin;
     let host = Host::start(&args.dir, Options::default());
+    let bulk = bulk_update(&host, second, args.bulk);
     let (first, clock) = host.disk.with_ledger(|it| (it.version(peer) + 1, it.clock()));
     let data = traffic::dataset(args.rows);
     let writes = traffic::writes(&data, args.seed, args.rate);
@@ -85,6 +92,10 @@ fn main() {
             }
         });
         scope.spawn(|| run_large(disk, &args.large));
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            run.apply(bulk.clone());
+        });
         let own = scope.spawn(|| write_own(disk, args.own, &is_over));
         while lags.len() < txns.len() {
             let Notice::Event(Event::Committed(done)) = host.notices.recv().unwrap() else {
@@ -94,6 +105,9 @@ fn main() {
             let peers = done.iter().filter(|txn| txn.id().origin == peer);
             lags.extend(peers.map(|txn| now - txns[(txn.id().version - first) as usize].0));
             commits += 1;
+            if done.iter().any(|txn| txn.id().origin == second) {
+                println!("  {:.2?} for the bulk update", now - Duration::from_secs(1));
+            }
         }
         is_over.store(true, Relaxed);
         let rows = disk.stats().rows_applied;
@@ -115,6 +129,21 @@ fn main() {
     if !acks.is_empty() {
         println!("  ack {}", percentiles(acks));
     }
+}
+
+fn bulk_update(host: &Host, origin: OriginId, rows: u32) -> Option<Txn> {
+    let select = "SELECT service_id, check_name FROM health LIMIT ?";
+    let effect = |row: &rusqlite::Row| {
+        let key = vec![row.get::<_, String>(0)?.into(), row.get::<_, String>(1)?.into()];
+        Ok(Effect::new(Table::Health as u32 + 1, Op::Update, key, vec![(3, 0.5.into())]))
+    };
+    let read = |conn: &rusqlite::Connection| {
+        Ok(encode(conn.prepare(select)?.query_map([rows], effect)?.map(Result::unwrap)))
+    };
+    let effects = host.readers().with(read).unwrap();
+    let (held, clock) = host.disk.with_ledger(|it| (it.version(origin), it.clock()));
+    let id = TxnId { origin, version: held + 1 };
+    (rows > 0).then(|| Txn::of_rows(id, clock + 1, Vec::new(), effects.into()))
 }
 
 /// Gives the time from when each write was due until it was acknowledged.

@@ -1,5 +1,6 @@
 //! Carries out the writer's batches on the SQLite file and the log.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -9,8 +10,11 @@ use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{Committed, Failed, Schedule, Storage, TRIAL_ROWS, run_batch};
-use meshrow_store::Limits;
+use meshrow_core::writer::{
+    Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
+};
+use meshrow_store::budget::free_disk;
+use meshrow_store::{Limits, PreparedRows};
 
 use crate::aside::{self, Aside};
 use crate::queue::{self, Reply, Terms, Work, Write};
@@ -31,13 +35,14 @@ enum Done {
 }
 
 pub struct Batch<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     origin: OriginId,
     replica: &'a mut Replica,
     author: &'a mut Author,
     rows: u64,
     /// The row changes of each transaction that was last applied together.
     together: Vec<u64>,
+    prepared: Option<PreparedRows>,
 }
 
 impl Storage for Batch<'_> {
@@ -119,6 +124,35 @@ impl Storage for Batch<'_> {
         Ok(None)
     }
 
+    fn is_large(&self, txn: &Txn) -> bool {
+        txn.rows().len() >= LARGE_BYTES
+    }
+
+    fn prepare(&mut self, txn: &Txn) {
+        let (shared, origin, scratch) = (self.shared.clone(), self.origin, self.shared.scratch());
+        let when_over = move || {
+            let mut queue = shared.queue.lock();
+            if queue.is_running(origin) {
+                queue.schedule.on_prepared();
+                shared.wake.notify_one();
+            }
+        };
+        // At the worst each page is set aside, changed in the fork, and then written to the WAL.
+        let db_bytes = self.shared.stats.lock().db_bytes;
+        if free_disk(&scratch) / 4 < db_bytes + 4 * txn.rows().len() as u64 {
+            return when_over();
+        }
+        let rows = (txn.stamp(), txn.rows().clone());
+        if let Err(error) = self.replica.db.prepare_rows(rows, &scratch, when_over) {
+            tracing::debug!("a large transaction cannot be prepared: {error}");
+        }
+    }
+
+    fn begin_prepared(&mut self, is_wanted: bool) -> bool {
+        self.prepared = self.replica.db.take_prepared().filter(|_| is_wanted);
+        self.prepared.as_ref().map(|prepared| self.rows = prepared.row_count).is_some()
+    }
+
     fn sync(&mut self) -> Result<(), Error> {
         self.replica.sync()
     }
@@ -129,18 +163,21 @@ impl Storage for Batch<'_> {
 
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
         self.shared.about_to_show(|ledger| txns.iter().for_each(|txn| _ = ledger.apply(txn)));
-        self.replica.commit()
+        match self.prepared.take() {
+            Some(prepared) => self.replica.commit_prepared(prepared),
+            None => self.replica.commit(),
+        }
     }
 }
 
 impl<'a> Batch<'a> {
     pub fn new(
-        shared: &'a Shared,
+        shared: &'a Arc<Shared>,
         origin: OriginId,
         replica: &'a mut Replica,
         author: &'a mut Author,
     ) -> Self {
-        Self { shared, origin, replica, author, rows: 0, together: Vec::new() }
+        Self { shared, origin, replica, author, rows: 0, together: Vec::new(), prepared: None }
     }
 
     /// Does waiting jobs. After an error the replica must be dropped.

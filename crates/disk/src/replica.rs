@@ -7,7 +7,7 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
-use meshrow_store::{Database, Graft};
+use meshrow_store::{Database, Graft, PreparedRows};
 use rusqlite::Connection;
 
 use crate::saved_ledger::SavedLedger;
@@ -166,6 +166,16 @@ impl Replica {
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;
         }
         self.db.commit()?;
+        self.applied = position;
+        Ok(())
+    }
+
+    /// Like [`commit`](Self::commit), for a batch that is one prepared transaction.
+    pub fn commit_prepared(&mut self, prepared: PreparedRows) -> Result<(), Error> {
+        let position = self.log.end();
+        assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
+        let applied = postcard::to_stdvec(&position)?;
+        self.db.commit_prepared(prepared, |fork| fork.put_meta(APPLIED, &applied))?;
         self.applied = position;
         Ok(())
     }

@@ -41,6 +41,11 @@ impl Change {
         self.steps.iter().map(|step| step.sql.as_str())
     }
 
+    /// The existing tables that it alters or drops, by their names at that point.
+    pub fn altered_tables(&self) -> impl Iterator<Item = &str> {
+        self.steps.iter().filter_map(|step| step.before.as_deref())
+    }
+
     /// The bytes that a decree carries.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![FORMAT]).expect("strings and integers always encode")

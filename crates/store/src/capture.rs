@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
 use meshrow_schema::{Affinity, quote};
@@ -78,19 +78,26 @@ impl Capture {
         Ok(Self(state))
     }
 
-    /// Removes the triggers, which would stand in the way of a schema change.
+    /// Removes all triggers.
     pub fn detach(&self, conn: &Connection) -> Result<()> {
-        let mut list =
-            conn.prepare("SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'")?;
-        let names: Vec<String> = list.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-        for name in names {
-            conn.execute_batch(&format!("DROP TRIGGER IF EXISTS temp.{}", quote(&name)))?;
-        }
-        Ok(())
+        drop_triggers(conn, |_| true)
     }
 
+    /// Removes these tables' triggers, which would stand in the way of a schema change.
+    pub fn detach_from<'a>(
+        &self,
+        conn: &Connection,
+        tables: impl Iterator<Item = &'a str>,
+    ) -> Result<()> {
+        let tables: HashSet<_> = tables.map(str::to_ascii_lowercase).collect();
+        drop_triggers(conn, |table| tables.contains(&table.to_ascii_lowercase()))
+    }
+
+    /// Gives triggers to the tables that have none.
     pub fn attach(&self, conn: &Connection, layouts: &[Arc<Layout>], prefix: &str) -> Result<()> {
-        for layout in layouts {
+        let attached: HashSet<_> = triggers(conn)?.into_iter().map(|(name, _)| name).collect();
+        let is_bare = |it: &&Arc<Layout>| !attached.contains(&format!("{prefix}_{}_INSERT", it.id));
+        for layout in layouts.iter().filter(is_bare) {
             for event in 0..EVENTS.len() {
                 conn.execute_batch(&trigger(layout, event, prefix))?;
             }
@@ -178,6 +185,20 @@ impl Capture {
         let Some(recorder) = self.0.lock().recorder.take() else { return Ok(Default::default()) };
         Ok((recorder.out.finish()?, recorder.rows))
     }
+}
+
+/// The name of each, and of its table.
+fn triggers(conn: &Connection) -> Result<Vec<(String, String)>> {
+    let mut list =
+        conn.prepare("SELECT name, tbl_name FROM temp.sqlite_schema WHERE type = 'trigger'")?;
+    Ok(list.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
+}
+
+fn drop_triggers(conn: &Connection, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
+    for (name, _) in triggers(conn)?.into_iter().filter(|(_, table)| is_wanted(table)) {
+        conn.execute_batch(&format!("DROP TRIGGER IF EXISTS temp.{}", quote(&name)))?;
+    }
+    Ok(())
 }
 
 /// Passes the new row's columns, if there is one, and then the old row's key, if there is one.

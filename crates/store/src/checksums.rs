@@ -199,6 +199,12 @@ impl Checksums {
         began.is_none_or(|began| self.changed_in.get(page).wrapping_sub(began).cast_signed() > 0)
     }
 
+    /// Whether a commit after the one with this number has written the page.
+    pub fn has_changed(&self, page: u32, since: u32) -> bool {
+        let later = 1..=self.count.load(Acquire).wrapping_sub(since);
+        later.contains(&self.changed_in.get(page).wrapping_sub(since))
+    }
+
     fn judge(&self, is_sound: bool) -> bool {
         if !is_sound {
             self.damaged.store(true, Relaxed);

@@ -3,6 +3,7 @@
 mod markers;
 mod merge;
 mod pages;
+mod prepare;
 mod room;
 mod rows;
 
@@ -19,6 +20,8 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
+use self::prepare::Preparation;
+pub use self::prepare::PreparedRows;
 use crate::capture::Capture;
 use crate::durable::{self, Checkpointer, Pages, Purpose};
 use crate::feed::{Commit, Feed};
@@ -79,6 +82,7 @@ pub struct Database {
     sandbox: Sandbox,
     statements: HashMap<&'static str, Prepared>,
     review: Review,
+    preparation: Option<Preparation>,
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
     /// The pages of one that has no file.
@@ -89,6 +93,8 @@ pub struct Database {
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
+    /// Of the effects that it has merged in the order of their keys.
+    sorted_bytes: usize,
     feed: Feed,
     lost_inserts: u64,
 }
@@ -134,6 +140,7 @@ impl Database {
     }
 
     fn stop(&mut self) -> Result<()> {
+        self.preparation = None;
         self.checkpointer.take().map_or(Ok(()), |it| it.close(&self.conn))
     }
 
@@ -154,6 +161,7 @@ impl Database {
             replica: Replica::new(Versions::open(&conn)?),
             statements: HashMap::default(),
             review: Review::default(),
+            preparation: None,
             checkpointer,
             fork: None,
             conn,
@@ -161,6 +169,7 @@ impl Database {
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
+            sorted_bytes: 0,
             feed: Feed::default(),
             lost_inserts: 0,
         };
@@ -198,6 +207,7 @@ impl Database {
 
     pub fn begin(&mut self) -> Result<()> {
         assert!(self.batch.is_empty(), "the last batch was neither committed nor rolled back");
+        self.narrow_cache()?;
         self.tend()?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
@@ -210,6 +220,9 @@ impl Database {
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.replica.versions.committed();
+        if let Some(preparation) = &self.preparation {
+            preparation.on_commit(batch);
+        }
         self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
         Ok(())
     }
@@ -334,7 +347,7 @@ impl Database {
     }
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
-        self.capture.detach(&self.conn)?;
+        self.capture.detach_from(&self.conn, change.altered_tables())?;
         let catalog =
             file::with_room_to_sort(&self.conn, || meshrow_schema::apply(&self.conn, change))??;
         self.adopt(catalog)
@@ -423,16 +436,18 @@ impl Database {
         self.abandon()?;
         self.own("BEGIN IMMEDIATE", &[])?;
         let batch = std::mem::take(&mut self.batch);
-        for step in &batch {
-            match step {
-                Step::Rows(stamp, rows) => _ = self.replica.apply(&self.conn, *stamp, rows)?,
-                Step::Schema(change) => self.change_schema(change)?,
-                Step::Sql(sql, values) => _ = self.own(sql, values)?,
-                Step::Unrepeatable => return Err(Error::Storage("a merge was cut short".into())),
-            }
-        }
+        batch.iter().try_for_each(|step| self.do_again(step))?;
         self.batch = batch;
         Ok(())
+    }
+
+    fn do_again(&mut self, step: &Step) -> Result<()> {
+        match step {
+            Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
+            Step::Schema(change) => self.change_schema(change),
+            Step::Sql(sql, values) => self.own(sql, values).map(drop),
+            Step::Unrepeatable => Err(Error::Storage("a merge was cut short".into())),
+        }
     }
 }
 

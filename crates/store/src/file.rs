@@ -24,7 +24,7 @@ const PAGE_BYTES: u32 = 2048;
 
 /// The cache is small on purpose, though changed pages may swell it. A miss only copies from the
 /// kernel's, and SQLite scans all of its own at each commit that has split a page.
-const SMALL_CACHE: &str = "PRAGMA cache_size = -512; PRAGMA threads = 0";
+const CACHE_KIB: usize = 512;
 
 pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
@@ -73,7 +73,7 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
-    conn.execute_batch(SMALL_CACHE)?;
+    set_extra_cache(&conn, 0)?;
     conn.execute_batch(
         "PRAGMA journal_size_limit = 134217728;
          PRAGMA cache_spill = -32768;
@@ -149,12 +149,18 @@ pub(crate) fn upgrade(conn: &Connection) -> Result<()> {
     Ok(conn.execute_batch(&format!("PRAGMA user_version = {FORMAT}; COMMIT"))?)
 }
 
+/// Makes the cache this much larger than usual.
+pub(crate) fn set_extra_cache(conn: &Connection, bytes: usize) -> Result<()> {
+    Ok(conn.execute_batch(&format!("PRAGMA cache_size = -{}", CACHE_KIB + (bytes >> 10)))?)
+}
+
 /// For building an index, during which the node applies nothing. Each of the sorter's threads takes
 /// as much memory as the cache may.
 pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) -> Result<T> {
     conn.execute_batch("PRAGMA cache_size = -16384; PRAGMA threads = 3")?;
     let result = work();
-    conn.execute_batch(SMALL_CACHE)?;
+    conn.execute_batch("PRAGMA threads = 0")?;
+    set_extra_cache(conn, 0)?;
     Ok(result)
 }
 

@@ -101,6 +101,10 @@ fn put_text(out: &mut Vec<u8>, text: &[u8], collation: Collation) {
 
 fn put_string(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.push(tag);
+    if !bytes.contains(&0) {
+        out.extend_from_slice(bytes);
+        return out.push(0);
+    }
     for run in bytes.split_inclusive(|byte| *byte == 0) {
         out.extend_from_slice(run);
         if run.ends_with(&[0]) {

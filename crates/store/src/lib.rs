@@ -54,7 +54,7 @@ pub use alarm::Alarm;
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_remembered, write_changes};
 pub use copy::WriteBehind;
-pub use database::{Database, Local, Merge};
+pub use database::{Database, Local, Merge, PreparedRows};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use drain::{Lease, ReadKind};

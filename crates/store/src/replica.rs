@@ -58,9 +58,11 @@ impl Replica {
     }
 
     pub fn merge(&mut self, conn: &Connection, stamp: Stamp, effect: &Effect) -> Result<()> {
-        if !self.encode_key(effect)? {
-            return Ok(());
-        }
+        if self.encode_key(effect)? { self.merge_encoded(conn, stamp, effect) } else { Ok(()) }
+    }
+
+    /// Merges the effect whose key was just encoded.
+    fn merge_encoded(&mut self, conn: &Connection, stamp: Stamp, effect: &Effect) -> Result<()> {
         let known = self.versions.get(&self.key, stamp, effect.op)?;
         // Only an update cares whether a forgotten key has a row, and it finds out by running.
         self.merge_into(conn, stamp, effect, known.unwrap_or_else(|| RowVersions::forgotten(true)))
@@ -77,7 +79,7 @@ impl Replica {
         Ok(true)
     }
 
-    /// Merges the effect whose key was just encoded, given that key's versions.
+    /// The same, given that key's versions.
     fn merge_into(
         &mut self,
         conn: &Connection,

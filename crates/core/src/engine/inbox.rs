@@ -28,6 +28,7 @@ use crate::control::{Control, Decree};
 use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
+use crate::writer::LARGE_BYTES;
 
 pub use self::queue::OVERHEAD_BYTES;
 
@@ -217,6 +218,13 @@ impl Inbox {
             self.arrears_bytes -= if late { bytes } else { 0 };
             self.writer_bytes -= bytes;
         }
+        if self.with_writer.front().is_some_and(|(_, bytes, _)| *bytes == LARGE_BYTES) {
+            for (_, bytes, late) in self.with_writer.iter().filter(|(id, ..)| over(*id)) {
+                self.arrears_bytes -= if *late { *bytes } else { 0 };
+                self.writer_bytes -= bytes;
+            }
+            self.with_writer.retain(|(id, ..)| !over(*id));
+        }
         self.waits.note_change();
     }
 
@@ -330,10 +338,11 @@ impl Inbox {
             _ => {}
         }
         self.admit(&txn);
-        let late = class != Class::Live;
-        self.writer_bytes += weight(&txn);
-        self.arrears_bytes += if late { weight(&txn) } else { 0 };
-        self.with_writer.push_back((txn.id(), weight(&txn), late));
+        // Others may pass a large transaction, so it must leave them room.
+        let (late, bytes) = (class != Class::Live, weight(&txn).min(LARGE_BYTES));
+        self.writer_bytes += bytes;
+        self.arrears_bytes += if late { bytes } else { 0 };
+        self.with_writer.push_back((txn.id(), bytes, late));
         out.act(Action::Apply(txn));
     }
 

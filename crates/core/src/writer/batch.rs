@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::schedule::patience;
-use super::{Job, Replication, Schedule, Write};
+use super::{Job, Replication, Schedule, Write, large};
 use crate::control::Control;
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::Txn;
@@ -42,6 +42,14 @@ pub trait Storage {
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Self::Error>;
 
+    /// Whether a peer's rows are better applied to a copy of the tables, if others are writing.
+    fn is_large(&self, txn: &Txn) -> bool;
+    /// Begins that, between batches. [`Schedule::on_prepared`] must follow, however it goes.
+    fn prepare(&mut self, txn: &Txn);
+    /// Begins a batch that has applied the prepared transaction, and must get no other job. Says
+    /// `false`, having begun nothing, if the copy is of no use or `is_wanted` is false.
+    fn begin_prepared(&mut self, is_wanted: bool) -> bool;
+
     /// Makes all that was recorded survive a power cut.
     fn sync(&mut self) -> Result<(), Self::Error>;
     /// Drops what was recorded since the last sync, and says whether it is surely gone.
@@ -77,13 +85,35 @@ pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     if let Err(error) = fill(storage, &mut batch).and_then(|()| storage.sync()) {
         return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
     }
-    match storage.commit(&batch.txns) {
-        Ok(()) => Ok(batch),
-        Err(error) => Err(Failed { error, replies: batch.replies, is_gone: false }),
+    if let Err(error) = storage.commit(&batch.txns) {
+        return Err(Failed { error, replies: batch.replies, is_gone: false });
     }
+    let large = storage.schedule(|schedule| schedule.large.start());
+    large.iter().for_each(|txn| storage.prepare(txn));
+    Ok(batch)
+}
+
+/// A batch of one large transaction.
+fn finish_large<S: Storage>(
+    storage: &mut S,
+    batch: &mut Committed<S::Reply>,
+    txn: Txn,
+) -> Result<(), S::Error> {
+    let verdict = storage.ledger().check(&txn);
+    batch.has_skipped = !matches!(verdict, Verdict::Ready | Verdict::Held);
+    if !storage.begin_prepared(verdict == Verdict::Ready) {
+        storage.begin()?;
+        return apply(storage, batch, txn);
+    }
+    storage.record(&txn)?;
+    batch.txns.push(txn);
+    Ok(())
 }
 
 fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<(), S::Error> {
+    if let Some(txn) = storage.schedule(Schedule::take_prepared) {
+        return finish_large(storage, batch, txn);
+    }
     storage.begin()?;
     let mut since = storage.now();
     let (mut deadline, mut next) = storage.schedule(|schedule| {
@@ -92,21 +122,28 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
     });
     while let Some(job) = next {
         let (is_client, is_trial) = (matches!(job, Job::Write(_)), matches!(job, Job::Trial(_)));
+        let before = batch.txns.len();
         match job {
             Job::Write(write) | Job::Trial(write) => {
                 deadline = deadline.min(since + patience(&write, since));
                 batch.txns.extend(storage.write(write, is_trial, &mut batch.replies)?);
             }
-            Job::Replication(Replication::Apply(txn)) => apply(storage, batch, txn)?,
-            Job::Replication(Replication::Author(draft)) => {
-                storage.author(draft).map_or(Ok(()), |txn| apply(storage, batch, txn))?;
+            Job::Replication(job) => {
+                let txn = large::admit(storage, job).and_then(|job| match job {
+                    Replication::Apply(txn) => Some(txn),
+                    Replication::Author(draft) => storage.author(draft),
+                });
+                txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
             }
             Job::Together(txns) => apply_together(storage, batch, txns)?,
         }
         let now = storage.now();
         // Clients whose writes have run do not wait for a long job as well.
         let long_too = batch.replies.is_empty();
+        let is_small = |txn: &&Txn| txn.control().is_none() && !storage.is_large(txn);
+        let small = batch.txns[before..].last().filter(is_small).map(|txn| txn.id().origin);
         next = storage.schedule(|schedule| {
+            small.into_iter().for_each(|origin| schedule.large.note_small(origin, now));
             match is_trial {
                 true => schedule.charge_trial(now - since),
                 false => schedule.charge(is_client, now - since),

@@ -5,6 +5,7 @@
 //! moment of a steady clock.
 
 mod batch;
+mod large;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,8 @@ use crate::txn::Txn;
 
 /// Effects of this size take a few milliseconds, or ten at the worst.
 const LONG_BYTES: usize = 16 << 10;
+/// Effects of this size, about 15,000 rows, take as long as making a copy to prepare them in.
+pub const LARGE_BYTES: usize = 512 << 10;
 /// Effects of fewer bytes, about 400 rows, gain nothing by being sorted.
 pub const SORTED_BYTES: usize = 16 << 10;
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::large::Large;
 use super::{Job, Replication, SORTED_BYTES, Stage, Write};
 
 /// Clients' writes are refused past any of these.
@@ -30,6 +31,7 @@ pub struct Schedule<W> {
     held: Vec<(W, usize)>,
     /// The engine bounds these.
     pub(super) replication: VecDeque<Replication>,
+    pub(super) large: Large,
     /// How much more of the writer's time, in seconds, clients have had than replication while
     /// both had work.
     pub(super) client_lead: f64,
@@ -50,6 +52,7 @@ impl<W> Default for Schedule<W> {
             write_bytes: 0,
             held,
             replication,
+            large: Large::default(),
             client_lead,
             trial_lead,
             grace,
@@ -66,7 +69,12 @@ pub(super) fn patience(write: &impl Write, now: Duration) -> Duration {
 
 impl<W: Write> Schedule<W> {
     pub fn jobs(&self) -> usize {
-        self.writes.len() + self.replication.len()
+        self.writes.len() + self.replication.len() + self.large.jobs()
+    }
+
+    /// Whether all jobs wait for a large transaction that is being prepared.
+    pub fn is_idle(&self) -> bool {
+        self.jobs() == self.large.jobs() && !self.large.is_prepared()
     }
 
     pub fn push_replication(&mut self, job: Replication) {
@@ -179,7 +187,11 @@ impl<W: Write> Schedule<W> {
     /// Joins a peer's row changes with those that follow it, as far as there is time before
     /// `deadline`, and within the patience of a waiting write.
     pub(super) fn widen(&mut self, job: Job<W>, now: Duration, deadline: Duration) -> Job<W> {
-        let Job::Replication(first) = job else { return job };
+        let first = match job {
+            // Behind a large transaction too many would turn out not to be ready.
+            Job::Replication(first) if !self.large.is_under_way() => first,
+            job => return job,
+        };
         let patience = self.writes.front().map_or(LONGEST_TOGETHER, |it| patience(&it.0, now));
         let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
         let most = (time * BYTES_PER_MILLI).as_millis() as usize;

@@ -27,7 +27,7 @@ impl<W: Write> Schedule<W> {
 
     /// Whether a batch that began now would have a job.
     pub fn has_next(&self) -> bool {
-        self.has_job() || self.to_try().is_some()
+        self.has_job() || self.large.is_prepared() || self.to_try().is_some()
     }
 
     fn is_uneven(&self) -> bool {

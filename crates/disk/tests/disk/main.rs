@@ -3,5 +3,6 @@
 mod faults;
 mod host;
 mod identity;
+mod large;
 mod released;
 mod writes;

@@ -146,6 +146,7 @@ impl World {
             Step::Engine(event) => self.handle(host, event),
             Step::Tick(at) if at == self.run_mut(host).tick_at => self.tick(host),
             Step::Tick(_) => {}
+            Step::Prepared => self.on_prepared(host),
             Step::Sync => self.sync(host),
             Step::Prune => self.prune(host),
             Step::Snapshots(chore) => self.on_chore(host, chore),

@@ -109,6 +109,7 @@ enum Step {
     Engine(Event),
     Tick(Micros),
     Sync,
+    Prepared,
     Prune,
     Snapshots(transfer::Chore),
 }

@@ -28,7 +28,7 @@ pub enum Job {
     Write(Vec<Statement>, Mode),
 }
 
-/// Work that has not been synced. A sync is scheduled whenever there is any.
+/// Work that has not been synced. A sync is scheduled whenever any can be done.
 #[derive(Default)]
 pub struct Jobs {
     schedule: Schedule<Write>,
@@ -40,6 +40,10 @@ pub struct Jobs {
 impl Jobs {
     pub fn count(&self) -> usize {
         self.schedule.jobs() + self.votes.len()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.schedule.is_idle() && self.votes.is_empty()
     }
 }
 
@@ -137,6 +141,23 @@ impl Storage for Model<'_> {
         self.record(&txn).map(|()| Some(txn))
     }
 
+    /// Many count as large, so that much passes them.
+    fn is_large(&self, txn: &Txn) -> bool {
+        txn.control().is_none()
+            && (txn.encoded_len() > PIECE_BYTES || txn.id().version.is_multiple_of(16))
+    }
+
+    fn prepare(&mut self, _: &Txn) {
+        let longest = if self.world.rng.u8(..16) == 0 { SECOND } else { 20 * MILLI };
+        let delay = self.world.rng.u64(..longest);
+        self.world.count("batch: prepared a large transaction");
+        self.world.later(self.host, delay, Step::Prepared);
+    }
+
+    fn begin_prepared(&mut self, is_wanted: bool) -> bool {
+        is_wanted && self.world.rng.bool()
+    }
+
     fn sync(&mut self) -> Result<(), PowerCut> {
         self.unsynced = 0;
         Ok(())
@@ -160,7 +181,7 @@ impl World {
     pub(super) fn submit(&mut self, host: Host, job: Job) {
         let since = Duration::from_micros(self.now());
         let jobs = &mut self.run_mut(host).jobs;
-        let was_idle = jobs.count() == 0;
+        let was_idle = jobs.is_idle();
         match job {
             Job::Apply(txn) => jobs.schedule.push_replication(Replication::Apply(txn)),
             Job::Author(draft) => jobs.schedule.push_replication(Replication::Author(draft)),
@@ -171,6 +192,15 @@ impl World {
         }
         if was_idle {
             jobs.schedule.idled(since.saturating_sub(jobs.clock));
+            self.sync_later(host);
+        }
+    }
+
+    pub(super) fn on_prepared(&mut self, host: Host) {
+        let jobs = &mut self.run_mut(host).jobs;
+        let was_idle = jobs.is_idle();
+        jobs.schedule.on_prepared();
+        if was_idle {
             self.sync_later(host);
         }
     }
@@ -229,7 +259,7 @@ impl World {
         });
         let jobs = &mut self.run_mut(host).jobs;
         jobs.clock = now;
-        if jobs.count() > 0 {
+        if !jobs.is_idle() {
             if !jobs.schedule.has_next() {
                 jobs.schedule.idled(Duration::from_micros(MILLI));
             }
@@ -252,6 +282,9 @@ impl World {
         let tripped = self.machines[host].trip.take_if(trips).is_some();
         if !committed.is_empty() {
             self.notify(host, Event::Committed(committed));
+        }
+        if batch.has_skipped {
+            self.notify(host, Event::Skipped);
         }
         (0..votes).for_each(|_| self.notify(host, Event::VoteSaved));
         for (txn, mode) in writes {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use super::Database;
+use super::{Database, Step};
 use crate::durable::{self, Checkpointer, Pages};
 use crate::{Commit, Error, Exposure, Graft, Result, Still};
 
@@ -50,6 +50,7 @@ impl Database {
     }
 
     fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {
+        self.preparation.iter().for_each(|it| it.on_commit(vec![Step::Unrepeatable]));
         self.capture.detach(&self.conn)?;
         let frames = self.feed.around(|| commit(self), Commit::of_anything)?;
         self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));
@@ -57,7 +58,7 @@ impl Database {
         self.reload_schema()
     }
 
-    fn live(&self) -> Result<&Checkpointer> {
+    pub(super) fn live(&self) -> Result<&Checkpointer> {
         self.checkpointer.as_ref().ok_or_else(|| Error::Storage("this is a scratch file".into()))
     }
 }

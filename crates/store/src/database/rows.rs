@@ -5,7 +5,11 @@ use meshrow_core::ids::Stamp;
 use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
-use crate::{Error, Result};
+use crate::{Error, Result, file};
+
+/// About one and a half pages for each row.
+const CACHE_PER_EFFECT_BYTE: usize = 80;
+const MOST_CACHE_BYTES: usize = 32 << 20;
 
 impl Database {
     /// Merges a peer's transaction, and gives the number of its row changes.
@@ -26,11 +30,28 @@ impl Database {
     /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
     pub fn apply_together(&mut self, txns: &[(Stamp, &Bytes)]) -> Result<Vec<u64>> {
         self.assert_in_batch();
+        self.widen_cache(txns.iter().map(|(_, rows)| rows.len()).sum())?;
         let each = txns.iter().map(|(stamp, rows)| (*stamp, &rows[..]));
         let applied = self.replica.apply_in_key_order(&self.conn, each);
         let counts = applied.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.extend(txns.iter().map(|&(stamp, rows)| Step::Rows(stamp, rows.clone())));
         Ok(counts)
+    }
+
+    /// SQLite never drops a changed page from its cache. Once those fill it, each row would read
+    /// every page from the root down again.
+    fn widen_cache(&mut self, effect_bytes: usize) -> Result<()> {
+        self.sorted_bytes += effect_bytes;
+        let extra = MOST_CACHE_BYTES.min(self.sorted_bytes.saturating_mul(CACHE_PER_EFFECT_BYTE));
+        file::set_extra_cache(&self.conn, extra)
+    }
+
+    /// A large cache makes small commits slower.
+    pub(super) fn narrow_cache(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.sorted_bytes) {
+            0 => Ok(()),
+            _ => file::set_extra_cache(&self.conn, 0),
+        }
     }
 
     /// Takes back the last `count` transactions of the call just before. This does the rest of

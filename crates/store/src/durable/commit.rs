@@ -35,7 +35,8 @@ pub(super) struct RawCommit<'a> {
     /// The page of each new frame.
     pages: Vec<u32>,
     buffer: Vec<u8>,
-    behind: WriteBehind,
+    /// Absent if the node's log can bring the commit back, so that it need not reach the disk.
+    behind: Option<WriteBehind>,
 }
 
 /// Fails unless a file that starts with `first` can take the place of the held one.
@@ -55,7 +56,7 @@ impl<'a> RawCommit<'a> {
             return Err(wal_changed());
         }
         let (wal, sum) = (hold.wal()?, hold.last()?.sum());
-        let (pages, buffer, behind) = Default::default();
+        let ((pages, buffer), behind) = (Default::default(), Some(WriteBehind::default()));
         Ok(Self { lock, hold, wal, sum, pages, buffer, behind })
     }
 
@@ -81,15 +82,19 @@ impl<'a> RawCommit<'a> {
         let (log, end) = (&self.hold.file, self.wal.offset(self.frames()) as u64);
         log.file().write_all_at(&self.buffer, end - self.buffer.len() as u64)?;
         self.buffer.clear();
-        Ok(log.synced(self.behind.follow(log.file(), end))?)
+        Ok(log.synced(self.behind.as_mut().map_or(Ok(()), |it| it.follow(log.file(), end)))?)
     }
 
     /// Makes it durable and then visible, as a database of `len` pages that starts with `first`.
     /// Gives the frames that the log now has.
-    pub fn finish(mut self, first: &[u8], len: u32) -> Result<u32> {
+    pub fn finish(self, first: &[u8], len: u32) -> Result<u32> {
         let cookie: i32 = self.lock.pragma_query_value(None, "schema_version", |row| row.get(0))?;
         let mut first = first.to_vec();
         first[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
+        self.end_with(first, len)
+    }
+
+    fn end_with(mut self, mut first: Vec<u8>, len: u32) -> Result<u32> {
         first[JOURNAL_MODE].fill(2);
         first[seal::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
         let checksums = self.hold.main.checksums();
@@ -102,7 +107,9 @@ impl<'a> RawCommit<'a> {
     fn publish(&mut self, first: &[u8], len: u32) -> Result<()> {
         self.frame(1, first, len)?;
         self.write()?;
-        self.hold.file.sync()?;
+        if self.behind.is_some() {
+            self.hold.file.sync()?;
+        }
         Index::of(&self.lock)?.append(&self.pages, len, self.sum)?;
         Ok(self.lock.execute_batch("COMMIT")?)
     }
@@ -115,6 +122,10 @@ pub(crate) trait Pages {
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;
     /// Whether it is known to hold nothing.
     fn is_free(&self, page: u32) -> bool;
+    /// Whether it may differ from the file's page at the time when these were taken from it.
+    fn is_written(&self, _page: u32) -> bool {
+        true
+    }
 }
 
 impl Pages for Still {
@@ -157,4 +168,21 @@ pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Resu
         }
     }
     commit.finish(&first, page)
+}
+
+/// Like [`replace`], for a fork of the file's commit number `began` that has the same schema. It looks
+/// only at the pages that either has written since, and syncs nothing.
+pub(crate) fn patch(writer: &Connection, path: &Path, new: &dyn Pages, began: u32) -> Result<u32> {
+    let hold = Hold::begin(writer, path)?;
+    let mut commit = RawCommit { behind: None, ..RawCommit::begin(&hold, path)? };
+    let (size, checksums) = (hold.page_size as u64, hold.main.checksums());
+    let (len, mut bytes) = ((new.bytes() / size) as u32, vec![0; hold.page_size]);
+    for page in 2..=len {
+        if page > hold.pages || new.is_written(page) || checksums.has_changed(page, began) {
+            new.read(u64::from(page - 1) * size, &mut bytes)?;
+            commit.add(page, &bytes)?;
+        }
+    }
+    new.read(0, &mut bytes)?;
+    commit.end_with(bytes, len)
 }

@@ -36,7 +36,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-pub(crate) use self::commit::{Pages, replace};
+pub(crate) use self::commit::{Pages, patch, replace};
 pub(crate) use self::fence::Fence;
 pub use self::fence::disconnect_readers;
 use self::gaps::Gaps;
@@ -143,6 +143,11 @@ impl Checkpointer {
             copied,
             thread: Some(thread),
         })
+    }
+
+    /// The number that the seal gives the last commit.
+    pub fn last_commit(&self) -> u32 {
+        self.main.checksums().last_shown()
     }
 
     /// How long some reader has kept the log from starting over.

@@ -71,6 +71,11 @@ impl Still {
         self.place(page).is_some_and(|place| place.load(SeqCst) == FREE)
     }
 
+    /// Makes every further read fail.
+    pub(crate) fn spoil(&self) {
+        self.spoiled.get_or_init(|| "the file has been closed".into());
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.places.len() * self.page_size) as u64
     }
@@ -192,6 +197,11 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    /// It must not be read yet.
+    pub(crate) fn still(&self) -> &Arc<Still> {
+        &self.still
+    }
+
     /// Copies those pages, which is better done off the writer's thread.
     pub fn finish(self) -> Result<Arc<Still>> {
         let mut lot = Lot { overrides: true, ..Lot::default() };
@@ -255,9 +265,7 @@ impl Stills {
 
     /// From now on the file changes unannounced.
     pub fn spoil(&self) {
-        for still in self.living() {
-            still.spoiled.get_or_init(|| "the file has been closed".into());
-        }
+        self.living().iter().for_each(|still| still.spoil());
     }
 
     fn living(&self) -> Vec<Arc<Still>> {

@@ -58,19 +58,25 @@ impl Replica {
         stamp: Stamp,
         effect: &Effect,
     ) -> Result<()> {
-        let Some(table) = self.tables.get(&effect.table) else { return Ok(()) };
         let bytes = size(effect);
         if bytes > CHANGE_BYTES {
             self.drain(conn, window)?;
             return self.merge(conn, stamp, effect);
         }
-        table.layout.encode_key(&effect.key, &mut self.key);
+        if !self.encode_key(effect)? {
+            return Ok(());
+        }
         let start = window.keys.len();
         window.keys.extend_from_slice(&self.key);
         let key = start..window.keys.len();
         window.changes.push(Change { key, stamp, effect: effect.clone() });
         window.bytes += bytes;
-        if window.bytes > WINDOW_BYTES { self.drain(conn, window) } else { Ok(()) }
+        if window.bytes > WINDOW_BYTES {
+            self.drain(conn, window)?;
+            // Changed pages would in the end push every other out of the cache.
+            conn.cache_flush()?;
+        }
+        Ok(())
     }
 
     fn drain(&mut self, conn: &Connection, window: &mut Window) -> Result<()> {
@@ -81,7 +87,9 @@ impl Replica {
         for (at, (key, change)) in order.iter().enumerate() {
             let next = order.get(at + 1).filter(|next| next.0 == *key);
             if !next.is_some_and(|(_, next)| overwrites(&next.effect, &change.effect)) {
-                self.merge(conn, change.stamp, &change.effect)?;
+                self.key.clear();
+                self.key.extend_from_slice(key);
+                self.merge_encoded(conn, change.stamp, &change.effect)?;
             }
         }
         Ok(())

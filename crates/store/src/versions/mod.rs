@@ -76,6 +76,12 @@ impl Versions {
         Ok(())
     }
 
+    /// Exchanges what is in memory with the versions of a file whose pages this one has taken.
+    pub fn swap(&mut self, other: &mut Self) {
+        self.recent.swap(&mut other.recent);
+        self.spilled.swap(&mut other.spilled);
+    }
+
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
     pub fn get(&mut self, key: &[u8], stamp: Stamp, op: Op) -> Result<Option<RowVersions>> {
         let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;

@@ -124,6 +124,13 @@ impl Recent {
         self.shards.fill_with(HashTable::new);
     }
 
+    pub fn swap(&mut self, other: &mut Self) {
+        std::mem::swap(self, other);
+        // Statements stay with their connection.
+        std::mem::swap(&mut self.insert, &mut other.insert);
+        std::mem::swap(&mut self.delete, &mut other.delete);
+    }
+
     fn locate(&self, key: &[u8]) -> (usize, u32) {
         let hash = self.hasher.hash_one(key);
         ((hash >> 32) as usize % SHARDS, hash as u32)

@@ -111,6 +111,11 @@ impl Spilled {
         Ok(Self { runs: read_runs(conn)?, open: None, blocks, save })
     }
 
+    /// Neither may have an open run.
+    pub fn swap(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.runs, &mut other.runs);
+    }
+
     fn save(&mut self) -> Result<()> {
         let runs = postcard::to_stdvec(&self.runs).expect("integers and bytes always encode");
         self.save.execute([ValueRef::Text(RUNS.as_bytes()), ValueRef::Blob(&runs)]).map(drop)

@@ -38,15 +38,21 @@ impl Pages for Fork {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        // One read for all the pages that have not been written.
-        self.still.read(offset, out)?;
         let (overlay, size) = (self.overlay.lock(), self.still.page_bytes());
+        if out.len() as u64 > size || !overlay.has_written(offset / size) {
+            // One read for all the pages that have not been written.
+            self.still.read(offset, out)?;
+        }
         let pages = (offset / size..).zip(out.chunks_exact_mut(size as usize));
         let mut written = pages.filter(|(block, _)| overlay.has_written(*block));
         written.try_for_each(|(block, page)| overlay.read(block * size, page))
     }
 
     fn is_free(&self, page: u32) -> bool {
-        self.still.is_free(page) && !self.overlay.lock().has_written(u64::from(page) - 1)
+        self.still.is_free(page) && !self.is_written(page)
+    }
+
+    fn is_written(&self, page: u32) -> bool {
+        self.overlay.lock().has_written(u64::from(page) - 1)
     }
 }

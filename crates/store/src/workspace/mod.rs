@@ -113,7 +113,7 @@ impl Workspace {
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
         self.schema = None;
-        self.capture.detach(&self.conn)?;
+        self.capture.detach_from(&self.conn, change.altered_tables())?;
         self.own("BEGIN")?;
         let catalog = meshrow_schema::apply(&self.conn, change)?;
         self.own("COMMIT")?;

@@ -11,6 +11,7 @@ mod poison;
 mod power;
 #[cfg(target_os = "linux")]
 mod power_install;
+mod prepare;
 mod property;
 mod readers;
 mod sandbox;

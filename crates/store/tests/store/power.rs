@@ -111,6 +111,11 @@ fn after_a_power_cut_the_file_is_whole_and_has_all_that_was_made_durable() {
 }
 
 fn cut_the_power_again_and_again(seed: u64) {
+    cut_the_power_during(seed, |node, rng, history| churn(node, rng, history.len() as u64));
+}
+
+/// `work` adds to the history the contents after each of its commits but the last.
+pub fn cut_the_power_during(seed: u64, work: impl Fn(&mut Node, &mut Rng, &mut Vec<String>)) {
     let (rng, [mut node]) = (&mut Rng::with_seed(seed), fleet(T));
     let dir = &node.path().with_file_name("");
     node.db.make_durable().unwrap();
@@ -120,7 +125,7 @@ fn cut_the_power_again_and_again(seed: u64) {
     let (mut turns, mut cuts, mut wal_synced_since) = (0, 0, false);
     while turns < 2 || cuts < 40 {
         for _ in 0..rng.usize(1..25) {
-            churn(&mut node, rng, history.len() as u64);
+            work(&mut node, rng, &mut history);
             history.push(contents(node.db.connection()));
         }
         if rng.u8(..4) == 0 {

@@ -1,0 +1,138 @@
+//! Lets small transactions pass a peer's large one, which is applied to a copy of the tables meanwhile.
+//!
+//! Row changes commute, so the outcome is as if the large one had arrived later. What depends on it
+//! waits for it. So does all that could change whether the engine would have taken it.
+
+use std::time::Duration;
+
+use super::{Replication, Schedule, Storage};
+use crate::control::{Control, Decree, Seal};
+use crate::ids::OriginId;
+use crate::ledger::Verdict;
+use crate::txn::Txn;
+
+/// A copy costs more in all. It is worth that only if another origin has written this lately.
+const LATELY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Large {
+    txn: Option<(Txn, Phase)>,
+    /// In the order in which they came.
+    waiting: Vec<Replication>,
+    /// The origins of the last two small transactions that had different ones, each with its time.
+    small: [Option<(OriginId, Duration)>; 2],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// A copy can be made only between batches.
+    Chosen,
+    Preparing,
+    Prepared,
+}
+
+impl Large {
+    pub fn is_under_way(&self) -> bool {
+        self.txn.is_some()
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        matches!(self.txn, Some((_, Phase::Prepared)))
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.waiting.len() + usize::from(self.is_under_way())
+    }
+
+    pub fn note_small(&mut self, origin: OriginId, now: Duration) {
+        if self.small[0].is_some_and(|last| last.0 != origin) {
+            self.small[1] = self.small[0];
+        }
+        self.small[0] = Some((origin, now));
+    }
+
+    fn would_hold_up_others(&self, origin: OriginId, now: Duration) -> bool {
+        self.small.iter().flatten().any(|(other, at)| *other != origin && now < *at + LATELY)
+    }
+
+    /// The transaction to prepare now, once.
+    pub fn start(&mut self) -> Option<Txn> {
+        let (txn, phase) = self.txn.as_mut().filter(|it| it.1 == Phase::Chosen)?;
+        *phase = Phase::Preparing;
+        Some(txn.clone())
+    }
+
+    /// The origins of all that a seal would pass, unless some of it must not be passed.
+    fn origins(&self) -> Option<Vec<OriginId>> {
+        let origin = |job: &Replication| match job {
+            Replication::Apply(txn) if commutes(txn) => Some(txn.id().origin),
+            _ => None,
+        };
+        let first = self.txn.iter().map(|(txn, _)| Some(txn.id().origin));
+        first.chain(self.waiting.iter().map(origin)).collect()
+    }
+}
+
+impl<W> Schedule<W> {
+    /// Call it when the work that [`Storage::prepare`] began is over, however it went.
+    pub fn on_prepared(&mut self) {
+        if let Some((_, phase @ Phase::Preparing)) = &mut self.large.txn {
+            *phase = Phase::Prepared;
+        }
+    }
+
+    /// The jobs that waited for it become the next.
+    pub(super) fn take_prepared(&mut self) -> Option<Txn> {
+        let (txn, _) = self.large.txn.take_if(|it| it.1 == Phase::Prepared)?;
+        self.large.waiting.drain(..).rev().for_each(|job| self.replication.push_front(job));
+        Some(txn)
+    }
+}
+
+/// Gives the job back if it is to be done now. Otherwise the schedule keeps it.
+pub(super) fn admit<S: Storage>(storage: &mut S, job: Replication) -> Option<Replication> {
+    if storage.schedule(|schedule| schedule.large.is_under_way()) {
+        if matches!(&job, Replication::Apply(txn) if may_pass(storage, txn)) {
+            return Some(job);
+        }
+        storage.schedule(|schedule| schedule.large.waiting.push(job));
+        return None;
+    }
+    match job {
+        Replication::Apply(txn) if is_worth_a_copy(storage, &txn) => {
+            storage.schedule(|schedule| schedule.large.txn = Some((txn, Phase::Chosen)));
+            None
+        }
+        job => Some(job),
+    }
+}
+
+fn is_worth_a_copy<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
+    let (origin, now) = (txn.id().origin, storage.now());
+    txn.control().is_none()
+        && storage.is_large(txn)
+        && storage.ledger().check(txn) == Verdict::Ready
+        && storage.schedule(|schedule| schedule.large.would_hold_up_others(origin, now))
+}
+
+fn commutes(txn: &Txn) -> bool {
+    matches!(txn.control(), None | Some(Control::Report(_)))
+}
+
+fn may_pass<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
+    let is_harmless = match txn.control() {
+        Some(Control::Decree { decree: Decree::Seal(seal), .. }) => spares_all(storage, seal),
+        _ => commutes(txn) && !storage.is_large(txn),
+    };
+    is_harmless && storage.ledger().check(txn) == Verdict::Ready
+}
+
+/// Whether the seal leaves open the origin of each transaction that it would pass. Seals are
+/// frequent, and every origin's writes soon depend on the last.
+fn spares_all<S: Storage>(storage: &mut S, seal: &Seal) -> bool {
+    let origins = storage.schedule(|schedule| schedule.large.origins());
+    let is_spared = |origin: OriginId| {
+        !storage.ledger().is_ended(origin) && seal.ends.iter().all(|end| end.origin != origin)
+    };
+    origins.is_some_and(|origins| origins.into_iter().all(is_spared))
+}

@@ -177,10 +177,59 @@ We guessed that the slow statement's wasted runs were most of it, and now end su
 of the time in them, and **did not make the check pass**: the tries' round trips and waits remain. Its first version looked after 10 ms by the clock. With
 50 nodes on two cores every statement took that long, and the median block went from 3.4 to 5.2 s. It now goes by the work that a statement has done.
 
-What would remove the cause is for a peer's write not to fail a block at all, as it does not fail a slow write over HTTP. The block would have to be
-checked against its own node's commits alone, and then merged. That is not built.
+**The check was wrong, and we replaced it.** A `40001` is an answer, and the right one: a commit must fail if a row that it locked has changed. The
+check timed up to four transactions as one wait.
+
+| Option | Verdict |
+|---|---|
+| Let no peer's write fail a block, and merge it as a slow write over HTTP is | A commit could then change other rows than its client was shown, and `FOR UPDATE` would protect nothing |
+| Time each try alone | A node could wait 2 s for a peer, give `40001`, and do so again unseen |
+| **Time each try alone, but keep the sum wherever a wait for a peer would show** | Chosen. The sum still counts on a node that is cut off alone, in the medians, for a query string and after the third try. No limit changed |
+| Subtract the time for which the machine withheld the CPU | On a starved machine that excuses anything. A finding only reports it |
+
+Three planted waits are caught: 500 ms after every write, 6 s after one in thirty, and 2 s before a `40001`, which the second option lets through.
+
+We starved the same seed harder, with 12 nodes on one core at `nice 19` on a machine at a load average of up to 160. In that history 46 blocks took over 5 s
+only by running again, and no longer count. **It still failed 27 times**, since even single reads took 5 s. Five shorter runs at `nice 15` and a load average over 110
+failed in the same way. In the two that we traced, most of the slow writes had the slow statement or stood behind one on their node, and their times ran
+evenly from 3.5 to 7 s. We first suspected a 5 s timeout, because the first examples were all near 5.15 s. A limit in seconds cannot hold at a hundredth of a
+core, so the checker must run at normal priority.
+
+## Tokens, admissions and staleness
+
+The manual came to promise more, and a passing run said nothing of it.
+
+| Promise | How it is now seen |
+|---|---|
+| A token covers what was found, also by a query or a write that changes nothing | The probe runs inside such a write, so its answer is exactly what the token must cover. For a write of rows, the node's previous answer is a lower bound |
+| A strict write has copies of all that | It must all be in the final contents. A cut-off node must not confirm one that found a write made inside the cut |
+| A write made after a token never shows first | Every answer is tested for the writes that are new in it |
+| DDL and rows are whole; a reply speaks for the agreed schema | Changes insert a row, are repeated under their key, or do nothing |
+| No strict write is stranded without force | `--staged retire-holders` |
+| A new member holds what a majority of the voters did; so does a node at the moment that `stale_seconds` names | The history has the number of voters and not their names. A transaction counts if too few nodes lacked it to make up a majority |
+| `wait` claims no more than is true | The next answer of each member that it did not list must hold the token |
+
+[Fourteen planted bugs](../experiments/planted-bugs/README.md) were each caught by their own check. One took four tries: a token that leaves out what a write of rows found
+shows only if a peer gets that write before something that it does not depend on, and our transactions depend on nearly everything. Cuts did not bring that about; loss between
+seven regions did, 15 times. A fifteenth, which opened the gate early, was not caught, and we dropped it. We believe that the admission's own dependencies mask it. So the
+bar for new members has caught only hand-made histories, though the same code caught two bugs in `stale_seconds`.
+
+The new clients raised one false alarm: `meshrow.after` binds a session's later writes too, and one that we took for plain waited for a stranded write. Such a session is now closed.
+
+Changes that came with the node's own were reviewed by somebody who wrote none of them:
+
+| Change | Finding |
+|---|---|
+| `same-winner` bounds what a writer knew by its node's nearby reads | Sound. It leaves a choice in 2 to 7% of rows, where reads must still agree. An update in doubt no longer widens the bound, since it tells of no delete |
+| A node's own insert may give way to an older cell | Too wide: any older cell passed. The cell must now be no older than a delete that the insert may have missed |
+| The nemesis ran the `--force` that status suggests after a stall | Removed. It never replaces three disks at once, so the advice would be a fault, and it went unrecorded |
+| `deleted` replays stranded writes by force | As strict. It now tries the default first, and checks that force leaves none |
+| A grace of 10 s for replaced disks; a stamp is read from a longer token | They excuse nothing |
+
+The nemesis also took `not_found` for a retirement while the member's admission was still under way (seed 680697863). It now retires only members that have served, and believes
+`not_found` only from a node that has caught up with the voters. A member that runs again before its retirement is retired by force, which the history records.
 
 ## What it does not see
 
-Full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
+A plain write that waits for the vote on its own node's change of its table, a live query's tokens, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
 whole region after an `other_region` write. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.

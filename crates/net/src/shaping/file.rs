@@ -25,8 +25,10 @@ pub struct LinksFile {
     /// Packets lost between regions.
     pub loss_percent: f64,
     /// Packets lost inside a region.
+    #[serde(skip_serializing_if = "is_default")]
     pub local_loss_percent: f64,
     /// Loses every datagram, as a firewall that lets only TCP through does.
+    #[serde(skip_serializing_if = "is_default")]
     pub block_udp: bool,
     /// A node's link, each way. 0 means no cap.
     pub link_mbit: f64,
@@ -40,6 +42,11 @@ pub struct LinksFile {
     /// Where a node really is, by node name, when that is not the region it was started with.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub places: BTreeMap<String, String>,
+}
+
+/// Newer settings are left out where they can be, since nodes of an older version refuse them.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Silences the links between two sets of nodes. Each name is a node or a region.

@@ -23,7 +23,7 @@ pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Res
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 16] {
+fn gauges(status: &Status) -> [Metric; 17] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
     let ready = matches!(status.state, State::Ready | State::Alone);
@@ -37,6 +37,11 @@ fn gauges(status: &Status) -> [Metric; 16] {
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
         ("peers_up", "Other nodes that answer", up as f64),
         ("peers_down", "Other nodes that do not answer", (status.peers.len() - up) as f64),
+        (
+            "tcp_only_peers",
+            "Connected peers that UDP does not reach",
+            status.counters.tcp_only_peers as f64,
+        ),
         ("backlog_transactions", "Transactions known of but not applied", status.backlog as f64),
         ("markers", "Delete markers held", status.markers as f64),
         ("pruning_holders", "Members that pruning waits for", status.pruning_held_by.len() as f64),
@@ -51,7 +56,7 @@ fn gauges(status: &Status) -> [Metric; 16] {
     ]
 }
 
-fn counters(status: &Status) -> [Metric; 13] {
+fn counters(status: &Status) -> [Metric; 15] {
     let totals = &status.counters;
     [
         ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
@@ -66,6 +71,8 @@ fn counters(status: &Status) -> [Metric; 13] {
         ("peer_sent_bytes", "Bytes sent to peers", totals.peer_bytes_out as f64),
         ("peer_received_frames", "Frames received from peers", totals.peer_frames_in as f64),
         ("peer_sent_frames", "Frames sent to peers", totals.peer_frames_out as f64),
+        ("sent_datagrams", "Datagrams sent to peers", totals.datagrams_out as f64),
+        ("diverted_frames", "Frames that took TCP in place of UDP", totals.frames_diverted as f64),
         ("pushes", "Transactions, or pieces of one, pushed to this node", totals.pushes as f64),
         ("duplicate_pushes", "Pushes that were not the first", totals.duplicate_pushes as f64),
         ("disk_written_bytes", "Bytes written to disk", totals.disk_write_bytes as f64),

@@ -180,6 +180,7 @@ impl Readers {
         budget::check_files().map_err(Error::Client)?;
         let mut conn = (self.0.connect)(&self.0.path)?;
         policy::require_known_names(&conn)?;
+        crate::members::install(&conn)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
             _ => Authorization::Allow,

@@ -107,6 +107,7 @@ impl Sandbox {
         crate::pin::install_random(conn)?;
         policy::require_known_names(conn)?;
         meshrow_values::install(conn)?;
+        crate::members::install(conn)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)

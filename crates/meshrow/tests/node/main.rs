@@ -12,6 +12,7 @@ mod damage_sweep;
 mod deletes;
 mod disks;
 mod file;
+mod haproxy;
 mod harness;
 mod images;
 mod jams;

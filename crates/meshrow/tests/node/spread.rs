@@ -1,7 +1,10 @@
 //! Read tokens, `wait` and `stale_seconds`.
 
 use std::process::Command;
+use std::time::Duration;
 
+use meshrow_client::Update;
+use meshrow_client::api::ChangeKind::{Delete, Insert};
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Http, TestFleet, eventually};
@@ -83,4 +86,34 @@ fn a_node_that_is_cut_off_fails_max_stale_and_its_peers_do_not() {
     assert!(fleet.n(2).get("/metrics").body.to_lowercase().contains("meshrow_stale_seconds inf"));
     fleet.heal().unwrap();
     eventually("it is fresh again", || is_fresh(2));
+}
+
+#[test]
+fn the_members_table_can_be_joined_and_followed_and_knows_nothing_on_a_stale_node() {
+    const SERVED: &str = "SELECT i.id FROM items i JOIN meshrow_members m ON m.name = i.value
+        WHERE m.alive IS NOT false ORDER BY i.id";
+    let (fleet, runtime) = (TestFleet::up(3, 1), tokio::runtime::Runtime::new().unwrap());
+    let node = fleet.n(0);
+    eventually("all are voters", || node.members().iter().all(|it| it["voter"] == true));
+    node.write("INSERT INTO items VALUES (0, 'n0'), (1, 'n1'), (2, 'n2'), (3, 'n9')").ok();
+    eventually("all are listed", || node.rows(SERVED) == json!([[0], [1], [2]]));
+    assert_eq!(node.write("DELETE FROM meshrow_members").status, 400);
+    let mut served = meshrow_client::Client::new(&node.url).unwrap().subscribe(SERVED);
+    let mut next = || {
+        let update = async { tokio::time::timeout(Duration::from_secs(90), served.next()).await };
+        runtime.block_on(update).unwrap().unwrap()
+    };
+    assert!(matches!(next(), Update::Reset { rows, .. } if rows.len() == 3));
+
+    fleet.partition("n2").unwrap();
+    let Update::Changes(changes) = next() else { panic!("the subscription began again") };
+    assert_eq!((changes.len(), changes[0].kind, &changes[0].cells), (1, Delete, &vec![2.into()]));
+    let liveness = "SELECT name, alive FROM meshrow_members ORDER BY name";
+    assert_eq!(node.rows(liveness), json!([["n0", 1], ["n1", 1], ["n2", 0]]));
+    let unknown = json!([["n0", null], ["n1", null], ["n2", null]]);
+    eventually("the cut-off node cannot tell", || fleet.n(2).rows(liveness) == unknown);
+
+    fleet.heal().unwrap();
+    assert!(matches!(next(), Update::Changes(changes) if changes[0].kind == Insert));
+    fleet.converge();
 }

@@ -162,3 +162,12 @@ async fn a_read_token_makes_another_node_wait_for_what_the_session_read() {
     run(&other, &["SET statement_timeout = '2min'", &after]).await;
     assert_eq!(text(&other, "SELECT count(*) FROM accounts").await, "0");
 }
+
+#[tokio::test]
+async fn the_members_table_is_on_this_port_too() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let sql = "SELECT m.name, m.voter FROM meshrow_members m, accounts WHERE accounts.id = $1";
+    let row = client.query_one(sql, &[&1_i64]).await.unwrap();
+    assert_eq!((row.get::<_, &str>(0), row.get::<_, bool>(1)), ("n0", true));
+    assert_eq!(text(&client, "SELECT count(*) FROM meshrow_members WHERE name LIKE 'N%'").await, "0");
+}

@@ -337,7 +337,11 @@ impl Host {
                     self.transport.send(to, lane, frame);
                 }
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
-                Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
+                Some(Action::State(state)) => {
+                    // No client may find the table empty.
+                    self.node.show_members(crate::node::member_rows(running));
+                    self.node.change_gate(|gate| gate.moved(state));
+                }
                 Some(Action::Hindered(obstacle)) => {
                     self.node.change_gate(|gate| gate.hindered(obstacle));
                 }

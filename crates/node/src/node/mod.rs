@@ -4,6 +4,7 @@ mod backup;
 mod decree;
 mod handover;
 mod live;
+mod members_table;
 mod migrate;
 mod normalise;
 mod pace;
@@ -30,6 +31,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 pub(crate) use self::handover::NOT_HANDED_OVER;
+pub(crate) use self::members_table::member_rows;
 pub use self::migrate::MigrationOptions;
 pub use self::read::ReadOptions;
 pub use self::wait::WaitOptions;

@@ -183,7 +183,7 @@ fn holdings(ledger: &Ledger) -> String {
     format!("{:016x}", hasher.finish())
 }
 
-fn members(running: &Running) -> Vec<Member> {
+pub(super) fn members(running: &Running) -> Vec<Member> {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
     let alive: HashSet<_> = status.peers.iter().filter(|p| p.alive).map(|p| p.addr).collect();
     let holding: HashSet<_> = status.holding_back.iter().map(|(id, _)| *id).collect();

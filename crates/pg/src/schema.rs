@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use meshrow_node::Node;
 use meshrow_schema::lexer::{outermost, tokenize};
 use meshrow_schema::{Catalog, Normaliser, quote};
-use meshrow_store::{Describer, Description};
+use meshrow_store::{Describer, Description, MEMBERS_TABLE};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
@@ -46,11 +46,11 @@ impl Schema {
         self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
     }
 
-    /// Nothing, if no view has this name.
+    /// Nothing, if no view has this name. The members table counts as one.
     pub fn view_columns(&self, name: &str) -> Result<Option<Vec<ViewColumn>>> {
         let Some(view) = self.catalog.views.iter().find(|it| it.name.eq_ignore_ascii_case(name))
         else {
-            return Ok(None);
+            return (name == MEMBERS_TABLE).then(|| self.members_columns()).transpose();
         };
         let tokens = tokenize(&view.sql);
         let body = outermost(&tokens).find(|(_, token)| token.is("AS")).map_or(0, |(at, _)| at + 1);
@@ -73,6 +73,15 @@ impl Schema {
             ViewColumn { name, is_regular: has_form && is_regular(&declared_type), declared_type }
         };
         Ok(Some(fields.into_iter().zip(&description.columns).map(column).collect()))
+    }
+
+    fn members_columns(&self) -> Result<Vec<ViewColumn>> {
+        let column = |(name, declared): (String, Option<String>)| {
+            let declared_type = declared.unwrap_or_default();
+            ViewColumn { name, is_regular: declared_type == "BOOLEAN", declared_type }
+        };
+        let description = self.describe(&format!("SELECT * FROM {MEMBERS_TABLE}"))?;
+        Ok(description.columns.into_iter().map(column).collect())
     }
 
     pub fn describe(&self, sql: &str) -> Result<Description> {

@@ -23,7 +23,9 @@ We kept it on by default, since a default that depended on the fleet's size woul
 Asking every node from one would be 900 copies of the token over the wide links. The asker sends it to one member of each region, which asks its neighbours.
 They answer when they hold it, so there is no polling and no second round trip. A gatherer that is frozen costs one retry of 400 ms, through another.
 
-WAITFIGURES
+With 900 simulated nodes in 60 regions, six waits took 256 to 290 ms from the commit, each 8 to 16 ms over the round trip to its farthest region. Each
+took 1,798 messages, two for each other member, and about 2.2 MB in the whole fleet, with the token of a fleet in which every node had just written.
+The simulator's nodes take no time. A hundred waits a second beside the benchmark have not been measured.
 
 ## `stale_seconds`
 | Option | Outcome |
@@ -41,3 +43,12 @@ count it, and its `stale_seconds` is what shows its proxy that it is out.
 ## The members table
 A real table would be copied by snapshots, compared by `verify` and written once a second. A virtual table needs none of those exceptions. The price is
 that programs which read `data.db` do not see it.
+
+## The example
+100 deploys through three HAProxy instances, beside the workload at 6,000 rows a second, with a proxy's node killed and a schema change among them,
+failed none of 14,157 requests. With the deploy tool draining after its strict acknowledgement, the farthest proxy failed 304 of 2,263.
+
+## Known weak assumptions
+- A machine whose monotonic clock stops, as in a suspend, understates its staleness until its next answer.
+- After `--force` across a live partition, each side has a majority of its own voters, and calls itself fresh.
+- An origin that ended over 16,384 restarts ago is forgotten, and its tokens then pass everywhere, also for a write that was lost.

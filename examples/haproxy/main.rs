@@ -20,6 +20,7 @@ use tokio::net::UnixStream;
 
 /// The map's name in `haproxy.cfg`.
 const MAP: &str = "/dev/null";
+const APPLIED: &str = "INSERT OR REPLACE INTO applied (host, proxy, generation) VALUES (?, ?, ?)";
 const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Parser)]
@@ -44,17 +45,20 @@ async fn main() -> anyhow::Result<()> {
             register(&nodes[0], &name).await?;
             feed(&name, &admin_socket, &nodes).await
         }
-        Command::Deploy { node, host, backend } => deploy(&Client::new(&node)?, &host, backend).await,
+        Command::Deploy { node, host, backend } => {
+            deploy(&Client::new(&node)?, &host, backend).await
+        }
     }
 }
 
 /// Makes every deploy from now on wait for this proxy. It must come before the proxy has any route.
 pub async fn register(node: &Client, name: &str) -> anyhow::Result<()> {
-    let insert = Statement::new("INSERT OR REPLACE INTO proxies VALUES (?)", [name.into()]);
+    let insert = Statement::new("INSERT OR REPLACE INTO proxies (name) VALUES (?)", [name.into()]);
     let written = node.execute(&[insert]).await?;
     let down = node.query("SELECT name FROM meshrow_members WHERE NOT alive").await?;
     let except = down.collect().await?.iter().map(|row| row[0].to_string()).collect();
-    let waited = node.wait_with(&written.token, &WaitOptions { except, ..Default::default() }).await?;
+    let waited =
+        node.wait_with(&written.token, &WaitOptions { except, ..Default::default() }).await?;
     waited.error.map_or(Ok(()), |error| Err(error.into()))
 }
 
@@ -94,8 +98,8 @@ async fn follow(
             let before = generations.get(host).copied();
             if is_deleted {
                 if generations.remove(host).is_some() {
-                tell(socket, &format!("del map {MAP} {host}")).await?;
-}
+                    tell(socket, &format!("del map {MAP} {host}")).await?;
+                }
                 continue;
             }
             // Another node may be behind the last one, and a route must never go back.
@@ -105,7 +109,7 @@ async fn follow(
                 generations.insert(host.to_owned(), generation);
             }
             let values = [host.into(), name.into(), generations[host].into()];
-            applied.push(Statement::new("INSERT OR REPLACE INTO applied VALUES (?, ?, ?)", values));
+            applied.push(Statement::new(APPLIED, values));
         }
         if !applied.is_empty() {
             node.execute(&applied).await?;
@@ -135,7 +139,8 @@ async fn tell(socket: &Path, command: &str) -> anyhow::Result<()> {
 }
 
 pub async fn deploy(node: &Client, host: &str, backend: SocketAddrV4) -> anyhow::Result<()> {
-    const POINT: &str = "INSERT INTO sites VALUES (?, ?, 1) ON CONFLICT (host)
+    const POINT: &str = "INSERT INTO sites (host, backend, generation) VALUES (?, ?, 1)
+        ON CONFLICT (host)
         DO UPDATE SET backend = excluded.backend, generation = generation + 1 RETURNING generation";
     const BEHIND: &str = "SELECT name FROM proxies WHERE NOT EXISTS
         (SELECT 1 FROM applied WHERE host = ? AND proxy = name AND generation >= ?)";

@@ -45,7 +45,10 @@ impl Backend {
                     Ok((mut stream, _)) => {
                         let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
                         lines.find(String::is_empty);
-                        let _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n{number:3}");
+                        let _ = write!(
+                            stream,
+                            "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n{number:3}"
+                        );
                     }
                     Err(error) if error.kind() != ErrorKind::WouldBlock => panic!("{error}"),
                     Err(_) if is_last_look => return,
@@ -72,7 +75,8 @@ impl Haproxy {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let http = Http::new(&format!("http://{}", listener.local_addr().unwrap()));
         let mut command = Command::new("haproxy");
-        command.args(["-q", "-f", &format!("{EXAMPLE}/haproxy.cfg")]);
+        command.args(["-f", &format!("{EXAMPLE}/haproxy.cfg")]);
+        // It inherits the listener as its standard input, so no other test can take the port.
         command.env("ADMIN_SOCKET", admin_socket).env("LISTEN", "fd@0");
         let process = command.stdin(std::os::fd::OwnedFd::from(listener)).spawn().unwrap();
         eventually("HAProxy has started", || admin_socket.exists());
@@ -101,7 +105,12 @@ impl Drop for Haproxy {
 }
 
 /// The benchmark's writes at its rate, for the nodes that are up.
-fn write_workload(nodes: &[Http], data: &Dataset, (share, shares): (usize, usize), stop: &AtomicBool) {
+fn write_workload(
+    nodes: &[Http],
+    data: &Dataset,
+    (share, shares): (usize, usize),
+    stop: &AtomicBool,
+) {
     let (started, writes) = (Instant::now(), Writes::new(data, WriteConfig::new(8, 6000.0)));
     for write in writes.skip(share).step_by(shares).take_while(|_| !stop.load(Relaxed)) {
         thread::sleep(write.due.saturating_sub(started.elapsed()));
@@ -152,7 +161,9 @@ fn deploys_fail_no_request_under_load_with_a_node_killed_and_a_schema_change() {
         for number in 1..=DEPLOYS {
             match number {
                 30 => drop(scope.spawn(|| fleet.kill("n4").unwrap())),
-                60 => drop(scope.spawn(|| nodes[1].migrate("ALTER TABLE sites ADD note TEXT").ok())),
+                60 => {
+                    drop(scope.spawn(|| nodes[1].migrate("ALTER TABLE sites ADD note TEXT").ok()))
+                }
                 _ => {}
             }
             std::mem::replace(&mut serving, deploy(number)).drain();

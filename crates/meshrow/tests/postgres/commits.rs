@@ -169,5 +169,8 @@ async fn the_members_table_is_on_this_port_too() {
     let sql = "SELECT m.name, m.voter FROM meshrow_members m, accounts WHERE accounts.id = $1";
     let row = client.query_one(sql, &[&1_i64]).await.unwrap();
     assert_eq!((row.get::<_, &str>(0), row.get::<_, bool>(1)), ("n0", true));
-    assert_eq!(text(&client, "SELECT count(*) FROM meshrow_members WHERE name LIKE 'N%'").await, "0");
+    assert_eq!(
+        text(&client, "SELECT count(*) FROM meshrow_members WHERE name LIKE 'N%'").await,
+        "0"
+    );
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached};
+use meshrow_core::engine::{
+    Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached, State,
+};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
@@ -24,6 +26,7 @@ use self::mail::Mailbox;
 use crate::clock::{self, Clock};
 use crate::gate::Gate;
 use crate::lag::LagMeter;
+use crate::node::member_rows;
 use crate::{Node, Seed};
 
 /// Inputs handled before the transport's tasks get the thread, to send what those produced.
@@ -62,6 +65,7 @@ pub(crate) struct Running {
     next_clock_warning: Micros,
     confirming: Waiting<(bool, usize)>,
     reaching: Waiting<Reached>,
+    has_been_ready: bool,
     deciding: Waiting<Result<u64, Refusal>>,
 }
 
@@ -299,6 +303,7 @@ impl Host {
             next_clock_warning: 0,
             confirming: Waiting::new(),
             reaching: Waiting::new(),
+            has_been_ready: false,
             deciding: Waiting::new(),
         });
         self.perform_all();
@@ -313,6 +318,11 @@ impl Host {
 
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
+        // The members table is filled before the first client is let in.
+        if !running.has_been_ready && running.engine.state() == State::Ready {
+            running.has_been_ready = true;
+            self.node.show_members(member_rows(running));
+        }
         let mut actions = std::iter::from_fn(|| running.engine.poll()).peekable();
         while let Some(action) = actions.next() {
             if let Action::Apply(first) = action {
@@ -337,11 +347,7 @@ impl Host {
                     self.transport.send(to, lane, frame);
                 }
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
-                Some(Action::State(state)) => {
-                    // No client may find the table empty.
-                    self.node.show_members(crate::node::member_rows(running));
-                    self.node.change_gate(|gate| gate.moved(state));
-                }
+                Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
                 Some(Action::Hindered(obstacle)) => {
                     self.node.change_gate(|gate| gate.hindered(obstacle));
                 }

@@ -30,9 +30,9 @@ fn play(nodes: usize, seed: u64) -> Result<(), Violation> {
     time(world, "all join at once", all_answer)?;
     time(world, "seven voters are seated", |world| world.disk(0).ledger.voters().len() == 7)?;
     change_schema(world, "a schema change")?;
+    wait(world)?;
     prune(world, "the first marker goes")?;
     prune(world, "another goes")?;
-    wait(world)?;
 
     let mut victims: Vec<Host> = (SEEDS..nodes).collect();
     world.rng.shuffle(&mut victims);

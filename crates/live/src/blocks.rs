@@ -14,8 +14,8 @@ use crate::result::Row;
 
 /// A block past this is split, unless it has only one row.
 const BLOCK_BYTES: usize = 8 << 10;
-/// A record has the lengths of the identity and the cells, the id and the run, and then those two.
-const HEAD_BYTES: usize = 32;
+/// A record has the lengths of the identity and the cells, the id, and then those two.
+const HEAD_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Place {
@@ -49,10 +49,10 @@ type Record<'a> = (&'a [u8], Row<&'a [u8]>, usize);
 
 fn record(bytes: &[u8]) -> Option<Record<'_>> {
     let (head, rest) = bytes.split_first_chunk::<HEAD_BYTES>()?;
-    let [identity, cells, id, run] =
-        std::array::from_fn(|at| u64::from_le_bytes(head.as_chunks().0[at]));
+    let head = u128::from_le_bytes(*head);
+    let (identity, cells, id) = (head as u32, (head >> 32) as u32, (head >> 64) as u64);
     let (identity, rest) = rest.split_at(identity as usize);
-    let row = Row { id, run, cells: &rest[..cells as usize] };
+    let row = Row { id, cells: &rest[..cells as usize] };
     Some((identity, row, HEAD_BYTES + identity.len() + cells as usize))
 }
 
@@ -80,13 +80,14 @@ impl Blocks {
     }
 
     pub fn put(&mut self, identity: &[u8], row: Row<&[u8]>) -> io::Result<()> {
+        u32::try_from(identity.len().max(row.cells.len())).map_err(io::Error::other)?;
         let old = self.find(identity)?;
         let open = &mut self.open;
         let after = open.bytes.split_off(old.end);
         open.bytes.truncate(old.start);
-        for word in [identity.len() as u64, row.cells.len() as u64, row.id, row.run] {
-            open.bytes.extend(word.to_le_bytes());
-        }
+        let head =
+            identity.len() as u128 | (row.cells.len() as u128) << 32 | u128::from(row.id) << 64;
+        open.bytes.extend(head.to_le_bytes());
         [identity, row.cells, &after].into_iter().for_each(|part| open.bytes.extend(part));
         open.changed = true;
         if open.bytes.len() <= BLOCK_BYTES {
@@ -221,7 +222,7 @@ mod tests {
             } else {
                 let longest = if rng.u16(..500) == 0 { 40_000 } else { 200 };
                 let cells = vec![id as u8; rng.usize(..longest)];
-                blocks.put(&identity, Row { id, run: 0, cells: &cells }).unwrap();
+                blocks.put(&identity, Row { id, cells: &cells }).unwrap();
                 map.insert(identity, (id, cells));
             }
         }

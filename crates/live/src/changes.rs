@@ -31,6 +31,21 @@ impl Changes {
         self.tables.is_empty() && !self.schema && !self.anything
     }
 
+    /// Adds the keys of other changes.
+    pub fn include(&mut self, other: &Self) {
+        for (id, keys) in &other.tables {
+            match (self.tables.entry(*id).or_insert_with(|| Some(Keys::new())), keys) {
+                (Some(listed), Some(keys)) => listed.extend(keys.clone()),
+                (listed, _) => *listed = None,
+            }
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes + KEY_OVERHEAD
+    }
+
     /// Notes the changes to the tables that are `wanted`. A table's key never changes, so an older
     /// catalog serves.
     pub fn add(

@@ -203,7 +203,7 @@ impl Lane {
         let mut due: Vec<_> =
             due.filter_map(|slot| Some((self.subscriptions.get(&slot)?.usage, slot))).collect();
         due.sort_unstable();
-        let (mut full_runs, began) = (Duration::ZERO, Instant::now());
+        let (mut full_runs, began, changes) = (Duration::ZERO, Instant::now(), Arc::new(changes));
         for (place, (_, slot)) in due.into_iter().enumerate() {
             // SQLite gives up the snapshot when it denies a query memory or disk.
             let may_go_on =
@@ -211,7 +211,7 @@ impl Lane {
             if !view.conn.is_autocommit() && (self.is_own() || may_go_on()) {
                 full_runs += self.advance(slot, &view, &changes);
             } else if let Some(subscription) = self.subscriptions.get_mut(&slot) {
-                subscription.missed = true;
+                subscription.defer(&changes);
                 self.waiting.insert(slot);
             }
         }

@@ -7,12 +7,15 @@
 //! Each keeps its last result, runs its query again where a change may have
 //! reached it, and appends the difference to a bounded log that any number of listeners follow.
 //!
-//! The query's own text always decides the rows. The `plan` module only works out which changes
-//! cannot matter, and where it cannot tell, the whole query runs again.
+//! The query's own expressions decide the rows, and only the `totals` module computes anything itself.
+//! The `plan` module works out which changes cannot matter, and where it cannot tell, the whole query
+//! runs again.
 
 mod blocks;
 mod changes;
 mod error;
+mod identity;
+mod kept;
 mod lane;
 mod lines;
 mod listener;
@@ -22,6 +25,7 @@ mod result;
 mod room;
 mod stream;
 mod subscription;
+mod totals;
 mod unheard;
 mod view;
 mod watches;

@@ -1,19 +1,17 @@
-//! Keeps one query's result up to date, and notes how it changed.
+//! Keeps one query's result up to date, in the cheapest way that its plan and its data allow.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use meshrow_api::ChangeKind;
-use meshrow_core::rows::Value;
-use meshrow_store::key_bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::changes::Changes;
 use crate::error::{Result, Stop};
+use crate::kept::{Differences, Kept};
 use crate::lines::{self, Lines};
-use crate::plan::{Identity, Plan};
-use crate::result::{Row, Rows};
-use crate::view::{View, cpu_time, values};
+use crate::plan::{Part, Plan};
+use crate::totals::Groups;
+use crate::view::{View, cpu_time};
 use crate::watches::Watched;
 
 /// For finding the few rows that a keyed query depends on.
@@ -26,29 +24,60 @@ pub type Report<'a> = &'a mut dyn FnMut(ChangeKind, u64, &[u8]) -> Result<()>;
 
 pub struct Query {
     pub plan: Plan,
-    pub rows: Rows,
     pub watched: Watched,
     /// The CPU time of the last full run.
     pub cost: Duration,
-    /// Counts runs, full or for one anchor.
-    run: u64,
-    last_row_id: u64,
+    result: Kept,
+    /// Present while the plan's totals make the result.
+    groups: Option<Groups>,
+    /// Why they no longer do.
+    totals_failure: Option<&'static str>,
+    /// Once it is known for this plan: why changes cannot be followed cheaply, if they cannot.
+    obstacle: Option<Option<String>>,
 }
 
 impl Query {
     pub fn new(plan: Plan) -> Self {
-        let (rows, watched) = (Rows::default(), Watched::default());
-        Self { plan, rows, watched, cost: Duration::ZERO, run: 0, last_row_id: 0 }
+        let (result, watched) = Default::default();
+        Self {
+            plan,
+            watched,
+            cost: Duration::ZERO,
+            result,
+            groups: None,
+            totals_failure: None,
+            obstacle: None,
+        }
     }
 
-    /// Why a change can make the whole query run again, if it can.
+    /// It must then run in full.
+    pub fn replan(&mut self, plan: Plan) {
+        *self =
+            Self { result: std::mem::take(&mut self.result), cost: self.cost, ..Self::new(plan) };
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.result.is_on_disk() || self.groups.as_ref().is_some_and(|it| it.input.is_on_disk())
+    }
+
+    pub fn memory(&self) -> usize {
+        self.result.memory() + self.groups.as_ref().map_or(0, Groups::memory)
+    }
+
+    pub fn result_bytes(&self) -> usize {
+        self.result.rows.bytes
+    }
+
+    /// Why its work is not limited to the rows that a change reaches, if it is not.
     pub fn reruns(&self) -> Option<&str> {
-        let follows = matches!(&self.plan.identity, Identity::Keys(it) if it.detached.is_empty());
-        let follows = follows || self.watched.wide.is_empty();
-        (!follows || self.plan.inputs.volatile).then_some("a change makes it run again")
+        if self.plan.inputs.volatile {
+            return Some("it reads the clock or random numbers, so it runs again every second");
+        }
+        self.obstacle.as_ref()?.as_deref().filter(|_| !self.watched.wide.is_empty())
     }
 
-    /// Brings the result up to the snapshot, and says whether that took a full run.
+    /// Brings the result up to the snapshot, and says whether that took a full run. Without `changes`
+    /// it does. It writes the rows to `listing`, in the query's order.
     pub fn advance(
         &mut self,
         view: &View,
@@ -56,128 +85,136 @@ impl Query {
         report: Report,
         listing: Option<&mut Lines>,
     ) -> Result<bool> {
-        if let Some(changes) = changes.filter(|_| listing.is_none() || self.can_list()) {
-            let touched = self.watched.tables.iter().any(|it| changes.tables.contains_key(it));
-            match if touched { self.follow(view, changes, report) } else { Ok(()) } {
+        let differences = &mut |id, old: Option<&[u8]>, new: Option<&[u8]>| match (old, new) {
+            (None, Some(cells)) => report(ChangeKind::Insert, id, cells),
+            (Some(_), Some(cells)) => report(ChangeKind::Update, id, cells),
+            (old, None) => report(ChangeKind::Delete, id, old.unwrap_or_default()),
+        };
+        if let Some(changes) = changes {
+            match self.follow(view, changes, differences) {
                 Err(Stop::OverBudget) => {}
                 followed => {
-                    followed?;
-                    if let Some(listing) = listing {
-                        self.rows.each(|row| listing.row(row.id, row.cells))?;
-                    }
-                    return Ok(false);
+                    return followed.and_then(|()| self.list(view, listing)).map(|()| false);
                 }
             }
         }
-        self.rerun(view, report, listing).map(|()| true)
+        self.rerun(view, differences, listing).map(|()| true)
     }
 
-    /// Runs the whole query, and writes its rows in its own order to `listing`.
-    pub fn rerun(
-        &mut self,
-        view: &View,
-        report: Report,
-        listing: Option<&mut Lines>,
-    ) -> Result<()> {
-        let started = cpu_time();
-        self.compare(view, None, report, listing)?;
-
-        let tables = self.plan.inputs.tables.iter().copied().collect();
-        self.watched = Watched { tables, ..Watched::default() };
-        let keyed = self.plan.keyed.as_ref().ok_or(Stop::OverBudget);
-        let narrowed = keyed
-            .and_then(|keyed| view.within(WATCH_BUDGET, || keyed.watch(view, &mut self.watched)));
-        self.cost = cpu_time() - started;
-        if let Err(Stop::OverBudget) = narrowed {
-            self.watched = Watched::whole(std::mem::take(&mut self.watched.tables));
+    /// [`Stop::OverBudget`] asks for a rerun.
+    fn follow(&mut self, view: &View, changes: &Changes, differences: Differences) -> Result<()> {
+        let Self { plan, result, watched, .. } = self;
+        if !watched.tables.iter().any(|table| changes.tables.contains_key(table)) {
             return Ok(());
         }
-        narrowed
-    }
-
-    /// Runs the query for the anchors that the changes reach. [`Stop::OverBudget`] asks for a rerun.
-    pub fn follow(&mut self, view: &View, changes: &Changes, report: Report) -> Result<()> {
-        view.within(self.cost.max(LEAST_FOLLOW_BUDGET), || {
-            let anchors = match &self.plan.identity {
-                Identity::Keys(anchored) if !self.watched.wide.is_empty() => {
-                    anchored.reached(view, changes)?
-                }
-                _ => return Err(Stop::OverBudget),
-            };
-            anchors.iter().try_for_each(|anchor| self.compare(view, Some(anchor), report, None))
+        view.within(self.cost.max(LEAST_FOLLOW_BUDGET), || match &mut self.groups {
+            _ if watched.wide.is_empty() => Err(Stop::OverBudget),
+            Some(groups) => groups.advance(plan, view, Some(changes), result, differences),
+            None => result.follow(&plan.parts, &plan.params, view, changes, differences),
         })
     }
 
-    /// Whether the stored rows are in as good an order as a rerun would give.
-    pub fn can_list(&self) -> bool {
-        !self.plan.ordered
-    }
-
-    /// Makes the stored rows, or those of one anchor, equal to what the query gives now.
-    fn compare(
+    fn rerun(
         &mut self,
         view: &View,
-        anchor: Option<(&Vec<u8>, &Vec<Value>)>,
-        report: Report,
+        differences: Differences,
         mut listing: Option<&mut Lines>,
     ) -> Result<()> {
-        let Self { plan, rows, run, last_row_id, .. } = self;
-        *run += 1;
-        let (sql, key, prefix) = match (&plan.identity, anchor) {
-            (Identity::Keys(anchored), Some((spelling, key))) => {
-                (&anchored.sql, &key[..], prefix(spelling))
+        let started = cpu_time();
+        let is_wide = self.watch(view)?;
+        if !(is_wide && self.rerun_totals(view, differences)?) {
+            let Plan { parts, params, inputs, .. } = &self.plan;
+            // Several parts do not give their rows in the query's order.
+            let listing = listing.take_if(|_| parts.len() == 1 || !inputs.ordered);
+            self.groups = None;
+            self.result.rerun(parts, params, view, differences, listing)?;
+            if is_wide {
+                self.result.memorise(parts, view)?;
             }
-            _ => (&plan.sql, &[][..], Vec::new()),
-        };
-        let (mut cells, mut repeats) = (Vec::new(), HashMap::new());
-        view.each(sql, plan.params.iter().chain(key), |row| {
-            lines::cells(&mut cells, (0..plan.columns.len()).map(|at| row.get_ref_unwrap(at)));
-            let mut identity = identity(plan, view, row)?;
-            let mut old = rows.get(&identity)?;
-            if old.as_ref().is_some_and(|old| old.run == *run) {
-                let repeat: &mut u64 = repeats.entry(xxh3_128(&identity)).or_default();
-                *repeat += 1;
-                identity.extend(repeat.to_be_bytes());
-                old = rows.get(&identity)?;
-            }
-            let id = old.as_ref().map_or(*last_row_id + 1, |old| old.id);
-            *last_row_id = id.max(*last_row_id);
-            match &old {
-                None => report(ChangeKind::Insert, id, &cells)?,
-                Some(old) if old.cells != cells => report(ChangeKind::Update, id, &cells)?,
-                Some(_) => {}
-            }
-            if let Some(listing) = &mut listing {
-                listing.row(id, &cells)?;
-            }
-            let new = Row { id, run: *run, cells: &cells[..] };
-            rows.put(&identity, old.as_ref(), new, view.readers.dir())
-        })?;
-        rows.sweep(&prefix, *run, |row| report(ChangeKind::Delete, row.id, row.cells))
-    }
-}
-
-/// Starts the identity of every row of one anchor, and of no other's: no key's spelling goes on
-/// from a whole key with a zero.
-fn prefix(spelling: &[u8]) -> Vec<u8> {
-    [&[0], spelling, &[0]].concat()
-}
-
-fn identity(plan: &Plan, view: &View, row: &rusqlite::Row<'_>) -> Result<Vec<u8>> {
-    let (mut identity, others): (_, Vec<usize>) = match &plan.identity {
-        Identity::Cells(columns) => (Vec::new(), columns.clone()),
-        Identity::Keys(anchored) => {
-            let table = view.catalog.table_by_id(anchored.table).ok_or(Stop::OverBudget)?;
-            let key = plan.columns.len()..plan.columns.len() + table.key.len();
-            let others = (key.end..row.as_ref().column_count()).collect();
-            (prefix(&key_bytes(table, &values(row, key))), others)
         }
-    };
-    identity.push(1);
-    if !others.is_empty() {
-        let mut json = Vec::new();
-        lines::cells(&mut json, others.into_iter().map(|at| row.get_ref_unwrap(at)));
-        identity.extend(xxh3_128(&json).to_be_bytes());
+        self.cost = cpu_time() - started;
+        if is_wide && self.obstacle.is_none() {
+            self.obstacle = Some(self.find_obstacle(view)?);
+        }
+        self.list(view, listing)
     }
-    Ok(identity)
+
+    /// Works out which changes matter from this snapshot on, and says whether all do.
+    fn watch(&mut self, view: &View) -> Result<bool> {
+        let tables: Vec<_> = self.plan.inputs.tables.iter().copied().collect();
+        let mut watched = Watched { tables: tables.clone(), ..Watched::default() };
+        let narrowed = self.plan.keyed.as_ref().ok_or(Stop::OverBudget).and_then(|parts| {
+            view.within(WATCH_BUDGET, || {
+                parts.iter().try_for_each(|it| it.watch(view, &mut watched))
+            })
+        });
+        self.watched = match narrowed {
+            Err(Stop::OverBudget) => view.check_limits().map(|()| Watched::whole(tables))?,
+            narrowed => narrowed.map(|()| watched)?,
+        };
+        Ok(!self.watched.wide.is_empty())
+    }
+
+    /// Says whether the totals made the result.
+    fn rerun_totals(&mut self, view: &View, differences: Differences) -> Result<bool> {
+        if self.plan.totals.is_none() || self.totals_failure.is_some() {
+            return Ok(false);
+        }
+        self.result.forget_memos();
+        let groups = self.groups.get_or_insert_with(Groups::new);
+        let outcome = match groups.failure {
+            Some(_) => Ok(()),
+            None => groups.advance(&self.plan, view, None, &mut self.result, differences),
+        };
+        if groups.failure.is_some() {
+            (self.totals_failure, self.obstacle) = (groups.failure, None);
+            return Ok(false);
+        }
+        outcome.map(|()| true)
+    }
+
+    fn find_obstacle(&self, view: &View) -> Result<Option<String>> {
+        let parts: &[Part] = match &self.plan.totals {
+            Some((_, parts)) if self.groups.is_some() => parts,
+            _ => &self.plan.parts,
+        };
+        for part in parts {
+            if let Some(obstacle) = part.obstacle(view).or(part.scan(view)?) {
+                return Ok(Some(self.totals_failure.map_or(obstacle, str::to_owned)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes the kept rows. If the query has an order, it runs to give that.
+    fn list(&mut self, view: &View, listing: Option<&mut Lines>) -> Result<()> {
+        let (Some(listing), rows) = (listing, &mut self.result.rows) else { return Ok(()) };
+        if !self.plan.inputs.ordered {
+            return rows.each(|row| listing.row(row.id, row.cells));
+        }
+        // Rows with equal cells are next to each other here, and those that are listed come first.
+        let mut ids = Vec::with_capacity(rows.count);
+        rows.each(|row| {
+            ids.push((xxh3_128(row.cells), row.id, false));
+            Ok(())
+        })?;
+        ids.sort_unstable();
+        let mut cells = Vec::new();
+        view.each(&self.plan.sql, &self.plan.params, |row| {
+            lines::cells(&mut cells, (0..self.plan.columns.len()).map(|at| row.get_ref_unwrap(at)));
+            let hash = xxh3_128(&cells);
+            let at = ids
+                .partition_point(|(other, _, listed)| *other < hash || *other == hash && *listed);
+            let Some((_, id, listed)) = ids.get_mut(at).filter(|it| it.0 == hash) else {
+                return Ok(());
+            };
+            *listed = true;
+            listing.row(*id, &cells)
+        })?;
+        // A sum of reals may differ in its last digit.
+        rows.each(|row| match ids.binary_search(&(xxh3_128(row.cells), row.id, false)) {
+            Ok(_) => listing.row(row.id, row.cells),
+            Err(_) => Ok(()),
+        })
+    }
 }

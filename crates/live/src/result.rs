@@ -19,21 +19,18 @@ const ROW_OVERHEAD: usize = 96;
 pub struct Row<Cells = Vec<u8>> {
     /// The number by which listeners know it.
     pub id: u64,
-    /// The last run of the query that produced it.
-    pub run: u64,
-    /// As a JSON array.
     pub cells: Cells,
 }
 
 impl Row {
     fn as_ref(&self) -> Row<&[u8]> {
-        Row { id: self.id, run: self.run, cells: &self.cells }
+        Row { id: self.id, cells: &self.cells }
     }
 }
 
 impl Row<&[u8]> {
     pub fn to_owned(self) -> Row {
-        Row { id: self.id, run: self.run, cells: self.cells.to_vec() }
+        Row { id: self.id, cells: self.cells.to_vec() }
     }
 }
 
@@ -43,6 +40,7 @@ pub struct Rows {
     memory: BTreeMap<Vec<u8>, Row>,
     file: Option<Box<Blocks>>,
     pub bytes: usize,
+    pub count: usize,
 }
 
 impl Rows {
@@ -74,6 +72,7 @@ impl Rows {
         if grows && self.bytes + row.cells.len() > SMALL_BYTES {
             budget::check_to_keep()?;
         }
+        self.count += usize::from(old.is_none());
         self.bytes += size(identity, row);
         self.bytes -= old.map_or(0, |old| size(identity, old.as_ref()));
         if self.file.is_none() && self.bytes > MEMORY_BYTES {
@@ -97,24 +96,25 @@ impl Rows {
         }
     }
 
-    /// Removes the rows under `prefix` that `run` did not produce, and shows each to `removed`.
+    /// Removes the rows under `prefix` whose ids `keep` refuses, and shows each to `removed`.
     pub fn sweep(
         &mut self,
         prefix: &[u8],
-        run: u64,
+        keep: impl Fn(u64) -> bool,
         mut removed: impl FnMut(Row<&[u8]>) -> Result<()>,
     ) -> Result<()> {
         let end = [prefix, &[0xff]].concat();
         let mut remove = |identity: &[u8], row: Row<&[u8]>| {
             self.bytes -= size(identity, row);
+            self.count -= 1;
             removed(row)
         };
         let Some(file) = &mut self.file else {
             let range = (Bound::Included(prefix.to_vec()), Bound::Excluded(end));
-            let mut old = self.memory.extract_if(range, |_, row| row.run != run);
+            let mut old = self.memory.extract_if(range, |_, row| !keep(row.id));
             return old.try_for_each(|(identity, row)| remove(&identity, row.as_ref()));
         };
-        file.retain(prefix, &end, |identity, row| match row.run == run {
+        file.retain(prefix, &end, |identity, row| match keep(row.id) {
             true => Ok(true),
             false => remove(identity, row).map(|()| false),
         })

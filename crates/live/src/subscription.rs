@@ -25,6 +25,9 @@ use crate::watches::Watched;
 const LEAST_KEPT: usize = 256 << 10;
 const MOST_KEPT: usize = 16 << 20;
 
+/// The changes that may wait for a subscription's turn. Past this it runs in full.
+const DEFERRED_BYTES: usize = 256 << 10;
+
 /// What a client asked to follow.
 pub enum Topic {
     /// With `numbered`, each line says which query it belongs to.
@@ -47,6 +50,8 @@ pub struct Subscription {
     /// How many rounds in a row have given way to a checkpoint.
     pub stops: u32,
     topic: Topic,
+    /// The changes of rounds in which it had no turn, and their memory.
+    deferred: (Vec<Arc<Changes>>, usize),
     /// One for each statement, once they are planned.
     queries: Vec<Query>,
     /// Which of them must run in full.
@@ -70,6 +75,7 @@ impl Subscription {
             unheard: None,
             stops: 0,
             topic,
+            deferred: Default::default(),
             queries: Vec::new(),
             stale: BTreeSet::new(),
             table: None,
@@ -87,14 +93,14 @@ impl Subscription {
 
     /// The CPU time of a full run, if it can share a lane with others at all.
     pub fn shared_cost(&self) -> Option<Duration> {
-        let costs = self.queries.iter().map(|it| (!it.rows.is_on_disk()).then_some(it.cost));
+        let costs = self.queries.iter().map(|it| (!it.is_on_disk()).then_some(it.cost));
         costs.sum::<Option<Duration>>().filter(|_| self.is_query())
     }
 
     /// About how much memory it takes.
     pub fn memory(&self) -> usize {
         let queries = self.statements().iter().zip(&self.queries);
-        queries.map(|(statement, query)| 4 * statement.size() + query.rows.memory()).sum()
+        queries.map(|(statement, query)| 4 * statement.size() + query.memory()).sum()
     }
 
     /// Whether running it again makes up for changes that it missed.
@@ -110,6 +116,19 @@ impl Subscription {
     /// Whether its next round is likely to touch only the rows that changes reach.
     pub fn will_follow(&self) -> bool {
         !self.is_due() && self.queries.iter().all(|query| query.reruns().is_none())
+    }
+
+    /// Keeps a round's changes for its next turn.
+    pub fn defer(&mut self, changes: &Arc<Changes>) {
+        let (rounds, bytes) = &mut self.deferred;
+        if !changes.tables.is_empty() {
+            rounds.push(changes.clone());
+            *bytes += changes.bytes();
+        }
+        self.missed |= *bytes > DEFERRED_BYTES;
+        if self.missed {
+            self.deferred = Default::default();
+        }
     }
 
     /// Has the queries run again whose plan is `chosen`.
@@ -139,7 +158,13 @@ impl Subscription {
 
     /// Brings listeners up to the view's snapshot, and says whether that took a full run.
     pub fn advance(&mut self, view: &View, changes: &Changes) -> Result<bool> {
-        let started = Instant::now();
+        let (started, mut all) = (Instant::now(), Changes::default());
+        let (earlier, _) = std::mem::take(&mut self.deferred);
+        if !earlier.is_empty() {
+            earlier.iter().map(Arc::as_ref).chain([changes]).for_each(|round| all.include(round));
+            all.anything = changes.anything;
+        }
+        let changes = if earlier.is_empty() { changes } else { &all };
         self.joiners.retain(|joiner| !joiner.reply.is_closed());
         if self.missed || !self.stale.is_empty() {
             self.plan(view)?;
@@ -153,7 +178,7 @@ impl Subscription {
         (self.missed, self.started) = (false, true);
         self.stale.clear();
         if let Some(changes) = self.unpublished.take() {
-            let bytes = self.queries.iter().map(|query| query.rows.bytes).sum::<usize>();
+            let bytes = self.queries.iter().map(Query::result_bytes).sum::<usize>();
             let keep = if self.is_query() { bytes.clamp(LEAST_KEPT, MOST_KEPT) } else { MOST_KEPT };
             self.stream.publish(changes, view.moment, keep)?;
         }
@@ -174,7 +199,7 @@ impl Subscription {
         for at in self.outdated(&view.catalog) {
             let plan = Plan::new(&self.statements()[at], view)?;
             match self.queries.get_mut(at) {
-                Some(query) if query.plan.columns == plan.columns => query.plan = plan,
+                Some(query) if query.plan.columns == plan.columns => query.replan(plan),
                 Some(_) if self.started => {
                     return Err(start_over("a schema change gave the query other columns").into());
                 }

@@ -51,6 +51,7 @@ impl View {
         // Reading a `zeroblob` allocates it where SQLite cannot be refused.
         let longest = (budget::memory() / 32).try_into().unwrap_or(i32::MAX);
         conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
+        crate::identity::install(&conn)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let limit = Arc::new(AtomicU64::new(u64::MAX));
         let lease = Arc::default();
@@ -111,6 +112,29 @@ impl View {
         let result = work();
         self.limit.store(outer, Relaxed);
         result
+    }
+
+    /// Fails if statements are being stopped.
+    pub fn check_limits(&self) -> Result<()> {
+        if is_past(&self.limit) || self.must_stop(0).is_some() {
+            Err(Stop::OverBudget)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Visits the rows of a statement that is not worth keeping, with `NULL` for its parameters.
+    pub fn each_once(
+        &self,
+        sql: &str,
+        mut visit: impl FnMut(&Row<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut statement = self.conn.prepare(sql)?;
+        let mut rows = statement.raw_query();
+        while let Some(row) = rows.next()? {
+            budget::unconfined(|| visit(row))?;
+        }
+        Ok(())
     }
 
     /// Visits a statement's rows. Parameters that it does not have are skipped.

@@ -1,24 +1,45 @@
 //! Measures how soon subscriptions' events follow a write's visibility, on a node under the Larkspan
 //! workload, and checks the folded streams.
 //!
-//! `cargo bench --bench live -- NODE_URL WRITER_URL SECONDS [KEYED_SUBSCRIPTIONS]`, while
+//! `cargo bench --bench live -- NODE_URL WRITER_URL SECONDS [KEYED_SUBSCRIPTIONS [KIND...]]`, while
 //! `meshrow bench` drives the fleet and ends after this has measured.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, QueryOptions, Statement, Update, Value};
 use tokio::time::sleep;
 
 /// Probes write a column of their own, since `meshrow bench` checks the values of all the others.
-const ADD_PROBE: &str = "ALTER TABLE health ADD COLUMN probe TEXT";
-/// Both queries end in that column.
-const WHOLE: &str =
-    "SELECT service_id, check_name, status, latency_ms, checked_at, probe FROM health";
+const SCHEMA: [&str; 3] = [
+    "ALTER TABLE health ADD COLUMN probe TEXT",
+    "ALTER TABLE services ADD COLUMN probe TEXT",
+    "CREATE VIEW backends AS SELECT hostname, path_prefix, service_id, address, port, probe \
+        FROM routes JOIN services ON id = service_id",
+];
+/// Queries over whole tables, by kind. Like the keyed one, each ends in a probe's column.
+const LARGE: [(&str, &str); 6] = [
+    ("table", "SELECT service_id, check_name, status, latency_ms, checked_at, probe FROM health"),
+    (
+        "join",
+        "SELECT hostname, path_prefix, address, port, probe FROM routes JOIN services ON id = service_id",
+    ),
+    (
+        "anti-join",
+        "SELECT hostname, path_prefix, address, probe FROM routes r JOIN services ON id = service_id \
+        WHERE NOT EXISTS (SELECT 1 FROM health WHERE service_id = r.service_id AND status = 'critical')",
+    ),
+    ("view", "SELECT hostname, address, port, probe FROM backends"),
+    (
+        "union",
+        "SELECT hostname, service_id, NULL FROM routes UNION ALL SELECT id, address, probe FROM services",
+    ),
+    ("total", "SELECT status, count(*), avg(latency_ms), max(probe) FROM health GROUP BY status"),
+];
 const KEYED: &str = "SELECT r.path_prefix, s.address, s.port, s.weight, h.check_name, h.status, \
     h.latency_ms, h.probe FROM routes r JOIN services s ON s.id = r.service_id \
     JOIN health h ON h.service_id = s.id WHERE r.hostname = ?";
@@ -26,8 +47,10 @@ const KEYED: &str = "SELECT r.path_prefix, s.address, s.port, s.weight, h.check_
 const BUSY_HOSTS: &str = "SELECT DISTINCT hostname FROM routes JOIN \
     (SELECT service_id, checked_at FROM health ORDER BY checked_at DESC LIMIT 8 * ?1) \
     USING (service_id) ORDER BY checked_at DESC LIMIT ?1";
-const PROBE: &str = "UPDATE health SET probe = ? \
-    WHERE service_id = (SELECT service_id FROM routes WHERE hostname = ? LIMIT 1)";
+const PROBES: [&str; 2] = [
+    "UPDATE health SET probe = ? WHERE service_id = (SELECT service_id FROM routes WHERE hostname = ? LIMIT 1)",
+    "UPDATE services SET probe = ? WHERE id = (SELECT service_id FROM routes WHERE hostname = ? LIMIT 1)",
+];
 const PROBE_GAP: Duration = Duration::from_millis(20);
 
 /// What one subscription has shown.
@@ -35,7 +58,7 @@ const PROBE_GAP: Duration = Duration::from_millis(20);
 struct Seen {
     /// A hash of each row, by its id.
     rows: HashMap<u64, u64>,
-    probes: HashMap<String, Instant>,
+    probes: BTreeMap<String, Instant>,
     resets: usize,
     changes: usize,
 }
@@ -51,10 +74,10 @@ fn hash(state: &RandomState, cells: &[Value]) -> u64 {
 
 fn watch(node: &Client, statement: Statement, state: RandomState) -> Watched {
     let (mut subscription, seen) =
-        (node.subscribe(statement.clone()), Arc::<Mutex<Seen>>::default());
+        (node.subscribe(statement.clone()).incremental(), Arc::<Mutex<Seen>>::default());
     let watched = Watched { statement, seen: seen.clone() };
     tokio::spawn(async move {
-        while let Ok(update) = subscription.next().await {
+        while let Ok(update) = subscription.next().await.inspect_err(|error| eprintln!("{error}")) {
             let (now, mut seen) = (Instant::now(), seen.lock().unwrap());
             match update {
                 Update::Reset { rows, .. } => {
@@ -83,7 +106,8 @@ fn watch(node: &Client, statement: Statement, state: RandomState) -> Watched {
 
 /// Writes a mark on `writer`, and gives the moment at which `node` could read it.
 async fn probe(node: Client, writer: Client, mark: String, host: Value) -> Result<Instant> {
-    let written = writer.execute(&[Statement::new(PROBE, [mark.into(), host])]).await?;
+    let statements = PROBES.map(|sql| Statement::new(sql, [mark.clone().into(), host.clone()]));
+    let written = writer.execute(&statements).await?;
     node.query_with("SELECT 1", &QueryOptions::after(written.token)).await?.collect().await?;
     Ok(Instant::now())
 }
@@ -110,39 +134,43 @@ async fn matches(node: &Client, watched: &Watched, state: &RandomState) -> Resul
 async fn main() -> Result<()> {
     let args: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
     let [node, writer, seconds, rest @ ..] = &args[..] else {
-        bail!("give NODE_URL WRITER_URL SECONDS [KEYED_SUBSCRIPTIONS]");
+        bail!("give NODE_URL WRITER_URL SECONDS [KEYED_SUBSCRIPTIONS [KIND...]]");
     };
     let (node, writer, state) = (Client::new(node)?, Client::new(writer)?, RandomState::new());
     let count: i64 = rest.first().map_or(Ok(1000), |count| count.parse())?;
     if node.query("SELECT probe FROM health LIMIT 0").await.is_err() {
-        node.migrate(&[ADD_PROBE]).await?;
+        node.migrate(&SCHEMA).await?;
     }
     let hosts = writer.query(Statement::new(BUSY_HOSTS, [count.into()])).await?.collect().await?;
 
-    let started = Instant::now();
-    let statements =
-        hosts.iter().map(|host| Statement::new(KEYED, host.clone())).chain([WHOLE.into()]);
-    let all: Vec<_> = statements.map(|statement| watch(&node, statement, state.clone())).collect();
-    while all[..hosts.len()].iter().any(|watched| watched.seen.lock().unwrap().resets == 0) {
-        sleep(PROBE_GAP).await;
+    let start = async |name: &str, statements: Vec<Statement>| {
+        let started = Instant::now();
+        let all: Vec<_> =
+            statements.into_iter().map(|it| watch(&node, it, state.clone())).collect();
+        while all.iter().any(|watched| watched.seen.lock().unwrap().resets == 0) {
+            anyhow::ensure!(started.elapsed().as_secs() < 120, "{name} did not begin");
+            sleep(PROBE_GAP).await;
+        }
+        let rows: usize = all.iter().map(|watched| watched.seen.lock().unwrap().rows.len()).sum();
+        println!("{name}: {rows} rows in {:.1?}", started.elapsed());
+        Ok(all)
+    };
+    let keyed =
+        start("keyed", hosts.iter().map(|host| Statement::new(KEYED, host.clone())).collect())
+            .await?;
+    let mut large = Vec::new();
+    for (kind, sql) in
+        LARGE.iter().filter(|it| rest.len() < 2 || rest.iter().any(|kind| kind == it.0))
+    {
+        large.push((*kind, start(kind, vec![(*sql).into()]).await?.remove(0)));
     }
-    println!("the keyed subscriptions were ready in {:.2?}", started.elapsed());
-    while all.iter().any(|watched| watched.seen.lock().unwrap().resets == 0) {
-        sleep(PROBE_GAP).await;
-    }
-    let whole = all.last().context("no subscription")?;
-    let rows = whole.seen.lock().unwrap().rows.len();
-    println!(
-        "{} keyed subscriptions and one of {rows} rows began in {:.1?}",
-        hosts.len(),
-        started.elapsed()
-    );
     sleep(Duration::from_secs(3)).await;
 
     let (started, mut probes) = (Instant::now(), Vec::new());
+    println!("probing");
     while started.elapsed().as_secs() < seconds.parse()? {
-        let (index, mark) =
-            (probes.len() % hosts.len(), format!("probe {:x}", state.hash_one(probes.len())));
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
+        let (index, mark) = (probes.len() % hosts.len(), format!("probe {now}"));
         let visible = tokio::spawn(probe(
             node.clone(),
             writer.clone(),
@@ -153,43 +181,39 @@ async fn main() -> Result<()> {
         sleep(PROBE_GAP).await;
     }
     sleep(Duration::from_secs(2)).await;
-    let (mut keyed_delays, mut whole_delays) = (Vec::new(), Vec::new());
+    let mut delays = BTreeMap::<_, Vec<_>>::new();
     for (index, mark, visible) in probes {
         let visible = visible.await??;
-        for (watched, delays) in [(&all[index], &mut keyed_delays), (whole, &mut whole_delays)] {
-            delays.push(watched.seen.lock().unwrap().probes.get(&mark).map(|at| *at - visible));
+        for (kind, watched) in
+            large.iter().map(|(kind, it)| (*kind, it)).chain([("keyed", &keyed[index])])
+        {
+            let seen = &watched.seen.lock().unwrap().probes;
+            // A total shows only the latest mark of a step.
+            let at =
+                seen.range(mark.clone()..).next().filter(|it| *it.0 == mark || kind == "total");
+            delays.entry(kind).or_default().push(at.map(|(_, at)| *at - visible));
         }
     }
-    report("keyed", keyed_delays);
-    report("whole", whole_delays);
-    let total = |of: &[Watched], count: fn(&Seen) -> usize| -> usize {
-        of.iter().map(|watched| count(&watched.seen.lock().unwrap())).sum()
+    delays.into_iter().for_each(|(kind, delays)| report(kind, delays));
+    let all: Vec<_> = large.iter().map(|(_, watched)| watched).chain(&keyed).collect();
+    let total = |count: fn(&Seen) -> usize| -> usize {
+        all.iter().map(|watched| count(&watched.seen.lock().unwrap())).sum()
     };
-    let (keyed, every) =
-        (total(&all[..hosts.len()], |it| it.changes), total(&all, |it| it.changes));
-    let restarts = total(&all, |it| it.resets - 1);
+    let (changes, restarts) = (total(|it| it.changes), total(|it| it.resets - 1));
     let memory = node.status().await?.counters.rss_anon_bytes >> 20;
-    println!(
-        "changes: {keyed} keyed, {} whole; {restarts} started over; node memory {memory} MiB",
-        every - keyed
-    );
+    println!("{changes} changes; {restarts} started over; node memory {memory} MiB");
 
-    let deadline = Instant::now() + Duration::from_secs(180);
-    for watched in all.iter().rev() {
-        loop {
-            let before = whole.seen.lock().unwrap().changes;
-            sleep(Duration::from_secs(if std::ptr::eq(watched, whole) { 3 } else { 0 })).await;
-            if before == whole.seen.lock().unwrap().changes
-                && matches(&node, watched, &state).await?
-            {
-                break;
-            }
-            anyhow::ensure!(
-                Instant::now() < deadline,
-                "{:?} differs from a fresh query",
-                watched.statement
-            );
-        }
+    let (deadline, mut before) = (Instant::now() + Duration::from_secs(180), 0);
+    while std::mem::replace(&mut before, total(|it| it.changes)) != before {
+        anyhow::ensure!(Instant::now() < deadline, "the writes did not stop");
+        sleep(Duration::from_secs(2)).await;
+    }
+    for watched in all {
+        anyhow::ensure!(
+            matches(&node, watched, &state).await?,
+            "{:?} differs from a fresh query",
+            watched.statement
+        );
     }
     println!("once the writes stopped, every folded stream equalled a fresh query");
     Ok(())

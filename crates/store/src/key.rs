@@ -40,13 +40,18 @@ impl Collation {
 
 /// Bytes that are equal for exactly those keys of `table` that name one row.
 pub fn key_bytes(table: &meshrow_schema::Table, key: &[Value]) -> Vec<u8> {
-    let collations = table.key.iter().map(|part| Collation::named(&part.collation));
+    key_bytes_under(table.id, key, table.key.iter().map(|part| &*part.collation))
+}
+
+/// Bytes that are equal for exactly those values that the named collations find equal.
+pub fn key_bytes_under<'a>(
+    table: TableId,
+    values: &[Value],
+    collations: impl Iterator<Item = &'a str>,
+) -> Vec<u8> {
+    let collations = collations.map(|name| Collation::named(name).unwrap_or(Collation::Binary));
     let mut bytes = Vec::new();
-    encode(
-        table.id,
-        key.iter().zip(collations.map(|it| it.unwrap_or(Collation::Binary))),
-        &mut bytes,
-    );
+    encode(table, values.iter().zip(collations), &mut bytes);
     bytes
 }
 

@@ -1,122 +1,230 @@
-//! For a query whose every row comes from one row of one table, its anchor: which anchors a change
-//! reaches. Only their rows need to be computed again.
+//! For a part of a query whose every row comes from one anchor: which anchors a change reaches. Only
+//! their rows need to be computed again.
 //!
-//! A changed row of another table is followed back along the join. That needs the join to use that
-//! table's key columns, because only those are known for a row as it was before the change.
+//! A changed row is followed back along the equalities, with the values that it had and those that it
+//! has. A commit names only keys, so where other columns link a table, a memo keeps their values.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshrow_core::rows::{TableId, Value};
-use meshrow_schema::lexer::render;
-use meshrow_schema::quote;
-use meshrow_store::key_bytes;
+use meshrow_schema::{Column, Table, all_of, quote};
+use meshrow_store::{key_bytes, owned};
 
-use super::equalities::{Equality, Operand};
-use super::select::Select;
-use super::select_matching;
-use crate::changes::{Changes, Keys};
+use super::graph::{Anchor, Equality, Graph, Operand};
+use crate::changes::Changes;
 use crate::error::{Result, Stop};
-use crate::view::{View, key_condition};
+use crate::identity;
+use crate::result::{Row, Rows};
+use crate::view::{View, select_by_key, values};
 
 /// Rows that changes may reach in one table, past which the whole query runs again.
 const MOST: usize = 200_000;
 
 pub struct Anchored {
-    pub table: TableId,
-    /// The query for the one anchor whose key follows its own parameters.
+    /// The part for the one anchor whose values follow the query's own parameters.
     pub sql: String,
-    /// From the anchor outwards.
+    /// A statement that SQLite plans like `sql`.
+    pub to_explain: String,
+    part: usize,
+    collations: String,
+    /// Each anchor has few rows, as far as the schema shows.
+    pub is_fine: bool,
+    /// The anchor's table, and then outwards.
     hops: Vec<Hop>,
     /// Tables that cannot be followed back to the anchor.
     pub detached: Vec<TableId>,
 }
 
-/// Leads from a row of a table to the rows of its parent that it joins.
+/// Leads from a row of a table towards the anchor.
 struct Hop {
-    source: usize,
     table: TableId,
-    /// An index into the anchor and the hops before this one.
-    parent: usize,
-    /// Which parts of the row's key are the parameters of `sql`.
-    key_parts: Vec<usize>,
-    /// Gives the parent's keys.
-    sql: String,
+    /// The columns by which it does, quoted. In the anchor's table they are the anchor's.
+    links: String,
+    /// Where they are in the key, if the key tells them all.
+    key_parts: Option<Vec<usize>>,
+    /// The hop that it leads to, and a statement that gives that one's links for this one's.
+    parent: Option<(usize, String)>,
 }
 
+/// A hop while the anchor is being chosen.
+struct Step<'a> {
+    source: usize,
+    links: Vec<&'a Column>,
+    /// The step that it leads to, and that one's columns which equal the links.
+    parent: Option<(usize, Vec<&'a Column>)>,
+}
+
+/// For each hop that needs one, the links of every row of its table, by key.
+pub type Memos = Vec<Rows>;
+
 impl Anchored {
-    /// Picks the anchor that the most tables lead back to.
-    pub fn choose(select: &Select, equalities: &[Equality]) -> usize {
-        let required = (0..select.sources.len()).rev().filter(|at| !select.sources[*at].optional);
-        required.max_by_key(|anchor| hops(select, equalities, *anchor).len()).unwrap_or(0)
+    /// Picks the anchor that the most tables lead back to, and with the fewest memos. Indexes have
+    /// no say, so that a new one leaves every row its identity.
+    pub fn choose<'g, 'a>(graph: &'g Graph<'a>) -> Option<&'g Anchor<'a>> {
+        graph.anchors.iter().rev().max_by_key(|anchor| {
+            let steps = steps(graph, anchor);
+            let memos =
+                steps.iter().filter(|it| key_parts(graph.tables[it.source], &it.links).is_none());
+            (steps.len(), !anchor.is_key, Reverse(memos.count()))
+        })
     }
 
-    /// `head` is the query up to `FROM`, and it has `params` parameters.
     pub fn plan(
-        select: &Select,
-        equalities: &[Equality],
-        source: usize,
-        head: &str,
-        params: usize,
+        graph: &Graph,
+        anchor: &Anchor,
+        part: usize,
+        sql: String,
+        to_explain: String,
     ) -> Self {
-        let (anchor, hops) = (&select.sources[source], hops(select, equalities, source));
-        let detached = select.sources.iter().enumerate();
-        let detached =
-            detached.filter(|(at, _)| *at != source && hops.iter().all(|hop| hop.source != *at));
-        let filter = if select.filter.is_empty() { "1".into() } else { render(select.filter) };
-        let key = key_condition(anchor.table, &quote(&anchor.alias), params);
+        let steps = steps(graph, anchor);
+        let hops = steps.iter().map(|step| {
+            let table = graph.tables[step.source];
+            let parent = step.parent.as_ref().map(|(at, columns)| {
+                let Step { source, links, .. } = &steps[*at];
+                let terms: Vec<_> = columns.iter().map(|it| quote(&it.name) + " = ?").collect();
+                let table = quote(&graph.tables[*source].name);
+                (*at, format!("SELECT {} FROM {table} WHERE {}", names(links), all_of(&terms)))
+            });
+            let key_parts = match parent {
+                None if anchor.is_key => Some((0..table.key.len()).collect()),
+                _ => key_parts(table, &step.links),
+            };
+            Hop { table: table.id, links: names(&step.links), key_parts, parent }
+        });
+        let detached = (0..graph.tables.len()).filter(|at| steps.iter().all(|it| it.source != *at));
+        let first_key = graph.tables[anchor.source].key[0].column;
         Self {
-            table: anchor.table.id,
-            sql: format!("{head} {} WHERE ({filter}) AND {key}", render(select.from)),
-            detached: detached.map(|(_, source)| source.table.id).collect(),
-            hops,
+            sql,
+            to_explain,
+            part,
+            collations: anchor.collations.join(" "),
+            is_fine: anchor.columns.iter().any(|column| column.id == first_key),
+            hops: hops.collect(),
+            detached: detached.map(|at| graph.tables[at].id).collect(),
         }
     }
 
-    /// The anchors whose rows may have changed, or [`Stop::OverBudget`] if that may be any.
-    pub fn reached(&self, view: &View, changes: &Changes) -> Result<Keys> {
+    /// The statements that following a change runs.
+    pub fn statements(&self) -> impl Iterator<Item = &str> {
+        let hops = self.hops.iter().filter_map(|hop| Some(&*hop.parent.as_ref()?.1));
+        hops.chain([&*self.to_explain])
+    }
+
+    /// The memos as of this snapshot.
+    pub fn memorise(&self, view: &View) -> Result<Memos> {
+        let memos = self.hops.iter().filter(|hop| hop.key_parts.is_none()).map(|hop| {
+            let table = view.catalog.table_by_id(hop.table).ok_or(Stop::OverBudget)?;
+            let key = names(&table.key_columns().collect::<Vec<_>>());
+            let sql =
+                format!("SELECT {key}, {} FROM {} ORDER BY {key}", hop.links, quote(&table.name));
+            let (mut memo, mut links) = (Rows::default(), Vec::new());
+            view.each(&sql, [], |row| {
+                let columns = table.key.len()..row.as_ref().column_count();
+                identity::pack(&mut links, columns.map(|at| row.get_ref_unwrap(at)));
+                let key = identity::closed(key_bytes(table, &values(row, 0..table.key.len())));
+                memo.put(&key, None, Row { id: 0, cells: &links }, view.readers.dir())
+            })?;
+            Ok(memo)
+        });
+        memos.collect()
+    }
+
+    /// The anchors whose rows may have changed, by the start of those rows' identities. It gives
+    /// [`Stop::OverBudget`] if that may be any, and the memos are then of no more use.
+    pub fn reached(
+        &self,
+        view: &View,
+        changes: &Changes,
+        memos: &mut Memos,
+    ) -> Result<BTreeMap<Vec<u8>, Vec<Value>>> {
         if self.detached.iter().any(|table| changes.tables.contains_key(table)) {
             return Err(Stop::OverBudget);
         }
-        let tables: Vec<_> =
-            [self.table].into_iter().chain(self.hops.iter().map(|h| h.table)).collect();
-        let changed = tables.iter().map(|table| match changes.tables.get(table) {
-            Some(keys) => keys.clone().ok_or(Stop::OverBudget),
-            None => Ok(Keys::new()),
-        });
+        let mut memos = memos.iter_mut();
+        let changed = self.hops.iter().map(|hop| hop.changed(view, changes, &mut memos));
         let mut reached = changed.collect::<Result<Vec<_>>>()?;
-        for hop in self.hops.iter().rev() {
-            let parent = view.catalog.table_by_id(tables[hop.parent]).ok_or(Stop::OverBudget)?;
-            for key in reached.pop().unwrap_or_default().into_values() {
-                let values: Vec<Value> = hop.key_parts.iter().map(|at| key[*at].clone()).collect();
-                let keys = &mut reached[hop.parent];
-                let found = view.rows(&hop.sql, &values, MOST.saturating_sub(keys.len()))?;
-                keys.extend(found.into_iter().map(|key| (key_bytes(parent, &key), key)));
+        for (parent, sql) in self.hops.iter().rev().filter_map(|hop| hop.parent.as_ref()) {
+            for links in reached.pop().unwrap_or_default() {
+                let found = &mut reached[*parent];
+                found.extend(view.rows(sql, &links, MOST.saturating_sub(found.len()))?);
             }
         }
-        Ok(reached.pop().unwrap_or_default())
+        let anchors = reached.pop().unwrap_or_default().into_iter();
+        Ok(anchors.map(|it| (identity::of_anchor(self.part, &self.collations, &it), it)).collect())
     }
 }
 
-fn hops(select: &Select, equalities: &[Equality], anchor: usize) -> Vec<Hop> {
-    let (mut hops, mut reached) = (Vec::new(), vec![anchor]);
+impl Hop {
+    /// The links that changed rows had and have. It takes the next memo if it has one.
+    fn changed<'m>(
+        &self,
+        view: &View,
+        changes: &Changes,
+        memos: &mut impl Iterator<Item = &'m mut Rows>,
+    ) -> Result<BTreeSet<Vec<Value>>> {
+        let memo = if self.key_parts.is_none() { memos.next() } else { None };
+        let Some(keys) = changes.tables.get(&self.table) else { return Ok(BTreeSet::new()) };
+        let keys = keys.as_ref().ok_or(Stop::OverBudget)?;
+        if let Some(parts) = &self.key_parts {
+            let links = keys.values().map(|key| parts.iter().map(|at| key[*at].clone()).collect());
+            return Ok(links.collect());
+        }
+        let (memo, table) =
+            memo.zip(view.catalog.table_by_id(self.table)).ok_or(Stop::OverBudget)?;
+        let (sql, mut found, mut new) =
+            (select_by_key(table, &self.links), BTreeSet::new(), Vec::new());
+        for (spelling, key) in keys {
+            let identity = identity::closed(spelling.clone());
+            let old = memo.get(&identity)?;
+            found.extend(old.iter().map(|old| identity::unpack(&old.cells).map(owned).collect()));
+            let Some(links) = view.rows(&sql, key, 1)?.pop() else {
+                memo.sweep(&identity, |_| false, |_| Ok(()))?;
+                continue;
+            };
+            identity::pack(&mut new, links.iter().map(meshrow_store::bound));
+            if old.as_ref().is_none_or(|old| old.cells != new) {
+                memo.put(&identity, old.as_ref(), Row { id: 0, cells: &new }, view.readers.dir())?;
+                found.insert(links);
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn names(columns: &[&Column]) -> String {
+    columns.iter().map(|column| quote(&column.name)).collect::<Vec<_>>().join(", ")
+}
+
+/// Under another collation than `BINARY`, a commit may spell a key otherwise than its row does.
+fn key_parts(table: &Table, columns: &[&Column]) -> Option<Vec<usize>> {
+    let part = |id| table.key.iter().position(|it| it.column == id && it.collation == "BINARY");
+    columns.iter().map(|column| part(column.id)).collect()
+}
+
+fn steps<'a>(graph: &Graph<'a>, anchor: &Anchor<'a>) -> Vec<Step<'a>> {
+    let mut steps =
+        vec![Step { source: anchor.source, links: anchor.columns.clone(), parent: None }];
     let mut parent = 0;
-    while let Some(&from) = reached.get(parent) {
-        for (source, candidate) in select.sources.iter().enumerate() {
-            let links = equalities.iter().filter_map(|Equality { place, operand }| {
+    while let Some(from) = steps.get(parent).map(|step| step.source) {
+        for (source, table) in graph.tables.iter().enumerate() {
+            let pairs = graph.equalities.iter().filter_map(|Equality { place, operand }| {
                 let Operand::Column(other) = operand else { return None };
-                let part =
-                    candidate.table.key.iter().position(|it| it.column == place.column.id)?;
-                // Rows with one key may spell it differently, and the join must not tell them apart.
-                let exact = candidate.table.key[part].collation == "BINARY";
-                (place.source == source && other.source == from && exact)
-                    .then_some((part, other.column))
+                (place.source == source && other.source == from)
+                    .then_some((place.column, other.column))
             });
-            let (key_parts, columns): (Vec<_>, Vec<_>) = links.unzip();
-            if !key_parts.is_empty() && !reached.contains(&source) {
-                let sql = select_matching(select.sources[from].table, &[], &columns);
-                hops.push(Hop { source, table: candidate.table.id, parent, key_parts, sql });
-                reached.push(source);
+            let mut pairs: Vec<_> = pairs.collect();
+            // Links in the key need no memo.
+            let is_in_key = |(link, _): &(&Column, &Column)| key_parts(table, &[link]).is_some();
+            if pairs.iter().any(|pair| is_in_key(pair) && pair.0.id == table.key[0].column) {
+                pairs.retain(is_in_key);
+            }
+            if !pairs.is_empty() && steps.iter().all(|step| step.source != source) {
+                let (links, columns) = pairs.into_iter().unzip();
+                steps.push(Step { source, links, parent: Some((parent, columns)) });
             }
         }
         parent += 1;
     }
-    hops
+    steps
 }

@@ -5,12 +5,10 @@
 
 use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::lexer::tokenize;
-use meshrow_schema::{Catalog, Column, Table};
+use meshrow_schema::{Catalog, Column, Table, quote};
 use meshrow_store::key_bytes;
 
-use super::equalities::{Equality, Operand};
-use super::select::Select;
-use super::select_matching;
+use super::graph::{Equality, Graph, Operand};
 use crate::error::{Result, Stop};
 use crate::view::View;
 use crate::watches::{Watched, key_mark, value_mark};
@@ -39,18 +37,18 @@ enum Input {
 }
 
 impl Keyed {
-    pub fn plan(select: &Select, equalities: &[Equality], catalog: &Catalog) -> Option<Self> {
+    pub fn plan(graph: &Graph, catalog: &Catalog) -> Option<Self> {
         let mut lookups: Vec<Lookup> = Vec::new();
-        while lookups.len() < select.sources.len() {
-            let open = (0..select.sources.len()).rev();
+        while lookups.len() < graph.tables.len() {
+            let open = (0..graph.tables.len()).rev();
             let open = open.filter(|source| lookups.iter().all(|done| done.source != *source));
             let parents = || (0..lookups.len()).map(Some).chain([None]);
             let candidates = open.flat_map(|source| parents().map(move |parent| (source, parent)));
             let candidates = candidates.filter_map(|(source, parent)| {
-                Lookup::plan(select, equalities, source, parent.map(|at| (at, &lookups[at])))
+                Lookup::plan(graph, source, parent.map(|at| (at, &lookups[at])))
             });
             let best = candidates.max_by_key(|lookup| {
-                let table = select.sources[lookup.source].table;
+                let table = graph.tables[lookup.source];
                 let columns = lookup.columns.iter().filter_map(|id| table.column_by_id(*id));
                 (
                     columns.map(|column| is_indexed(catalog, table, column)).max(),
@@ -83,16 +81,11 @@ impl Keyed {
 }
 
 impl Lookup {
-    fn plan(
-        select: &Select,
-        equalities: &[Equality],
-        source: usize,
-        parent: Option<(usize, &Lookup)>,
-    ) -> Option<Self> {
-        let table = select.sources[source].table;
+    fn plan(graph: &Graph, source: usize, parent: Option<(usize, &Lookup)>) -> Option<Self> {
+        let table = graph.tables[source];
         let mut terms: Vec<(&Column, Input)> = Vec::new();
         let mut outputs = Vec::new();
-        for Equality { place, operand } in equalities {
+        for Equality { place, operand } in &graph.equalities {
             match operand {
                 Operand::Column(other) if other.source == source => outputs.push(other.column),
                 _ if place.source != source => {}
@@ -102,7 +95,7 @@ impl Lookup {
                 Operand::Column(other) => {
                     if let Some((_, parent)) = parent.filter(|(_, it)| it.source == other.source) {
                         let output = parent.outputs.iter().position(|id| *id == other.column.id)?;
-                        let cell = select.sources[parent.source].table.key.len() + output;
+                        let cell = graph.tables[parent.source].key.len() + output;
                         terms.push((place.column, Input::Cell(cell)));
                     }
                 }
@@ -160,4 +153,17 @@ fn is_indexed(catalog: &Catalog, table: &Table, column: &Column) -> bool {
             let first = tokenize(&index.sql).into_iter().skip_while(|token| !token.is("(")).nth(1);
             first.is_some_and(|token| token.unquoted().eq_ignore_ascii_case(&column.name))
         })
+}
+
+/// A statement that gives the key and `outputs` of the rows whose `columns` equal its parameters.
+fn select_matching(table: &Table, outputs: &[&Column], columns: &[&Column]) -> String {
+    let outputs = table.key_columns().chain(outputs.iter().copied()).map(|it| quote(&it.name));
+    let terms = columns.iter().map(|column| format!("{} = ?", quote(&column.name)));
+    let (outputs, terms): (Vec<_>, Vec<_>) = (outputs.collect(), terms.collect());
+    format!(
+        "SELECT {} FROM {} WHERE {}",
+        outputs.join(", "),
+        quote(&table.name),
+        terms.join(" AND ")
+    )
 }

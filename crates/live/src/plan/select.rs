@@ -1,127 +1,223 @@
-//! Recognises a `SELECT` from joined tables, with no subquery, view or compound in it.
-//!
-//! The statement has compiled, so nothing here checks syntax. Anything unusual gives `None`.
+//! The shape of a `SELECT`: its joins, and the views, subqueries and compounds in it.
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost};
-use meshrow_schema::{Catalog, Table};
+use meshrow_schema::lexer::{Token, closing, outermost};
+use meshrow_schema::{Table, quote};
 
 pub type Tokens<'a> = &'a [Token<'a>];
 
-const JOIN_WORDS: &[&str] =
-    &["INNER", "CROSS", "LEFT", "OUTER", "RIGHT", "FULL", "NATURAL", "JOIN"];
-const LATER_CLAUSES: &[&str] = &["GROUP", "HAVING", "ORDER", "LIMIT"];
-
-pub struct Select<'a> {
-    /// From `SELECT` to the end of the result columns.
-    pub head: Tokens<'a>,
-    /// From `FROM` to the end of the last join.
-    pub from: Tokens<'a>,
-    /// The condition of `WHERE`, or nothing.
-    pub filter: Tokens<'a>,
-    /// From `GROUP BY`, `HAVING`, `ORDER BY` or `LIMIT` to the end.
-    pub tail: Tokens<'a>,
-    pub sources: Vec<Source<'a>>,
+/// One `SELECT`, or several that `UNION`, `INTERSECT` or `EXCEPT` join.
+#[derive(Clone)]
+pub struct Compound<'a> {
+    pub arms: Vec<Select<'a>>,
+    /// Its rows are those of all its arms, as with `UNION ALL` and no `LIMIT`.
+    pub is_sum: bool,
+    /// The arm that one [part](Self::parts) of the query takes its rows from.
+    pub chosen: Option<usize>,
 }
 
-/// One table in `FROM`.
+/// Its clauses are SQL on one line, and empty if absent.
+#[derive(Clone)]
+pub struct Select<'a> {
+    /// Tells it from the statement's other `SELECT`s.
+    pub number: usize,
+    pub shape: Shape,
+    pub distinct: bool,
+    /// With each `*` spelt out.
+    pub items: Vec<Item>,
+    pub sources: Vec<Source<'a>>,
+    pub filter: String,
+    pub group: Vec<String>,
+    pub having: String,
+    pub order: String,
+    pub limit: String,
+    /// Those in expressions. One that is in `filter` has the offset of its `(` there.
+    pub subqueries: Vec<(Option<usize>, Compound<'a>)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    /// Each row comes from one combination of the sources' rows.
+    Plain,
+    /// Each row comes from one group of those.
+    Grouped,
+    /// One row sums up all of those.
+    Total,
+    /// Rows depend on each other, through `LIMIT` or a window.
+    Entangled,
+}
+
+/// A result column.
+#[derive(Clone)]
+pub struct Item {
+    /// An alias without `AS` may be left on it.
+    pub expression: String,
+    pub alias: Option<String>,
+}
+
+/// One thing in `FROM`.
+#[derive(Clone)]
 pub struct Source<'a> {
-    pub table: &'a Table,
+    pub rows: Rows<'a>,
+    pub columns: Vec<String>,
+    /// `FROM`, or the words that join it to those before it.
+    pub joint: &'static str,
+    /// As the query names it.
+    pub text: String,
     pub alias: String,
     /// It is on the right of a `LEFT JOIN`.
     pub optional: bool,
-    pub on: Tokens<'a>,
+    pub on: String,
     pub using: Vec<String>,
 }
 
-impl<'a> Select<'a> {
-    pub fn parse(tokens: Tokens<'a>, catalog: &'a Catalog) -> Option<Self> {
-        let nested = ["SELECT", "VALUES", "WITH", "WINDOW"];
-        let in_table = |pair: &[Token]| pair[0].is("IN") && !pair[1].is("(");
-        if !tokens.first()?.is("SELECT")
-            || tokens[1..].iter().any(|token| token.is_any(&nested))
-            || tokens.windows(2).any(in_table)
+#[derive(Clone)]
+pub enum Rows<'a> {
+    Table(&'a Table),
+    /// A view, a subquery or a common table expression.
+    Nested(Compound<'a>),
+    /// A function such as `json_each`, or another table that no commit changes.
+    Virtual,
+}
+
+/// The parts that a query may be cut into.
+const MAX_PARTS: usize = 16;
+
+impl<'a> Compound<'a> {
+    /// Copies of it with one arm chosen in each `UNION ALL`, whose rows together are its rows. That
+    /// holds for a `UNION ALL` in a join too, as long as no aggregate or `LEFT JOIN` lies above it.
+    pub fn parts(&self, is_outermost: bool) -> Option<Vec<Self>> {
+        // An inner arm is turned off by `WHERE 0`, after which a total would still give its row.
+        let can_be_off = |arm: &Select| matches!(arm.shape, Shape::Plain | Shape::Grouped);
+        if self.arms.len() > 1
+            && !(self.is_sum && (is_outermost || self.arms.iter().all(can_be_off)))
         {
-            return None;
+            return Some(vec![self.clone()]);
         }
-        let clause = |words: &[&str]| {
-            let mut outer = outermost(tokens).skip(1);
-            // `IS DISTINCT FROM` is an operator.
-            let found =
-                outer.find(|(at, token)| token.is_any(words) && !tokens[at - 1].is("DISTINCT"));
-            found.map(|(at, _)| at)
-        };
-        let from = clause(&["FROM"])?;
-        let tail = clause(LATER_CLAUSES).unwrap_or(tokens.len());
-        let filter = clause(&["WHERE"]);
-        let joins = &tokens[from..filter.unwrap_or(tail)];
-        Some(Self {
-            head: &tokens[..from],
-            from: joins,
-            filter: filter.map_or(&[], |at| &tokens[at + 1..tail]),
-            tail: &tokens[tail..],
-            sources: sources(&joins[1..], catalog)?,
+        let mut parts = Vec::new();
+        for (chosen, arm) in self.arms.iter().enumerate() {
+            for arm in arm.parts()? {
+                let mut part = Self { chosen: Some(chosen), ..self.clone() };
+                part.arms[chosen] = arm;
+                parts.push(part);
+            }
+        }
+        (parts.len() <= MAX_PARTS).then_some(parts)
+    }
+}
+
+impl Select<'_> {
+    fn parts(&self) -> Option<Vec<Self>> {
+        let mut parts = vec![self.clone()];
+        for (at, source) in self.sources.iter().enumerate() {
+            let Rows::Nested(nested) = &source.rows else { continue };
+            if source.optional || self.shape != Shape::Plain || self.distinct {
+                continue;
+            }
+            let choices = nested.parts(false).filter(|it| it.len() * parts.len() <= MAX_PARTS)?;
+            let combined = parts.iter().flat_map(|part| {
+                choices.iter().map(|choice| {
+                    let mut part = part.clone();
+                    part.sources[at].rows = Rows::Nested(choice.clone());
+                    part
+                })
+            });
+            parts = combined.collect();
+        }
+        Some(parts)
+    }
+
+    /// The result columns, as SQL.
+    pub fn head(&self) -> String {
+        self.items.iter().map(Item::sql).collect::<Vec<_>>().join(", ")
+    }
+
+    /// From `FROM` to the end of the last join, as it was written.
+    pub fn joins(&self) -> String {
+        self.sources.iter().map(|source| source.sql(&source.text)).collect()
+    }
+
+    /// The condition of `WHERE`, which may be followed by `AND`.
+    pub fn condition(&self) -> String {
+        if self.filter.is_empty() { "1".into() } else { format!("({})", self.filter) }
+    }
+
+    /// The source and the column that a name means, if it is one of this `SELECT`'s own. A bare name
+    /// that several sources have is in a `USING`, where it means the first one's.
+    pub fn find(&self, (alias, name): &Reference) -> Option<(usize, usize)> {
+        self.sources.iter().enumerate().find_map(|(at, source)| {
+            let named = alias.as_ref().is_none_or(|it| it.eq_ignore_ascii_case(&source.alias));
+            let column = source.columns.iter().position(|it| it.eq_ignore_ascii_case(name));
+            Some((at, column.filter(|_| named)?))
         })
     }
 
-    /// The result columns.
-    pub fn items(&self) -> Vec<Tokens<'a>> {
-        items(&self.head[1..])
-    }
-
-    pub fn has(&self, clause: &str) -> bool {
-        outermost(self.tail).any(|(_, token)| token.is(clause))
-    }
-}
-
-fn sources<'a>(mut rest: Tokens<'a>, catalog: &'a Catalog) -> Option<Vec<Source<'a>>> {
-    let (mut sources, mut optional) = (Vec::<Source>::new(), false);
-    loop {
-        let is_joint = |token: &Token| token.is(",") || token.is_any(JOIN_WORDS);
-        let end = outermost(rest).find(|(_, token)| is_joint(token)).map_or(rest.len(), |at| at.0);
-        let source = source(&rest[..end], optional, catalog)?;
-        if sources.iter().any(|other| other.alias.eq_ignore_ascii_case(&source.alias)) {
-            return None;
-        }
-        sources.push(source);
-        let joint: Vec<_> = rest[end..].iter().take_while(|token| is_joint(token)).collect();
-        let words: Vec<_> = joint.iter().map(|token| token.text.to_ascii_uppercase()).collect();
-        optional = match words.join(" ").as_str() {
-            "" => return Some(sources),
-            "," | "JOIN" | "INNER JOIN" | "CROSS JOIN" => false,
-            "LEFT JOIN" | "LEFT OUTER JOIN" => true,
-            _ => return None,
+    /// The expressions of `GROUP BY`, where it gives an item's number or alias too.
+    pub fn group_terms(&self) -> Vec<&str> {
+        let item = |term: &str| match reference(&meshrow_schema::lexer::tokenize(term)) {
+            Some(named @ (None, _)) if self.find(&named).is_none() => {
+                let is_named = |alias: &String| alias.eq_ignore_ascii_case(&named.1);
+                self.items.iter().find(|item| item.alias.as_ref().is_some_and(is_named))
+            }
+            _ => self.items.get(term.parse::<usize>().ok()?.checked_sub(1)?),
         };
-        rest = &rest[end + joint.len()..];
+        self.group.iter().map(|term| &**item(term).map_or(term, |it| &it.expression)).collect()
     }
 }
 
-fn source<'a>(tokens: Tokens<'a>, optional: bool, catalog: &'a Catalog) -> Option<Source<'a>> {
-    let named = tokens.iter().position(|token| token.is_any(&["ON", "USING"]));
-    let (names, constraint) = tokens.split_at(named.unwrap_or(tokens.len()));
-    let (name, alias) = match names {
-        [name] => (name, name),
-        [name, alias] => (name, alias),
-        [name, word, alias] if word.is("AS") => (name, alias),
-        _ => return None,
-    };
-    let (on, using) = match constraint {
-        [] => (constraint, Vec::new()),
-        [word, on @ ..] if word.is("ON") => (on, Vec::new()),
-        [_, list @ ..] => {
-            let names = list.iter().filter(|token| token.kind != Kind::Symbol);
-            (&[][..], names.map(Token::unquoted).collect())
+impl Item {
+    pub fn sql(&self) -> String {
+        match &self.alias {
+            Some(alias) => format!("{} AS {}", self.expression, quote(alias)),
+            None => self.expression.clone(),
         }
-    };
-    let table = catalog.table(&name.unquoted()).filter(|_| name.is_name() && alias.is_name())?;
-    Some(Source { table, alias: alias.unquoted(), optional, on, using })
+    }
+}
+
+impl Source<'_> {
+    /// Its piece of `FROM`, with `rows` for its text.
+    pub fn sql(&self, rows: &str) -> String {
+        let using: Vec<_> = self.using.iter().map(|name| quote(name)).collect();
+        let constraint = match (&*self.on, using.join(", ")) {
+            ("", using) if using.is_empty() => using,
+            ("", using) => format!(" USING ({using})"),
+            (on, _) => format!(" ON {on}"),
+        };
+        format!(" {} {rows} AS {}{constraint}", self.joint, quote(&self.alias))
+    }
+
+    pub fn qualified(&self, column: &str) -> String {
+        format!("{}.{}", quote(&self.alias), quote(column))
+    }
+}
+
+/// A column's name, perhaps after its source's.
+pub type Reference = (Option<String>, String);
+
+/// The column that an expression names, if that is all it does.
+pub fn reference(tokens: Tokens<'_>) -> Option<Reference> {
+    match tokens {
+        // These are keywords even where a column has the name.
+        [name] if name.is_any(&["NULL", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"]) => {
+            None
+        }
+        [name] if name.is_name() => Some((None, name.unquoted())),
+        [alias, dot, name] if dot.is(".") => Some((Some(alias.unquoted()), name.unquoted())),
+        _ => None,
+    }
+}
+
+/// What is inside the parentheses, if they enclose all of `tokens`.
+pub fn enclosed<'t, 'a>(tokens: &'t [Token<'a>]) -> Option<&'t [Token<'a>]> {
+    let is_enclosed = tokens.first()?.is("(") && closing(tokens, 0)? == tokens.len() - 1;
+    is_enclosed.then(|| &tokens[1..tokens.len() - 1])
 }
 
 /// Terms that must each be true for `condition` to be. It may give fewer than there are.
 pub fn conjuncts(condition: Tokens<'_>) -> Vec<Tokens<'_>> {
-    if condition.first().is_some_and(|token| token.is("("))
-        && closing(condition, 0) == Some(condition.len() - 1)
-    {
-        return conjuncts(&condition[1..condition.len() - 1]);
+    if let Some(inner) = enclosed(condition) {
+        // What a subquery's own conditions say is not true of the row outside it.
+        let is_subquery = inner.first().is_some_and(|token| token.is("SELECT"));
+        return if is_subquery { Vec::new() } else { conjuncts(inner) };
     }
     if outermost(condition).any(|(_, token)| token.is("OR")) {
         return Vec::new();

@@ -6,40 +6,29 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use meshrow_api::{self as api, Params};
 use meshrow_core::rows::{TableId, Value};
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Kind, Token, closing, items, tokenize};
+use meshrow_schema::lexer::{Kind, Token, closing, items, render_with, tokenize};
 
-/// A statement's parameters, numbered as SQLite does.
-pub struct Parameters {
-    pub values: Vec<Value>,
-    /// By the offset of each one's token.
-    indexes: HashMap<usize, usize>,
-}
-
-impl Parameters {
-    pub fn of(tokens: &[Token], params: &Params) -> Self {
-        let (mut names, mut indexes) = (Vec::<&str>::new(), HashMap::new());
-        for token in tokens.iter().filter(|token| token.kind == Kind::Parameter) {
-            let index = match token.text.strip_prefix('?') {
-                Some(digits) => digits.parse().ok().and_then(|n: usize| n.checked_sub(1)),
-                None => names.iter().position(|name| *name == token.text),
-            };
-            let index = index.unwrap_or(names.len());
-            names.resize(names.len().max(index + 1), "");
-            if names[index].is_empty() {
-                names[index] = token.text;
-            }
-            indexes.insert(token.offset, index);
+/// The statement with a number on each parameter, so that its pieces can be moved about, and the values.
+pub fn number_parameters(tokens: &[Token], params: &Params) -> (String, Vec<Value>) {
+    let (mut names, mut indexes) = (Vec::<&str>::new(), HashMap::new());
+    for token in tokens.iter().filter(|token| token.kind == Kind::Parameter) {
+        let index = match token.text.strip_prefix('?') {
+            Some(digits) => digits.parse().ok().and_then(|n: usize| n.checked_sub(1)),
+            None => names.iter().position(|name| *name == token.text),
+        };
+        let index = index.unwrap_or(names.len());
+        names.resize(names.len().max(index + 1), "");
+        if names[index].is_empty() {
+            names[index] = token.text;
         }
-        let given = names.iter().enumerate().map(|(index, name)| match params {
-            Params::Positional(values) => values.get(index),
-            Params::Named(values) => values.get(*name).or_else(|| values.get(name.get(1..)?)),
-        });
-        Self { values: given.map(|value| value.map_or(Value::Null, stored)).collect(), indexes }
+        indexes.insert(token.offset, index);
     }
-
-    pub fn at(&self, token: &Token) -> Option<&Value> {
-        self.values.get(*self.indexes.get(&token.offset)?)
-    }
+    let given = names.iter().enumerate().map(|(index, name)| match params {
+        Params::Positional(values) => values.get(index),
+        Params::Named(values) => values.get(*name).or_else(|| values.get(name.get(1..)?)),
+    });
+    let sql = render_with(tokens, |token| Some(format!(" ?{} ", indexes.get(&token.offset)? + 1)));
+    (sql, given.map(|value| value.map_or(Value::Null, stored)).collect())
 }
 
 fn stored(value: &api::Value) -> Value {
@@ -61,12 +50,14 @@ pub struct Inputs {
     pub volatile: bool,
     /// It reads the table of members, whose changes are not commits.
     pub members: bool,
+    /// It may say in which order its rows come.
+    pub ordered: bool,
     /// Differs after any schema change that may bear on the query.
     pub schema: u64,
 }
 
 impl Inputs {
-    pub fn of(sql: &str, params: &Parameters, catalog: &Catalog) -> Self {
+    pub fn of(sql: &str, params: &[Value], catalog: &Catalog) -> Self {
         let now = |value: &Value| matches!(value, Value::Text(text) if means_now(text));
         let tokens = tokenize(sql);
         let (tables, views) = catalog.named_in(&tokens);
@@ -74,7 +65,7 @@ impl Inputs {
             let name = |at: usize| tokens[at].unquoted().to_ascii_lowercase();
             (0..tokens.len()).any(|at| is_volatile(tokens, at, &name(at)))
         };
-        let volatile = params.values.iter().any(now)
+        let volatile = params.iter().any(now)
             || varies(&tokens)
             || views.iter().any(|view| varies(&tokenize(&view.sql)));
         let mut texts: Vec<_> = views.iter().map(|view| view.sql.as_str()).collect();
@@ -95,6 +86,7 @@ impl Inputs {
         Self {
             tables: tables.iter().map(|table| table.id).collect(),
             volatile,
+            ordered: names.iter().any(|name| name == "order"),
             members: names.iter().any(|name| name == "meshrow_members"),
             schema: schema.finish(),
         }

@@ -19,7 +19,7 @@ pub type Rows = Vec<String>;
 pub struct Node {
     pub live: Live,
     pub db: Database,
-    readers: Readers,
+    pub readers: Readers,
     origin: OriginId,
     pub clock: u64,
     _dir: tempfile::TempDir,

@@ -1,6 +1,8 @@
 //! Subscriptions on real databases, without a node around them.
 
 mod harness;
+mod incremental;
+mod nested;
 mod property;
 mod random;
 mod streams;

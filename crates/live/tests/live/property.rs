@@ -8,6 +8,7 @@ use meshrow_api::Statement;
 use meshrow_core::ids::Stamp;
 
 use crate::harness::{Client, Node, Rows};
+use crate::nested::{self, Nested};
 use crate::random::{Random, SCHEMA};
 
 const NODES: usize = 3;
@@ -84,11 +85,49 @@ async fn run(seed: u64) -> usize {
     boundaries
 }
 
-#[tokio::test]
-async fn the_folded_stream_equals_a_fresh_query_at_every_boundary() {
+fn seeds() -> std::ops::Range<u64> {
     let given = std::env::var("SEEDS").unwrap_or_else(|_| "0..40".into());
     let (first, end) = given.split_once("..").expect("SEEDS=FIRST..END");
-    let (seeds, mut boundaries) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[tokio::test]
+async fn so_do_views_subqueries_unions_and_totals() {
+    let (mut queries, mut incremental, mut boundaries) = (0, 0, 0);
+    for seed in seeds() {
+        let (mut random, mut sent) = (Random(fastrand::Rng::with_seed(seed)), Vec::new());
+        let mut node = Node::new(1, &format!("{SCHEMA}; {}", nested::SCHEMA));
+        for _ in 0..4 {
+            let mut watched = Vec::new();
+            for step in 0..60 {
+                if watched.len() < 15 {
+                    let query = Nested::query(&mut random);
+                    let results = [node.query(&query)];
+                    let client = node.subscribe(query.clone()).await;
+                    assert_eq!(client.result(), results[0], "seed {seed}: {query:?}");
+                    queries += 1;
+                    incremental += usize::from(client.listener.is_incremental());
+                    watched.push(Watched { query, client, results: results.into() });
+                }
+                commit(&mut random, &mut node, &mut sent);
+                let waits = random.0.u8(..3) > 0 || step == 59;
+                for one in &mut watched {
+                    one.results.push_back(node.query(&one.query));
+                    if waits {
+                        boundaries += one.catch_up(seed).await;
+                    }
+                }
+            }
+            node.live.end_all("the next queries are due");
+        }
+    }
+    println!("checked {boundaries} boundaries of {queries} queries, {incremental} incremental");
+    assert!(boundaries > 2 * queries && incremental > queries / 4);
+}
+
+#[tokio::test]
+async fn the_folded_stream_equals_a_fresh_query_at_every_boundary() {
+    let (seeds, mut boundaries) = (seeds(), 0);
     for seed in seeds.clone() {
         boundaries += run(seed).await;
     }

@@ -11,13 +11,13 @@ pub const SCHEMA: &str = "
     CREATE TABLE d (id PRIMARY KEY, b_id TEXT, tag TEXT COLLATE RTRIM, n);
     CREATE VIEW v AS SELECT a.id, a.b_id, b.tag, b.n FROM a JOIN b USING (id)";
 
-const TABLES: &[&str] = &["a", "b", "c", "d"];
-const COLUMNS: &[&str] = &["id", "id", "b_id", "b_id", "tag", "n"];
+pub const TABLES: &[&str] = &["a", "b", "c", "d"];
+pub const COLUMNS: &[&str] = &["id", "id", "b_id", "b_id", "tag", "n"];
 
 pub struct Random(pub Rng);
 
 impl Random {
-    fn pick(&mut self, choices: &[&'static str]) -> &'static str {
+    pub fn pick(&mut self, choices: &[&'static str]) -> &'static str {
         choices[self.0.usize(..choices.len())]
     }
 
@@ -31,7 +31,7 @@ impl Random {
         }
     }
 
-    fn literal(&mut self, column: &str) -> String {
+    pub fn literal(&mut self, column: &str) -> String {
         match self.value(column) {
             Value::Text(text) => format!("'{text}'"),
             other => other.to_string(),

@@ -188,12 +188,12 @@ impl Sender<'_> {
                     Sink::Socket(writer) => writer.write_all(&record).await?,
                     Sink::Shaped(line) => line.push(record).await,
                 }
+                idle.as_mut().reset(Instant::now() + timeouts.idle);
                 self.route.lane.give_way().await;
             }
             if self.route.lane == Lane::Live && self.shared.datagrams.needs_new_key(self.route.to) {
                 return Ok(());
             }
-            idle.as_mut().reset(Instant::now() + timeouts.idle);
             tokio::select! {
                             biased;
                             () = self.wake.notified() => {}

@@ -188,6 +188,20 @@ async fn a_kept_session_outlasts_the_idle_time_and_comes_back_after_a_restart() 
 }
 
 #[tokio::test]
+async fn a_connection_that_is_kept_again_and_again_does_not_fall_silent() {
+    let timeouts = Timeouts { idle: Duration::from_millis(500), ..Timeouts::default() };
+    let mut a = Peer::bind_with(config("a", "iad"), timeouts).await;
+    let mut b = Peer::bind_with(config("b", "iad"), timeouts).await;
+    let began = Instant::now();
+    while began.elapsed() < 4 * timeouts.idle {
+        a.transport.keep_open(&[]);
+        a.transport.keep_open(&[b.addr]);
+        run(&mut a, &mut b).await;
+    }
+    assert_eq!(a.transport.counters().dials, 1);
+}
+
+#[tokio::test]
 async fn a_listener_learns_each_diallers_own_key() {
     let mut listener = Peer::bind(config("listener", "iad")).await;
     for name in ["a", "b"] {

@@ -38,7 +38,9 @@ impl WriteBehind {
 pub(crate) fn write_out(file: &File, offset: u64, len: u64, wait: bool) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
-    let flags = libc::SYNC_FILE_RANGE_WRITE | (libc::SYNC_FILE_RANGE_WAIT_AFTER * u32::from(wait));
+    // With only one of these the kernel would skip pages that it is already writing.
+    let waits = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let flags = libc::SYNC_FILE_RANGE_WRITE | (waits * u32::from(wait));
     // SAFETY: the call takes no pointers, and the descriptor is open.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, len as i64, flags) } {
         0 => Ok(()),

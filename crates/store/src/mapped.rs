@@ -34,6 +34,7 @@ struct Shared {
     len: AtomicUsize,
     /// Only a write-ahead log's map is, since each commit overwrites some of it.
     is_writable: bool,
+    overwrites_in_place: bool,
     sync_failed: AtomicBool,
     checksums: Checksums,
     locks: Locks,
@@ -68,6 +69,7 @@ impl Mapped {
                 len: AtomicUsize::new(0),
                 is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
                     && overwrites_in_place(path),
+                overwrites_in_place: overwrites_in_place(path),
                 sync_failed: AtomicBool::new(false),
                 checksums: Checksums::default(),
                 locks: Locks::default(),
@@ -164,6 +166,16 @@ impl Mapped {
             return Err(io::Error::other("an earlier sync of the file failed"));
         }
         self.synced(self.0.file.sync_data())
+    }
+
+    /// Makes durable what [`write_out`](crate::copy::write_out) has waited for, and perhaps no more.
+    pub fn sync_written_out(&self) -> io::Result<()> {
+        if !self.0.overwrites_in_place || self.has_failed_to_sync() {
+            return self.sync();
+        }
+        // On these file systems a sync of any range also saves the file's length and extents, and
+        // empties the disk's cache. Only a map offers such a sync.
+        self.synced(MmapOptions::new().len(1).map_raw(self.file())?.flush())
     }
 
     /// Notes how some other kind of sync went.

@@ -3,13 +3,12 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use rusqlite::Connection;
 
+use super::flush::{self, Flush};
 use super::journal::{Folder, Journal, Mark};
 use super::repair::{settle, write_again};
 use super::still::Stills;
@@ -44,8 +43,10 @@ pub(super) struct Keeper {
     /// The fewest pages that a commit of this generation has shrunk the database to. A checkpoint
     /// may cut the file there, and with it the versions that patches of later pages would build on.
     shrunk_to: u32,
-    flush: Option<JoinHandle<io::Result<()>>>,
-    hurry: Arc<AtomicBool>,
+    flush: Option<Flush>,
+    /// Of the journals that it will remove.
+    flushing_bytes: u64,
+    journal_began: Instant,
     stills: Stills,
     /// The journals keep to its limit too.
     drain: Arc<Drain>,
@@ -86,7 +87,8 @@ impl Keeper {
             frames: HashMap::default(),
             shrunk_to: u32::MAX,
             flush: None,
-            hurry: Arc::default(),
+            flushing_bytes: 0,
+            journal_began: Instant::now(),
             stills,
             drain: Drain::of(path),
             failure: None,
@@ -127,7 +129,7 @@ impl Keeper {
     /// Leaves the file as any SQLite would, with no journals.
     pub fn close(&mut self) -> Result<()> {
         self.stills.spoil();
-        self.hurry.store(true, Ordering::Relaxed);
+        self.flush.iter().for_each(Flush::hurry);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
         if self.main.checksums().met_damage() {
@@ -144,9 +146,10 @@ impl Keeper {
 
     /// The first record of a run has whole pages, since it does not know what was journalled last.
     fn write_record(&mut self, first: bool) -> Result<()> {
-        if self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
+        if self.flush.as_ref().is_some_and(Flush::is_finished) {
             self.end_flush()?;
         }
+        self.hurry_if_short_of_room();
         let (end, file) = (committed_frames(&self.conn)?, self.wal.clone());
         let Some(wal) = Wal::open(&file)? else {
             self.journal.start_record(self.mark);
@@ -156,6 +159,7 @@ impl Keeper {
         let fresh = wal.generation() != self.mark.generation;
         let turn = fresh && !first && self.flush.is_none() && self.is_full();
         if turn {
+            self.flushing_bytes = self.inherited_bytes + self.journal.bytes;
             (self.journal, self.inherited_bytes) = (Journal::create(&self.folder)?, 0);
         }
         if fresh {
@@ -201,29 +205,38 @@ impl Keeper {
     }
 
     fn is_full(&self) -> bool {
-        let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
-        self.inherited_bytes + self.journal.bytes
-            >= half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end()).min(self.drain.limit())
+        self.inherited_bytes + self.journal.bytes >= self.limit()
     }
 
-    /// Syncs the file on a thread of its own, and then removes the journals before the current one.
+    fn limit(&self) -> u64 {
+        let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
+        half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end()).min(self.drain.limit())
+    }
+
     fn start_flush(&mut self) -> Result<()> {
-        let (main, wal, folder) = (self.main.clone(), self.wal.clone(), self.folder.clone());
-        let (current, hurry) = (self.journal.number, self.hurry.clone());
-        let page_size = self.mark.page_size as u64;
-        let unsynced = std::mem::take(&mut self.unsynced);
-        self.flush = Some(std::thread::Builder::new().name("flush".into()).spawn(move || {
-            main.synced(trickle(&main, &unsynced, page_size, &hurry))?;
-            main.sync()?;
-            wal.sync()?;
-            folder.remove_before(current)
-        })?);
+        let job = flush::Job {
+            main: self.main.clone(),
+            wal: self.wal.clone(),
+            folder: self.folder.clone(),
+            current: self.journal.number,
+            unsynced: std::mem::take(&mut self.unsynced),
+            page_size: self.mark.page_size as u64,
+            filled_in: std::mem::replace(&mut self.journal_began, Instant::now()).elapsed(),
+        };
+        self.flush = Some(Flush::start(job)?);
+        self.hurry_if_short_of_room();
         Ok(())
     }
 
+    fn hurry_if_short_of_room(&self) {
+        let bytes = self.journal.bytes;
+        if 2 * bytes >= self.limit() || self.flushing_bytes + bytes >= self.drain.limit() {
+            self.flush.iter().for_each(Flush::hurry);
+        }
+    }
+
     fn end_flush(&mut self) -> Result<()> {
-        let Some(flush) = self.flush.take() else { return Ok(()) };
-        Ok(flush.join().unwrap_or_else(|_| Err(io::Error::other("the flush panicked")))?)
+        Ok(self.flush.take().map_or(Ok(()), Flush::join)?)
     }
 }
 
@@ -247,20 +260,6 @@ fn add_patches(journal: &mut Journal, pages: &[(Option<&[u8]>, &[Version<'_>])])
             older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
         }
         journal.add(page, &older, new)?;
-    }
-    Ok(())
-}
-
-/// Writes the file's dirty pages a few at a time, so that the node's log never syncs behind many.
-fn trickle(main: &Mapped, unsynced: &[u32], page_size: u64, hurry: &AtomicBool) -> io::Result<()> {
-    const STEP: u64 = 1 << 20;
-    let mut unsynced = unsynced.iter().copied().peekable();
-    for offset in (0..main.file().metadata()?.len()).step_by(STEP as usize) {
-        let is_in_step = |page: &u32| u64::from(*page) * page_size <= offset + STEP;
-        write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step)))?;
-        if !hurry.load(Ordering::Relaxed) {
-            crate::copy::write_out(main.file(), offset, STEP, true)?;
-        }
     }
     Ok(())
 }

@@ -1,0 +1,82 @@
+//! Syncs the file on a thread of its own, and then removes the journals before the current one.
+//!
+//! A cloud disk that is driven to its limit holds up every write, the log's too. So the file is
+//! written a part at a time, with pauses.
+
+use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use super::journal::Folder;
+use super::repair::write_again;
+use crate::mapped::Mapped;
+
+const STEP: u64 = 512 << 10;
+/// It takes this part of the time in which the journals filled, and a minute at most.
+const TIME_DIVISOR: u32 = 3;
+const LONGEST: Duration = Duration::from_secs(60);
+
+pub(super) struct Job {
+    pub main: Mapped,
+    pub wal: Mapped,
+    pub folder: Folder,
+    pub current: u64,
+    /// Pages that a sync of an earlier run may have lost, in order.
+    pub unsynced: Vec<u32>,
+    pub page_size: u64,
+    pub filled_in: Duration,
+}
+
+/// It hurries if it is dropped.
+pub(super) struct Flush {
+    thread: JoinHandle<io::Result<()>>,
+    hurry: SyncSender<()>,
+}
+
+impl Flush {
+    pub fn start(job: Job) -> io::Result<Self> {
+        let (hurry, told) = mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new().name("flush".into()).spawn(move || {
+            job.sync_main(&told)?;
+            job.wal.sync()?;
+            job.folder.remove_before(job.current)
+        })?;
+        Ok(Self { thread, hurry })
+    }
+
+    /// Makes it sync the rest at once.
+    pub fn hurry(&self) {
+        let _ = self.hurry.try_send(());
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    pub fn join(self) -> io::Result<()> {
+        self.thread.join().unwrap_or_else(|_| Err(io::Error::other("the flush panicked")))
+    }
+}
+
+impl Job {
+    fn sync_main(&self, hurry: &Receiver<()>) -> io::Result<()> {
+        let (main, len, began) = (&self.main, self.main.file().metadata()?.len(), Instant::now());
+        let time = LONGEST.min(self.filled_in / TIME_DIVISOR);
+        let mut unsynced = self.unsynced.iter().copied().peekable();
+        for offset in (0..len).step_by(STEP as usize) {
+            let due = time.mul_f64(offset as f64 / len as f64);
+            if hurry.recv_timeout(due.saturating_sub(began.elapsed()))
+                != Err(RecvTimeoutError::Timeout)
+            {
+                main.synced(write_again(main, unsynced))?;
+                return main.sync();
+            }
+            let is_in_step = |page: &u32| u64::from(*page) * self.page_size <= offset + STEP;
+            main.synced(write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step))))?;
+            main.synced(crate::copy::write_out(main.file(), offset, STEP, true))?;
+        }
+        // A whole sync would write, all at once, every page that has changed again since its step.
+        main.sync_written_out()
+    }
+}

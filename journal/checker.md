@@ -215,12 +215,14 @@ seven regions did, 15 times. A fifteenth, which opened the gate early, was not c
 bar for new members has caught only hand-made histories, though the same code caught two bugs in `stale_seconds`.
 
 The new clients raised one false alarm: `meshrow.after` binds a session's later writes too, and one that we took for plain waited for a stranded write. Such a session is now closed.
+An older flaw raised another, at 50 nodes. A node gives an empty member id while it opens its directory, and we took that for a retired node's new membership. So its real
+start from a snapshot, 12 s later, counted as ten refusals. An empty id is now no id. In exchange, a retired node's restart is held to the bar of any intact one.
 
 Changes that came with the node's own were reviewed by somebody who wrote none of them:
 
 | Change | Finding |
 |---|---|
-| `same-winner` bounds what a writer knew by its node's nearby reads | Sound. It leaves a choice in 2 to 7% of rows, where reads must still agree. An update in doubt no longer widens the bound, since it tells of no delete |
+| `same-winner` bounds what a writer knew by its node's nearby reads | Sound. It leaves a choice in 2 to 15% of rows, the most at 50 nodes, where reads must still agree. An update in doubt no longer widens the bound, since it tells of no delete |
 | A node's own insert may give way to an older cell | Too wide: any older cell passed. The cell must now be no older than a delete that the insert may have missed |
 | The nemesis ran the `--force` that status suggests after a stall | Removed. It never replaces three disks at once, so the advice would be a fault, and it went unrecorded |
 | `deleted` replays stranded writes by force | As strict. It now tries the default first, and checks that force leaves none |

@@ -12,7 +12,7 @@
 //! `stale_seconds` names a moment, and the node's next answer is held to the same two bars for that moment.
 //!
 //! An intact node answers alone only after 4 s. One that answers sooner has heard from a peer, and has the
-//! same bar.
+//! same bar, also if it has been retired.
 //!
 //! A vote from a stale disk cannot be seen from outside. Its harm, two schemas, is the ninth check's.
 
@@ -175,8 +175,7 @@ fn restarts(model: &Model) -> Vec<Arrival<'_>> {
         let (before, after) =
             model.views[node].split_at(model.views[node].partition_point(|view| view.sent < began));
         if let (Some(last), Some(first)) = (before.last(), after.first())
-            && last.life.is_some()
-            && last.life == first.life
+            && model.timeline.kept_disk(node, last.sent, first.done)
             && first.done < began + ALONE
         {
             restarts.push(Arrival { node, began, intact: true, is_new: false, first });

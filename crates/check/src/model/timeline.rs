@@ -64,8 +64,9 @@ impl Timeline {
 
     /// A node that becomes a new member for no known cause has no loss, and so no excuse.
     fn find_losses(&self, node: NodeId, replaced: bool) -> Vec<Loss> {
-        let members: Vec<_> =
-            self.statuses_of(node).filter(|status| status.member.is_some()).collect();
+        // A node that is opening its directory gives an empty id.
+        let is_named = |status: &&Status| status.member.as_ref().is_some_and(|id| !id.is_empty());
+        let members: Vec<_> = self.statuses_of(node).filter(is_named).collect();
         let mut losses = Vec::new();
         for fault in self.faults_of(node) {
             let to = match fault.kind {
@@ -101,6 +102,12 @@ impl Timeline {
         let unclear = losses.iter().any(|loss| loss.from <= to && from <= loss.to);
         (!unclear)
             .then(|| Life { node, number: losses.iter().filter(|loss| loss.to < from).count() })
+    }
+
+    /// Whether the node had one disk between these times, though it may have been retired.
+    pub fn kept_disk(&self, node: NodeId, from: Time, to: Time) -> bool {
+        let mut losses = self.losses[node].iter();
+        losses.all(|loss| loss.kind == Some(FaultKind::Retire) || loss.to < from || to < loss.from)
     }
 
     /// Whether the life lasted to the end of the run.

@@ -456,3 +456,20 @@ fn a_later_arrival_does_not_excuse_a_stale_restart() {
     script.read(1, &[id]);
     assert_eq!(script.end(&[id]), [NoStaleAnswers]);
 }
+
+#[test]
+fn a_retired_node_that_restarts_is_not_yet_a_new_member_and_must_still_catch_up() {
+    for (shown, broken) in [(&[1][..], &NONE[..]), (&[], &[NoStaleAnswers])] {
+        let mut script = Script::new();
+        script.read(2, &[]);
+        script.fault(FaultKind::Retire, &[2]);
+        let id = script.write(0);
+        (0..2).for_each(|node| script.read(node, &[id]));
+        script.status(2, "", 0);
+        script.restart(2, None);
+        script.read(2, shown);
+        script.ask(2, None, Err(error("not_ready")));
+        script.status(2, "second", 0);
+        assert_eq!(script.end(&[id]), broken);
+    }
+}

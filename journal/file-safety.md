@@ -84,7 +84,8 @@ Options that lost on paper:
 - **One seed of the second 1,000 went backwards.** A newcomer that restarts at another address gives up its state, and it took an image that its donor had made
   5 s earlier. The other 999 passed. Declining two old offers was not enough, since a donor that is behind makes old images for ever. The node now declines
   every image that lacks writes which it holds, for as long as their author says that it will send them. Waiting for a silent author until it is retired
-  left outcasts stuck in 1 of 480 simulated seeds, so that wait ends after 10 s. The file also stays hidden until the node has caught up.
+  left outcasts stuck in 1 of 480 simulated seeds, so that wait ends after 10 s. The file also stays hidden until the node has caught up. A third 1,000, seeds 2000 to 2999
+  on the code with both fixes, all passed.
 - **A rebuild showed old states.** While a damaged node replayed its log, another program counted 5 of 40 rows; after a peer's snapshot, 6 of 26. The fence
   cannot help, since it stops only new connections, and a program that reconnects on error makes one at once. So each seal now also sets SQLite's read
   version to 3 until the node has caught up. That holds for open connections too, and lasts through a crash with the commit that carries it.

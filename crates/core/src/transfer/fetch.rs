@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use super::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Output, Outputs, Presence};
+use super::download::Download;
+use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence};
 use crate::engine::Site;
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::ledger::Base;
@@ -16,11 +17,15 @@ const REPEAT_ASK: Micros = 300 * MILLI;
 const ASK_SILENCE: Micros = 2 * SECOND;
 /// ...or after this long without an offer.
 const ASK_PATIENCE: Micros = 120 * SECOND;
-/// Chunks are asked for again after this long without one.
+/// The source hears from its client at least this often.
 const REPEAT_FETCH: Micros = SECOND;
 /// A source is given up after this long without a word, or the longer time without a chunk.
 const SOURCE_SILENCE: Micros = 3 * SECOND;
 const SOURCE_STALL: Micros = 20 * SECOND;
+/// Another donor means starting again, so both limits grow with the time that would be lost: the
+/// second by all of it, and the first by this part, up to a minute.
+const SILENCE_SHARE: u64 = 8;
+const MOST_SILENCE: Micros = 60 * SECOND;
 /// An image whose chunk fails its check this often in a row is damaged at its source.
 const MAX_BAD_CHUNKS: u32 = 3;
 
@@ -73,19 +78,6 @@ enum Stage {
     Exhausted,
 }
 
-struct Download {
-    image: ImageId,
-    chunks: u64,
-    total_bytes: u64,
-    have: u64,
-    /// The host has the chunks up to here already.
-    kept: u64,
-    began: Micros,
-    bad_chunks: u32,
-    /// Whether the chunk after `have` has been asked for again.
-    rewound: bool,
-}
-
 pub struct Fetch {
     pub outcast: bool,
     /// What this node holds, while it would take an image of changes.
@@ -99,6 +91,8 @@ pub struct Fetch {
     tried: BTreeSet<Candidate>,
     /// Those who pointed elsewhere, the latest last. They hold the image too.
     referrers: Vec<Candidate>,
+    /// Neighbours for detours.
+    helpers: Vec<SocketAddr>,
     stage: Stage,
     download: Option<Download>,
 }
@@ -122,6 +116,7 @@ impl Fetch {
             held: None,
             partial: None,
             takes_any,
+            helpers: site.neighbours.iter().copied().take(MAX_DETOURS).collect(),
             site,
             donors,
             candidates: VecDeque::new(),
@@ -162,6 +157,9 @@ impl Fetch {
     /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
     /// lowest address goes outside for it, unless another already has.
     fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {
+        if !answers.is_empty() {
+            self.helpers = answers.keys().copied().take(MAX_DETOURS).collect();
+        }
         let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
         near.retain(|(presence, peer)| match presence {
             Presence::Fetching | Presence::Asking => true,
@@ -209,7 +207,14 @@ impl Fetch {
         }
     }
 
-    pub fn on_reply(&mut self, now: Micros, from: SocketAddr, reply: Message, out: &mut Outputs) {
+    pub fn on_reply(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        mut reply: Message,
+        out: &mut Outputs,
+    ) {
+        let from = reply.route_mut().and_then(|route| route.source).unwrap_or(from);
         let contact = match (&mut self.stage, &reply) {
             (Stage::Canvassing { answers, .. }, Message::Here(presence)) => {
                 answers.insert(from, *presence);
@@ -227,15 +232,16 @@ impl Fetch {
             Message::No if asking => self.ask_next(now),
             Message::No => self.lose_source(now, to),
             Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
-            Message::Chunk { image, index, data } if !asking && self.image() == Some(image) => {
-                let (have, kept) = self.download.as_ref().map_or((0, 0), |d| (d.have, d.kept));
-                if have < kept {
-                    // It is asked for again when the host has caught up.
-                } else if index == have {
-                    out.push_back(Output::Store { image, index, data });
-                } else if index > have && self.download.as_ref().is_some_and(|d| !d.rewound) {
-                    self.confirm(now, true, out);
+            Message::Chunk { image, index, data, route } if !asking => {
+                if let Some(download) = self.download.as_mut().filter(|it| it.image == image) {
+                    download.got.push(route.serial);
+                    download.on_chunk(index, data);
+                    self.go_on(now, out);
                 }
+            }
+            Message::Probe(route) if !asking => {
+                self.download.iter_mut().for_each(|download| download.got.push(route.serial));
+                self.go_on(now, out);
             }
             _ => {}
         }
@@ -263,10 +269,9 @@ impl Fetch {
         self.referrers.iter().for_each(|referrer| self.candidates.push_front(*referrer));
         self.candidates.push_back(lost);
         // Starting afresh is allowed only after progress, or two sources could take turns for ever.
-        if self.download.as_ref().is_some_and(|download| download.have > 0 && !download.rewound) {
+        if self.download.as_mut().is_some_and(|it| std::mem::take(&mut it.has_gained)) {
             self.tried.clear();
         }
-        self.download.iter_mut().for_each(|download| download.rewound = true);
         self.ask_next(now);
     }
 
@@ -306,28 +311,22 @@ impl Fetch {
             // With all of them the source would take this node for finished.
             let partial = self.partial.take().filter(|partial| partial.image == offer.id);
             let kept = partial.map_or(0, |partial| partial.chunks.min(offer.chunks() - 1));
-            self.download = Some(Download {
-                image: offer.id,
-                chunks: offer.chunks(),
-                total_bytes: offer.total_bytes,
-                have: 0,
-                kept,
-                began: now,
-                bad_chunks: 0,
-                rewound: false,
-            });
+            self.download = Some(Download::new(now, offer, kept));
         }
-        self.confirm(now, true, out);
+        self.download.iter_mut().for_each(|download| download.got.clear());
+        self.go_on(now, out);
         is_new
     }
 
-    fn confirm(&mut self, now: Micros, rewind: bool, out: &mut Outputs) {
+    /// Stores the next chunk if it has come, and otherwise tells the source that it has not.
+    fn go_on(&mut self, now: Micros, out: &mut Outputs) {
         if let (Stage::Downloading(contact), Some(download)) = (&mut self.stage, &mut self.download)
         {
-            (contact.repeat_at, download.rewound) = (now + REPEAT_FETCH, rewind);
-            let (image, have) = (download.image, download.have.max(download.kept));
-            let fetch = Message::Fetch { image, have, rewind };
-            out.push_back(Output::Send(contact.to.address, fetch));
+            contact.repeat_at = now + REPEAT_FETCH;
+            let store = download.next_store().filter(|_| download.have < download.chunks);
+            out.push_back(
+                store.unwrap_or_else(|| Output::Send(contact.to.address, download.receipt())),
+            );
         }
     }
 
@@ -335,8 +334,8 @@ impl Fetch {
         let Some(download) = self.download.as_mut().filter(|d| d.image == image) else { return };
         (download.have, download.bad_chunks) = (download.have + 1, 0);
         let is_whole = download.have == download.chunks;
-        let has_caught_up = download.have == download.kept;
-        self.confirm(now, has_caught_up, out);
+        download.has_gained = download.have > download.kept;
+        self.go_on(now, out);
         if is_whole {
             self.stage = Stage::Installing;
             out.push_back(Output::Install(image));
@@ -362,7 +361,7 @@ impl Fetch {
     /// Asks for a bad chunk again, unless it has been bad too often.
     pub fn retry_chunk(&mut self, now: Micros, out: &mut Outputs) -> bool {
         self.download.iter_mut().for_each(|download| download.kept = 0);
-        self.confirm(now, true, out);
+        self.go_on(now, out);
         self.download.as_mut().is_some_and(|download| {
             download.bad_chunks += 1;
             download.bad_chunks < MAX_BAD_CHUNKS
@@ -386,13 +385,12 @@ impl Fetch {
             }
             Stage::Downloading(contact) => {
                 let Contact { to, heard_at, gained_at, repeat_at } = *contact;
-                if now >= (heard_at + SOURCE_SILENCE).min(gained_at + SOURCE_STALL) {
+                let spent = self.download.as_ref().map_or(0, |it| gained_at - it.began);
+                let silence = MOST_SILENCE.min(SOURCE_SILENCE + spent / SILENCE_SHARE);
+                if now >= (heard_at + silence).min(gained_at + SOURCE_STALL + spent) {
                     self.lose_source(now, to);
                 } else if now >= repeat_at {
-                    let rewound = self.download.as_ref().is_some_and(|download| download.rewound);
-                    self.confirm(now, true, out);
-                    // Only silence prompted this, so it says nothing about progress.
-                    self.download.iter_mut().for_each(|download| download.rewound = rewound);
+                    self.go_on(now, out);
                 }
             }
             _ => {}
@@ -405,7 +403,8 @@ impl Fetch {
             let resume = self.download.as_ref().map(|download| (download.image, download.have));
             let resume = resume.or(self.partial.map(|partial| (partial.image, partial.chunks)));
             let (region, held) = (self.site.region.clone(), self.held.clone());
-            let ask = Ask { region, far, relay, insist, avoid, resume, held };
+            let helpers = if far { self.helpers.clone() } else { Vec::new() };
+            let ask = Ask { region, far, relay, insist, avoid, resume, held, helpers };
             out.push_back(Output::Send(address, Message::Ask(ask)));
         }
         !matches!(self.stage, Stage::Exhausted)

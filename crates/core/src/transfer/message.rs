@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::engine::Lane;
 use crate::ids::{MemberId, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
@@ -96,6 +97,19 @@ pub struct Ask {
     pub resume: Option<(ImageId, u64)>,
     /// What it holds, if it would take an image of changes.
     pub held: Option<Base>,
+    /// Neighbours of its own through which a far source may send chunks too.
+    pub helpers: Vec<SocketAddr>,
+}
+
+/// The way of a chunk or a probe to its client.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The client names it in its receipt.
+    pub serial: u64,
+    /// The first node of a detour fills it in.
+    pub source: Option<SocketAddr>,
+    /// The hops after the receiver. With none, the receiver is the client.
+    pub ahead: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,21 +128,41 @@ pub enum Message {
         far: Vec<SocketAddr>,
     },
     No,
-    /// The sender has stored `have` chunks. With `rewind`, any that were sent after those are lost.
+    /// The sender has stored `have` chunks and lacks the next. `got` has the serials of the chunks
+    /// and probes that have come since it last said so.
     Fetch {
         image: ImageId,
         have: u64,
-        rewind: bool,
+        got: Vec<u64>,
     },
     Chunk {
         image: ImageId,
         index: u64,
         data: Bytes,
+        route: Route,
     },
+    /// It follows a path's chunks, to show whether the path works and which of them are lost.
+    Probe(Route),
     /// The sender wants no more of the image.
     Leave(ImageId),
     /// To its author, from an outcast that waits for this transaction to reach a donor.
     WillYouSend(TxnId),
     /// No, if the author lacks it or is an outcast itself.
     WillSend(TxnId, bool),
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Offer(_) | Self::Chunk { .. } | Self::Probe(_) => Lane::Bulk,
+            _ => Lane::Live,
+        }
+    }
+
+    pub(super) fn route_mut(&mut self) -> Option<&mut Route> {
+        match self {
+            Self::Chunk { route, .. } | Self::Probe(route) => Some(route),
+            _ => None,
+        }
+    }
 }

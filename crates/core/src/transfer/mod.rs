@@ -3,16 +3,19 @@
 //! A donor makes one *image* of itself for all who ask. A node that fetches an image keeps the
 //! compressed chunks and passes them on as they come. Each source feeds one node of a region and
 //! sends later askers to that node, so a region's nodes form a chain behind one WAN copy, and all
-//! finish at about the same time.
+//! finish at about the same time. That copy crosses on several nodes' links at once: see `stream`.
 //!
 //! The host gives a [`Transfer`] each message and each result of its own work, calls
 //! [`Transfer::tick`] when [`Transfer::deadline`] comes, and after each call carries out every
 //! [`Output`].
 
 mod accusation;
+mod download;
 mod fetch;
 mod message;
+mod pacer;
 mod source;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -24,14 +27,18 @@ use bytes::Bytes;
 use self::accusation::Accusation;
 use self::fetch::Fetch;
 pub use self::fetch::{Partial, Progress};
-pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence};
-use self::source::{Pacer, Source};
+pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
+use self::pacer::Pacer;
+use self::source::Source;
 use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
 /// An outcast strands a write that no donor has once its author has been silent for this long.
 const AUTHOR_SILENCE: Micros = 10 * SECOND;
+
+/// With the direct path, three fill a source's link. The others stand in for those that fail.
+const MAX_DETOURS: usize = 5;
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +63,7 @@ pub enum Output {
         to: SocketAddr,
         image: ImageId,
         index: u64,
+        route: Route,
     },
     /// Make an image of this node. Call [`Transfer::on_made`], then [`Transfer::on_stored`] for
     /// each chunk, or [`Transfer::on_broken`].
@@ -102,6 +110,8 @@ pub struct Transfer {
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
     accusation: Option<Accusation>,
+    /// As of the last search.
+    neighbours: Vec<SocketAddr>,
     pacer: Pacer,
     rng: fastrand::Rng,
     out: Outputs,
@@ -121,6 +131,7 @@ impl Transfer {
             awaited: BTreeMap::new(),
             changes_failed: false,
             accusation: None,
+            neighbours: Vec::new(),
             pacer: Pacer::new(budget),
             rng: fastrand::Rng::with_seed(seed),
             out: Outputs::new(),
@@ -156,6 +167,7 @@ impl Transfer {
         outcast: bool,
         held: &Ledger,
     ) {
+        self.neighbours.clone_from(&site.neighbours);
         let takes_any = outcast || held.is_empty();
         let mut fetch = Fetch::new(now, donors, site, outcast, takes_any, &mut self.out);
         // A running node was cut off, and may have much of its own to keep.
@@ -166,8 +178,19 @@ impl Transfer {
         self.tick(now);
     }
 
-    pub fn on_message(&mut self, now: Micros, from: SocketAddr, message: Message, held: &Ledger) {
+    pub fn on_message(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        mut message: Message,
+        held: &Ledger,
+    ) {
+        let is_for_another = message.route_mut().is_some_and(|route| !route.ahead.is_empty());
         match message {
+            // A donor needs its link for its own image, so it lets no new detour open.
+            Message::Probe(_)
+                if is_for_another && self.own.as_ref().is_some_and(Source::is_busy) => {}
+            _ if is_for_another => self.pacer.forward(from, message),
             Message::Who => {
                 self.out.push_back(Output::Send(from, Message::Here(self.presence())));
                 self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from));
@@ -176,10 +199,10 @@ impl Transfer {
                 let answer = self.on_ask(now, from, ask, held);
                 self.out.push_back(Output::Send(from, answer));
             }
-            Message::Fetch { image, have, rewind } => {
+            Message::Fetch { image, have, got } => {
                 let source = self.source(image);
                 let answer =
-                    source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, rewind));
+                    source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, &got));
                 self.out.extend(answer.map(|answer| Output::Send(from, answer)));
             }
             Message::Leave(image) => self.source(image).into_iter().for_each(|s| s.leave(from)),
@@ -214,12 +237,26 @@ impl Transfer {
         self.own.iter_mut().chain(&mut self.fetched).find(|source| source.id == image)
     }
 
+    /// Nodes of this one's region, in random order. A probe shows which of them are there.
+    fn helpers(&mut self, held: &Ledger) -> Vec<SocketAddr> {
+        let mut helpers = match held.members().find(|(id, _)| *id == self.me) {
+            Some((_, mine)) => {
+                let near = held.members().filter(|(_, it)| it.card.region == mine.card.region);
+                near.map(|(_, it)| it.card.address).filter(|it| *it != mine.card.address).collect()
+            }
+            None => self.neighbours.clone(),
+        };
+        self.rng.shuffle(&mut helpers);
+        helpers
+    }
+
     fn on_ask(&mut self, now: Micros, from: SocketAddr, ask: Ask, held: &Ledger) -> Message {
+        let helpers = if ask.helpers.is_empty() { Vec::new() } else { self.helpers(held) };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
             match self.source(image) {
                 Some(source) if is_own || source.stored() > have => {
-                    return source.admit(now, from, Ask { insist: true, ..ask });
+                    return source.admit(now, from, Ask { insist: true, ..ask }, &helpers);
                 }
                 // It has no more than the asker, and may be fed by it.
                 Some(_) if ask.relay => return Message::No,
@@ -232,7 +269,7 @@ impl Transfer {
             return match &mut self.fetched {
                 _ if circular => Message::No,
                 _ if pending => Message::Wait,
-                Some(source) if source.suits(now, &ask) => source.admit(now, from, ask),
+                Some(source) if source.suits(now, &ask) => source.admit(now, from, ask, &helpers),
                 _ => Message::No,
             };
         }
@@ -252,7 +289,7 @@ impl Transfer {
             Source::new(now, id, base)
         });
         if own.suits(now, &ask) || own.feeds(from) {
-            own.admit(now, from, ask)
+            own.admit(now, from, ask, &helpers)
         } else {
             Message::No
         }
@@ -360,6 +397,7 @@ impl Transfer {
         if self.fetch.take_if(|fetch| !fetch.tick(now, avoid, out)).is_some() {
             out.push_back(Output::Failed);
         }
+        self.pacer.tick(now, out);
         let needed = self.fetch.as_ref().and_then(Fetch::image);
         for slot in [&mut self.own, &mut self.fetched] {
             let Some(source) = slot else { continue };
@@ -374,7 +412,10 @@ impl Transfer {
 
     pub fn deadline(&self) -> Option<Micros> {
         let sources = self.own.iter().chain(&self.fetched).map(|s| s.deadline(&self.pacer));
-        sources.chain(self.fetch.as_ref().and_then(Fetch::deadline)).min()
+        sources
+            .chain(self.fetch.as_ref().and_then(Fetch::deadline))
+            .chain(self.pacer.deadline())
+            .min()
     }
 
     pub fn poll(&mut self) -> Option<Output> {

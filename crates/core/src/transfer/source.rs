@@ -1,10 +1,11 @@
-//! Feeding one image to other nodes: admission, windows and pacing.
+//! Feeding one image to other nodes: who is admitted, and whose turn it is.
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 
-use super::{Ask, Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Outputs};
-use crate::ids::{MILLI, Micros, SECOND};
+use super::pacer::Pacer;
+use super::stream::{Detour, Stream};
+use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
+use crate::ids::{Micros, SECOND};
 use crate::ledger::Base;
 
 /// Even those who insist are turned away past this many.
@@ -19,67 +20,16 @@ const IDLE_LIFE: Micros = 10 * SECOND;
 const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
-/// A client may have this much unconfirmed, plus what it confirmed in about the last few round
-/// trips. So a long link is filled, and on one that is slower than the budget, live changes find
-/// only a short queue.
-const FIRST_WINDOW: u64 = 512 << 10;
-const MAX_WINDOW: u64 = 12 << 20;
-const WINDOW_TRIPS: u64 = 3;
-const WINDOW_SPAN: RangeInclusive<Micros> = 5 * MILLI..=800 * MILLI;
-/// How far a late tick may catch up with the budget.
-const BURST: Micros = 3 * MILLI;
 const CHECK: Micros = SECOND;
-
-/// Spaces out the chunks of all of a node's images.
-pub struct Pacer {
-    budget: Budget,
-    free_at: Micros,
-    far_free_at: Micros,
-}
-
-impl Pacer {
-    pub fn new(budget: Budget) -> Self {
-        Self { budget, free_at: 0, far_free_at: 0 }
-    }
-
-    fn free_at(&self, far: bool) -> Micros {
-        self.free_at.max(if far { self.far_free_at } else { 0 })
-    }
-
-    fn spend(&mut self, now: Micros, far: bool, bytes: u64) {
-        let after = |free_at: Micros, rate| {
-            free_at.max(now.saturating_sub(BURST)) + (bytes * SECOND).checked_div(rate).unwrap_or(0)
-        };
-        self.free_at = after(self.free_at, self.budget.total);
-        if far {
-            self.far_free_at = after(self.far_free_at, self.budget.far);
-        }
-    }
-}
 
 struct Client {
     address: SocketAddr,
     region: String,
     far: bool,
     heard_at: Micros,
-    /// The chunks that it has confirmed and that were sent, once it has begun to fetch.
-    sending: Option<(usize, usize)>,
-    /// A fading sum of the bytes that it confirmed.
-    lately: u64,
-    /// A chunk that is being timed and when it was sent, and the least time that any has taken.
-    timed: Option<(usize, Micros)>,
-    round_trip: Micros,
-}
-
-impl Client {
-    fn on_confirmed(&mut self, now: Micros, have: usize, gained: u64) {
-        if let Some((_, sent_at)) = self.timed.take_if(|(index, _)| *index < have) {
-            self.round_trip = self.round_trip.min(now - sent_at);
-        }
-        let span = (self.round_trip * WINDOW_TRIPS).clamp(*WINDOW_SPAN.start(), *WINDOW_SPAN.end());
-        self.lately = self.lately * span.saturating_sub(now - self.heard_at) / span + gained;
-        self.heard_at = now;
-    }
+    detours: Vec<Detour>,
+    /// Once it has begun to fetch.
+    stream: Option<Stream>,
 }
 
 pub struct Source {
@@ -94,6 +44,8 @@ pub struct Source {
     ticked_at: Micros,
     clients: Vec<Client>,
     finished: Vec<Client>,
+    /// They make room for others, but go on where they were if they are heard again.
+    silent: Vec<Client>,
 }
 
 impl Source {
@@ -108,6 +60,7 @@ impl Source {
             ticked_at: now,
             clients: Vec::new(),
             finished: Vec::new(),
+            silent: Vec::new(),
         }
     }
 
@@ -157,11 +110,19 @@ impl Source {
         self.manifest.is_some() && self.clients.iter().all(|client| client.address == peer)
     }
 
-    pub fn admit(&mut self, now: Micros, from: SocketAddr, ask: Ask) -> Message {
+    /// `helpers` are neighbours of this node, for detours.
+    pub fn admit(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        ask: Ask,
+        helpers: &[SocketAddr],
+    ) -> Message {
         if let Some(client) = self.clients.iter_mut().find(|client| client.address == from) {
-            client.heard_at = now;
+            (client.heard_at, client.stream) = (now, None);
             return self.offer();
         }
+        self.silent.retain(|client| client.address != from);
         self.finished.retain(|client| client.address != from);
         // Chaining keeps each link to one copy. Inside a region, a finished client is no better
         // placed than this node.
@@ -174,16 +135,22 @@ impl Source {
             let list = |clients: Vec<&Client>| clients.iter().take(8).map(|c| c.address).collect();
             return Message::Elsewhere { near: list(near), far: list(far) };
         }
-        let Ask { region, far, .. } = ask;
+        let Ask { region, far, helpers: theirs, .. } = ask;
+        // Each far client has helpers of its own, as far as they go round.
+        let is_taken = |ours: &&SocketAddr| {
+            self.clients.iter().flat_map(|client| &client.detours).any(|it| it[0] == **ours)
+        };
+        let mut ours: Vec<_> = helpers.iter().filter(|ours| far && **ours != from).collect();
+        ours.sort_by_key(is_taken);
+        let detours =
+            ours.into_iter().zip(theirs).take(MAX_DETOURS).map(|(a, b)| [*a, b]).collect();
         self.clients.push(Client {
             address: from,
             region,
             far,
             heard_at: now,
-            sending: None,
-            lately: 0,
-            timed: None,
-            round_trip: SECOND,
+            detours,
+            stream: None,
         });
         self.offer()
     }
@@ -194,8 +161,9 @@ impl Source {
         now: Micros,
         from: SocketAddr,
         have: u64,
-        rewind: bool,
+        got: &[u64],
     ) -> Option<Message> {
+        self.clients.extend(self.silent.extract_if(.., |client| client.address == from));
         let Some(at) = self.clients.iter().position(|client| client.address == from) else {
             return Some(Message::No);
         };
@@ -204,46 +172,47 @@ impl Source {
             return None;
         }
         let (have, client) = (have.min(self.stored()) as usize, &mut self.clients[at]);
-        let (confirmed, sent) = client.sending.unwrap_or((have, have));
-        let gained = self.offsets[have].saturating_sub(self.offsets[confirmed]);
-        client.on_confirmed(now, have, gained);
-        client.sending = Some((have, if rewind { have } else { sent.max(have) }));
-        (rewind || gained == 0).then_some(Message::Wait)
+        let Client { far, detours, stream, heard_at, .. } = client;
+        *heard_at = now;
+        let stream = stream.get_or_insert_with(|| Stream::new(now, from, *far, detours, have));
+        let gained = stream.on_fetch(now, have, got, &self.offsets);
+        (!gained && got.is_empty()).then_some(Message::Wait)
     }
 
     pub fn leave(&mut self, peer: SocketAddr) {
         self.clients.retain(|client| client.address != peer);
     }
 
-    /// The client's next chunk, if it is stored and fits in the window.
-    fn next_for(&self, client: &Client) -> Option<usize> {
-        let (confirmed, sent) = client.sending?;
-        let window = MAX_WINDOW.min(FIRST_WINDOW + client.lately);
-        (self.offsets.get(sent + 1)? - self.offsets[confirmed] <= window).then_some(sent)
-    }
-
     /// `needed` says that this node itself still uses the image.
     pub fn tick(&mut self, now: Micros, needed: bool, pacer: &mut Pacer, out: &mut Outputs) {
         self.ticked_at = now;
         let silent = |client: &mut Client| now >= client.heard_at + CLIENT_SILENCE;
-        if self.clients.extract_if(.., silent).count() > 0 {
+        for client in self.clients.extract_if(.., silent) {
+            self.silent.insert(0, client);
+            self.silent.truncate(MAX_CLIENTS);
             self.keep_until = now + AWAIT_RESTART;
         }
-        if needed || !self.clients.is_empty() {
+        if needed || self.is_busy() {
             self.keep_until = self.keep_until.max(now + IDLE_LIFE);
         }
-        while let Some((at, index)) = self.clients.iter().enumerate().find_map(|(at, client)| {
-            Some((at, self.next_for(client).filter(|_| pacer.free_at(client.far) <= now)?))
-        }) {
+        while let Some((at, (index, to, route))) =
+            self.clients.iter_mut().enumerate().find_map(|(at, it)| {
+                Some((at, it.stream.as_mut()?.next_chunk(now, &self.offsets, pacer)?))
+            })
+        {
+            out.push_back(Output::SendChunk { to, image: self.id, index, route });
             // The client goes to the back, so that all take turns.
-            let mut client = self.clients.remove(at);
-            pacer.spend(now, client.far, self.offsets[index + 1] - self.offsets[index]);
-            let (to, image) = (client.address, self.id);
-            out.push_back(Output::SendChunk { to, image, index: index as u64 });
-            client.sending = client.sending.map(|(confirmed, _)| (confirmed, index + 1));
-            client.timed.get_or_insert((index, now));
-            self.clients.push(client);
+            self.clients[at..].rotate_left(1);
         }
+        for stream in self.clients.iter_mut().filter_map(|client| client.stream.as_mut()) {
+            while let Some((to, route)) = stream.next_probe(now, &self.offsets) {
+                out.push_back(Output::Send(to, Message::Probe(route)));
+            }
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.clients.is_empty()
     }
 
     pub fn is_unused(&self, now: Micros) -> bool {
@@ -251,7 +220,8 @@ impl Source {
     }
 
     pub fn deadline(&self, pacer: &Pacer) -> Micros {
-        let waiting = self.clients.iter().filter(|client| self.next_for(client).is_some());
-        waiting.map(|client| pacer.free_at(client.far)).fold(self.ticked_at + CHECK, Micros::min)
+        let streams = self.clients.iter().filter_map(|client| client.stream.as_ref());
+        let due = streams.filter_map(|stream| stream.deadline(&self.offsets, pacer));
+        due.fold(self.ticked_at + CHECK, Micros::min)
     }
 }

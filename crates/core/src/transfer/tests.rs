@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+mod links;
+
 use super::*;
 use crate::author::Author;
 use crate::control::Card;
@@ -17,6 +19,11 @@ const DONOR: MemberId = MemberId(1);
 
 fn address(node: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], node as u16))
+}
+
+fn good() -> Bytes {
+    static CHUNK_DATA: [u8; CHUNK] = [0; CHUNK];
+    Bytes::from_static(&CHUNK_DATA)
 }
 
 enum Happening {
@@ -53,6 +60,8 @@ struct Net {
     strangers: bool,
     /// Each chunk that was sent: from whom, to whom and when.
     sent: Vec<(usize, usize, Micros)>,
+    /// For some nodes, the bytes a second of their link to other regions, and when it is free.
+    narrow: BTreeMap<usize, (u64, Micros)>,
 }
 
 impl Net {
@@ -90,6 +99,7 @@ impl Net {
             made: 0,
             strangers: false,
             sent: Vec::new(),
+            narrow: BTreeMap::new(),
         };
         for node in donors..regions.len() {
             let delay = net.rng.u64(..=spread);
@@ -109,8 +119,19 @@ impl Net {
 
     fn send(&mut self, from: usize, to: SocketAddr, message: Message) {
         let to = usize::from(to.port());
+        let is_chunk = matches!(message, Message::Chunk { .. });
+        self.sent.extend(is_chunk.then_some((from, to, self.now)));
         if self.rng.f64() >= self.loss {
-            let delay = if self.is_far(from, to) { 130 * MILLI } else { MILLI / 4 };
+            let far = self.is_far(from, to);
+            let mut delay = if far { 130 * MILLI } else { MILLI / 4 };
+            if let Some((rate, free_at)) = self.narrow.get_mut(&from)
+                && far
+                && message.lane() == crate::engine::Lane::Bulk
+            {
+                *free_at =
+                    self.now.max(*free_at) + u64::from(is_chunk) * CHUNK as u64 * SECOND / *rate;
+                delay += *free_at - self.now;
+            }
             self.plan(delay, to, Happening::Message(from, message));
         }
     }
@@ -173,10 +194,9 @@ impl Net {
             let (now, node) = (self.now, &mut self.nodes[at]);
             match output {
                 Output::Send(to, message) => self.send(at, to, message),
-                Output::SendChunk { to, image, index } => {
-                    self.sent.push((at, to.port().into(), now));
-                    let data = if self.rng.f64() < self.mangling { "bad" } else { "good" }.into();
-                    self.send(at, to, Message::Chunk { image, index, data });
+                Output::SendChunk { to, image, index, route } => {
+                    let data = if self.rng.f64() < self.mangling { "bad".into() } else { good() };
+                    self.send(at, to, Message::Chunk { image, index, data, route });
                 }
                 Output::Make(id) => {
                     self.made += 1;
@@ -186,7 +206,7 @@ impl Net {
                 }
                 Output::MakeChanges(..) => unreachable!("the askers are empty"),
                 Output::Receive(_) => node.stored = 0,
-                Output::Store { image, index, data } if data == "good" => {
+                Output::Store { image, index, data } if data.len() == CHUNK => {
                     assert_eq!(index, node.stored);
                     node.stored += 1;
                     node.transfer.on_stored(now, image, CHUNK);
@@ -220,6 +240,18 @@ impl Net {
 
     fn copies(&self, counts: impl Fn(usize, usize) -> bool) -> f64 {
         self.sent.iter().filter(|(from, to, _)| counts(*from, *to)).count() as f64 / CHUNKS as f64
+    }
+
+    /// Gives the most that a node sent to other regions in a tenth of a second.
+    fn check_budgets(&self) -> u64 {
+        let mut by_tenth = BTreeMap::<_, [u64; 2]>::new();
+        for &(from, to, at) in &self.sent {
+            let bytes = by_tenth.entry((from, at / (SECOND / 10))).or_default();
+            bytes[usize::from(self.is_far(from, to))] += CHUNK as u64;
+        }
+        let Budget { total, far } = Budget::default();
+        assert!(by_tenth.values().all(|sent| sent[1] < far / 9 && sent[0] + sent[1] < total / 9));
+        by_tenth.values().map(|sent| sent[1]).max().unwrap()
     }
 
     fn source_of(&self, node: usize) -> usize {
@@ -291,14 +323,8 @@ fn empty_nodes_take_one_image_from_their_least_busy_neighbour() {
 fn no_node_sends_faster_than_its_budget() {
     let mut net = Net::new(&[0, 0, 0, 1, 2], 1, 0, 1);
     net.finish();
-    let mut by_tenth = BTreeMap::<_, [u64; 2]>::new();
-    for &(from, to, at) in &net.sent {
-        let bytes = by_tenth.entry((from, at / (SECOND / 10))).or_default();
-        bytes[usize::from(net.is_far(from, to))] += CHUNK as u64;
-    }
-    let Budget { total, far } = Budget::default();
-    assert!(by_tenth.values().all(|sent| sent[1] < far / 9 && sent[0] + sent[1] < total / 9));
-    assert!(by_tenth.values().any(|sent| sent[1] > far / 11), "a long link is never filled");
+    let most_far = net.check_budgets();
+    assert!(most_far > Budget::default().far / 11, "a long link is never filled");
 }
 
 #[test]
@@ -355,9 +381,10 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
                     avoid: None,
                     resume,
                     held: None,
+                    helpers: vec![address(3)],
                 }),
-                1 => Message::Fetch { image, have: number, rewind: rng.bool() },
-                2 => Message::Chunk { image, index: number, data: "good".into() },
+                1 => Message::Fetch { image, have: number, got: vec![rng.u64(..)] },
+                2 => Message::Chunk { image, index: number, data: good(), route: Route::default() },
                 3 => Message::Elsewhere { near: vec![address(1)], far: vec![address(2)] },
                 4 => Message::Leave(image),
                 _ => Message::No,

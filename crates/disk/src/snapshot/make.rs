@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use meshrow_core::ledger::Ledger;
-use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
+use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
 use meshrow_store::{Blanked, Still};
 
 use super::moment::Moment;
@@ -28,7 +28,7 @@ const AHEAD: u64 = 16;
 const REMEMBERED: usize = 96;
 
 /// Whom to send which chunk.
-pub type Order = (SocketAddr, u64);
+pub type Order = (SocketAddr, u64, Route);
 
 /// An image before compression.
 struct Plain {
@@ -78,17 +78,20 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
             }
             order => order.or_else(|_| orders.recv()),
         };
-        let Ok((to, index)) = order else { return Ok(()) };
+        let Ok((to, index, route)) = order else { return Ok(()) };
         wanted = wanted.max(index + 1 + AHEAD);
         let remembered = (index + last.len() as u64).checked_sub(packed);
         let chunk = match remembered.and_then(|at| last.get(at as usize)) {
             Some(chunk) => chunk.clone(),
             None => packing.run(index)?,
         };
-        context.send_chunk(to, id, index, chunk);
+        let client = route.ahead.last().copied().unwrap_or(to);
+        context.send(to, &Message::Chunk { image: id, index, data: chunk, route });
         if index + 1 == chunks {
             let (took, aside) = (began.elapsed(), pages.bytes_aside() / 1_000_000);
-            tracing::info!("sent {to} all of the snapshot by {took:.1?}; {aside} MB have changed");
+            tracing::info!(
+                "sent {client} all of the snapshot by {took:.1?}; {aside} MB have changed"
+            );
         }
     }
 }

@@ -25,7 +25,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_core::engine::{Channel, Event, Lane, Site, State};
+use meshrow_core::engine::{Channel, Event, Site, State};
 use meshrow_core::ids::Micros;
 use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
@@ -70,14 +70,10 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     fn send(&self, to: SocketAddr, message: &Message) {
-        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
-        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
-        self.run.carry(to, lane, Channel::Transfer, message);
-    }
-
-    fn send_chunk(&self, to: SocketAddr, image: ImageId, index: u64, data: Bytes) {
-        self.run.shared.stats.lock().snapshot_bytes_out += data.len() as u64;
-        self.send(to, &Message::Chunk { image, index, data });
+        if let Message::Chunk { data, .. } = message {
+            self.run.shared.stats.lock().snapshot_bytes_out += data.len() as u64;
+        }
+        self.run.carry(to, message.lane(), Channel::Transfer, message);
     }
 }
 
@@ -217,11 +213,13 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Send(to, message) => self.context.send(to, &message),
-            Output::SendChunk { to, image, index } => {
+            Output::SendChunk { to, image, index, route } => {
                 // A maker that has failed says so itself.
-                self.own.get(&image).map(|orders| orders.send((to, index)));
+                self.own.get(&image).map(|orders| orders.send((to, index, route.clone())));
                 match self.images.get(&image).map(|kept| kept.shelf.get(index as usize)) {
-                    Some(Ok(data)) => self.context.send_chunk(to, image, index, data),
+                    Some(Ok(data)) => {
+                        self.context.send(to, &Message::Chunk { image, index, data, route })
+                    }
                     Some(Err(error)) => self.give_up(image, "read", &error.into()),
                     None => {}
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use meshrow_core::engine::{Channel, Event, Lane, Site, State};
+use meshrow_core::engine::{Channel, Event, Site, State};
 use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::ledger::{Base, Install, Ledger};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
@@ -128,10 +128,10 @@ impl World {
     fn carry_out(&mut self, host: Host, now: Micros, output: Output) {
         match output {
             Output::Send(to, message) => self.carry(host, to, &message),
-            Output::SendChunk { to, image, index } => {
+            Output::SendChunk { to, image, index, route } => {
                 let damaged = self.rng.u8(..100) == 0;
                 let data = if damaged { Bytes::new() } else { chunk(image, index) };
-                self.carry(host, to, &Message::Chunk { image, index, data });
+                self.carry(host, to, &Message::Chunk { image, index, data, route });
             }
             Output::Make(image) => self.make_image(host, image, None),
             Output::MakeChanges(image, base) => self.make_image(host, image, Some(base)),
@@ -163,8 +163,7 @@ impl World {
     }
 
     fn carry(&mut self, host: Host, to: SocketAddr, message: &Message) {
-        let is_bulk = matches!(message, Message::Offer(_) | Message::Chunk { .. });
-        let lane = if is_bulk { Lane::Bulk } else { Lane::Live };
+        let lane = message.lane();
         let payload = postcard::to_stdvec(message).expect("a message always encodes").into();
         self.notify(host, Event::Carry { to, lane, channel: Channel::Transfer, payload });
     }

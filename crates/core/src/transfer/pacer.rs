@@ -1,0 +1,82 @@
+//! Keeps all that a node sends of images within its budget, what it forwards included.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use super::stream::MAX_WINDOW;
+use super::{Budget, Message, Output, Outputs};
+use crate::ids::{MILLI, Micros, SECOND};
+
+/// How far a late tick may catch up with the budget.
+const BURST: Micros = 3 * MILLI;
+
+pub struct Pacer {
+    budget: Budget,
+    free_at: Micros,
+    far_free_at: Micros,
+    /// What this node forwards as part of a detour, within its region and to others.
+    waiting: [VecDeque<(SocketAddr, Message)>; 2],
+    waiting_bytes: u64,
+}
+
+fn after(now: Micros, free_at: Micros, bytes: u64, rate: u64) -> Micros {
+    free_at.max(now.saturating_sub(BURST)) + (bytes * SECOND).checked_div(rate).unwrap_or(0)
+}
+
+/// Even a probe counts for something, so that no number of them can fill the memory.
+fn size(message: &Message) -> u64 {
+    128 + if let Message::Chunk { data, .. } = message { data.len() as u64 } else { 0 }
+}
+
+impl Pacer {
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, free_at: 0, far_free_at: 0, waiting: Default::default(), waiting_bytes: 0 }
+    }
+
+    pub fn free_at(&self, far: bool) -> Micros {
+        self.free_at.max(if far { self.far_free_at } else { 0 })
+    }
+
+    pub fn spend(&mut self, now: Micros, far: bool, bytes: u64) {
+        self.free_at = after(now, self.free_at, bytes, self.budget.total);
+        if far {
+            self.far_free_at = self.after_far(now, self.far_free_at, bytes);
+        }
+    }
+
+    /// When a link to other regions, free at `free_at`, is free again after `bytes`.
+    pub fn after_far(&self, now: Micros, free_at: Micros, bytes: u64) -> Micros {
+        after(now, free_at, bytes, self.budget.far)
+    }
+
+    /// Queues a chunk or a probe for its next hop, or drops it if too much waits.
+    pub fn forward(&mut self, from: SocketAddr, mut message: Message) {
+        let bytes = size(&message);
+        let Some(route) = message.route_mut().filter(|route| !route.ahead.is_empty()) else {
+            return;
+        };
+        let (to, far) = (route.ahead.remove(0), route.source.is_none());
+        route.source.get_or_insert(from);
+        if self.waiting_bytes + bytes <= MAX_WINDOW {
+            self.waiting_bytes += bytes;
+            self.waiting[usize::from(far)].push_back((to, message));
+        }
+    }
+
+    pub fn tick(&mut self, now: Micros, out: &mut Outputs) {
+        for far in [true, false] {
+            while self.free_at(far) <= now
+                && let Some((to, message)) = self.waiting[usize::from(far)].pop_front()
+            {
+                self.waiting_bytes -= size(&message);
+                self.spend(now, far, size(&message));
+                out.push_back(Output::Send(to, message));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        let is_waiting = |far: &bool| !self.waiting[usize::from(*far)].is_empty();
+        [false, true].into_iter().filter(is_waiting).map(|far| self.free_at(far)).min()
+    }
+}

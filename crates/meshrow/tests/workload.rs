@@ -45,9 +45,12 @@ fn thirty_nodes_end_identical_with_every_write_after_a_partition_and_kills() {
 
 #[test]
 fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
-    for (scenario, away) in [("empty --away 3", 3), ("behind", 1), ("region", 2), ("halves", 2)] {
+    // Emptied nodes are admitted by a majority of the voters, so three need four that stay.
+    let scenarios =
+        [("empty --away 3", 7, 3), ("behind", 6, 1), ("region", 6, 2), ("halves", 6, 2)];
+    for (scenario, nodes, away) in scenarios {
         let figures = checked_run(&format!(
-            "{scenario} --nodes 6 --regions 3 --rows 8k --gap 12k --rate 300 --read-rate 50 \
+            "{scenario} --nodes {nodes} --regions 3 --rows 8k --gap 12k --rate 300 --read-rate 50 \
              --sample-every 1 --warmup 0 --back-at 1 --duration 3 --settle 120"
         ));
         let catch_up = &figures["catch_up"];

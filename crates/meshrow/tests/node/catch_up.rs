@@ -20,7 +20,7 @@ pub fn write_much(node: &Http, first: u64, parts: u64) {
     }
 }
 
-fn counter(node: &Http, name: &str) -> u64 {
+pub fn counter(node: &Http, name: &str) -> u64 {
     node.status()["counters"][name].as_u64().unwrap()
 }
 
@@ -28,7 +28,7 @@ fn db_path(fleet: &TestFleet, name: &str) -> PathBuf {
     fleet.node(name).unwrap().dir.join("data.db")
 }
 
-fn await_seal(node: &Http) {
+pub fn await_seal(node: &Http) {
     eventually("the markers are pruned", || {
         let status = node.status();
         status["markers"] == 0 && status["prune_point"] != 0

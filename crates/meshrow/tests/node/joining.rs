@@ -211,6 +211,22 @@ fn a_fleet_of_two_whose_voter_is_wiped_says_that_it_needs_force() {
 }
 
 #[test]
+fn half_of_the_voters_wiped_at_once_wait_for_force_and_then_all_come_back() {
+    let fleet = TestFleet::up(6, 3);
+    await_voters(&fleet, 6);
+    fleet.n(0).write("INSERT INTO items (id) VALUES (1)").ok();
+    fleet.converge();
+    fleet.run(Verb::Wipe { names: "n3,n4,n5".into(), wait: Some(Duration::ZERO) }).unwrap();
+    (3..6).for_each(|node| await_reason(&fleet.n(node), "--force"));
+    await_warning(&fleet.n(0), "--force");
+    fleet.n(1).write("INSERT INTO items (id) VALUES (2)").ok();
+    fleet.n(0).post("/v1/members/n3/retire?force=true", "").ok();
+    (3..6).for_each(|node| fleet.n(node).await_health());
+    fleet.converge();
+    assert_eq!(fleet.n(5).count(), 2);
+}
+
+#[test]
 fn an_empty_node_at_a_dead_members_address_joins_only_the_fleet_of_its_seeds() {
     let (fleet, scratch) = (TestFleet::up(3, 1), tempfile::tempdir().unwrap());
     await_voters(&fleet, 3);

@@ -11,6 +11,7 @@ mod damage;
 mod damage_sweep;
 mod deletes;
 mod disks;
+mod far_joins;
 mod file;
 mod haproxy;
 mod harness;

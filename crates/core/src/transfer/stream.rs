@@ -212,7 +212,7 @@ impl Stream {
     fn probe_at(&self, at: usize, offsets: &[u64]) -> Option<Micros> {
         let path = &self.paths[at];
         let is_needed = match path.is_open {
-            true => self.have < self.next,
+            true => self.have < self.next || path.flying_bytes > 0,
             false => offsets.len() > DETOURS_FROM,
         };
         is_needed.then(|| path.probe_at.max(path.rests_until.min(self.gained_at + STALLED)))
@@ -236,5 +236,23 @@ impl Stream {
                 (ours, Route { serial, source: None, ahead: vec![theirs, self.client] })
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transfer::Budget;
+
+    #[test]
+    fn a_window_that_is_full_of_chunks_whose_receipts_were_lost_opens_again() {
+        let offsets: Vec<_> = (0..10).map(|index| index * FIRST_WINDOW / 2).collect();
+        let mut pacer = Pacer::new(Budget { total: 0, far: 0 });
+        let mut stream = Stream::new(0, ([127, 0, 0, 1], 1).into(), false, &[], 0);
+        assert_eq!(std::iter::from_fn(|| stream.next_chunk(0, &offsets, &mut pacer)).count(), 2);
+        stream.on_fetch(SECOND, 2, &[], &offsets);
+        let (_, probe) = stream.next_probe(SECOND, &offsets).unwrap();
+        stream.on_fetch(SECOND, 2, &[probe.serial], &offsets);
+        assert_eq!(stream.next_chunk(SECOND, &offsets, &mut pacer).unwrap().0, 2);
     }
 }

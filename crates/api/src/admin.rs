@@ -199,6 +199,8 @@ pub struct Counters {
     pub snapshots_made: u64,
     pub snapshots_installed: u64,
     pub snapshot_bytes_out: u64,
+    /// Other nodes' chunks that took a detour through this one.
+    pub snapshot_bytes_forwarded: u64,
     /// Rows that had silently diverged, and were set right from peers.
     pub rows_mended: u64,
 }

@@ -177,6 +177,8 @@ pub struct Stats {
     pub snapshots_made: u64,
     pub snapshots_installed: u64,
     pub snapshot_bytes_out: u64,
+    /// Other nodes' chunks that took a detour through this one.
+    pub snapshot_bytes_forwarded: u64,
     /// Transactions that the fleet lacks, and that wait for an operator.
     pub stranded: u64,
     /// Why there may be more than those.

@@ -70,8 +70,12 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     fn send(&self, to: SocketAddr, message: &Message) {
-        if let Message::Chunk { data, .. } = message {
-            self.run.shared.stats.lock().snapshot_bytes_out += data.len() as u64;
+        if let Message::Chunk { data, route, .. } = message {
+            let mut stats = self.run.shared.stats.lock();
+            match route.source {
+                None => stats.snapshot_bytes_out += data.len() as u64,
+                Some(_) => stats.snapshot_bytes_forwarded += data.len() as u64,
+            }
         }
         self.run.carry(to, message.lane(), Channel::Transfer, message);
     }

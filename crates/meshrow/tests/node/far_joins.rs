@@ -36,10 +36,7 @@ fn a_region_takes_one_image_over_several_links_though_a_helper_is_killed() {
     await_voters(&fleet, 4);
     write_much(&fleet.n(0), 0, 28);
     join_over(&fleet, 16.0, 4);
-    let helps = |node: &usize| {
-        let node = fleet.n(*node);
-        counter(&node, "snapshots_made") == 0 && counter(&node, "snapshot_bytes_out") > 1 << 20
-    };
+    let helps = |node: &usize| counter(&fleet.n(*node), "snapshot_bytes_forwarded") > 1 << 20;
     eventually("the donor's neighbours send chunks", || (0..4).filter(helps).count() >= 2);
     let helper = format!("n{}", (0..4).find(helps).unwrap());
     fleet.kill(&helper).unwrap();

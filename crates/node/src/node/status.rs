@@ -61,6 +61,7 @@ impl Node {
                 snapshots_made: disk.snapshots_made,
                 snapshots_installed: disk.snapshots_installed,
                 snapshot_bytes_out: disk.snapshot_bytes_out,
+                snapshot_bytes_forwarded: disk.snapshot_bytes_forwarded,
                 rows_mended: disk.rows_mended,
                 pushes: fleet.counters.pushes,
                 duplicate_pushes: fleet.counters.duplicate_pushes,

@@ -50,6 +50,14 @@ impl Message {
     pub fn nonce(&self) -> Option<u64> {
         if let Self::Ask(question) = self { Some(question.nonce) } else { None }
     }
+
+    /// The decree that it offers for this slot, or says was accepted for it.
+    pub(super) fn value_for(&self, slot: u64) -> Option<&Decree> {
+        match self {
+            Self::Ask(question) => question.value.as_ref().filter(|_| question.slot == slot),
+            Self::Tell(answer) => answer.vote.accepted().filter(|_| answer.vote.slot == slot),
+        }
+    }
 }
 
 /// "Promise this ballot unless you promised a later one, accept the value if there is one, and

@@ -76,7 +76,7 @@ pub enum Refusal {
     #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
     MajorityAnswers,
     #[error(
-        "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes, or a migration that follows writes of a lost disk; if every node says so, retire that disk's member with force"
+        "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]
     Blocked,
     #[error("the voters were asked but no decision arrived in time; it may still take effect")]
@@ -209,7 +209,11 @@ impl Council {
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
         self.follow(ledger);
-        self.receive(now, from, message);
+        // Such a message counts as lost, and is repeated. So whoever has accepted a migration holds
+        // the writes that its rows follow, and those last as long as the votes do.
+        if message.value_for(self.slot).is_none_or(|value| ledger.has_causes_of(value)) {
+            self.receive(now, from, message);
+        }
         self.tick(now, ledger);
     }
 

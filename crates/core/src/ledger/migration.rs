@@ -1,7 +1,7 @@
 //! What a [`Migration`] decree does to the ledger.
 
 use super::{End, Ledger};
-use crate::control::{Migration, MigrationKey, Report};
+use crate::control::{Decree, Migration, MigrationKey, Report};
 use crate::ids::{Micros, Stamp};
 
 /// How many migrations' idempotency keys are remembered.
@@ -21,8 +21,9 @@ impl Ledger {
             && migration.rows.as_ref().is_none_or(|rows| self.prune_point() <= rows.settled)
     }
 
-    /// Whether this node holds all that a migration's rows must follow.
-    pub(super) fn has_causes_of(&self, migration: &Migration) -> bool {
+    /// Whether this node holds all that a decree's rows must follow, if it has any.
+    pub(crate) fn has_causes_of(&self, decree: &Decree) -> bool {
+        let Decree::Migration(migration) = decree else { return true };
         migration.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
     }
 

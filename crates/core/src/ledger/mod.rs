@@ -332,7 +332,7 @@ impl Ledger {
         number <= self.decree_number()
             || number == self.decree_number() + 1
                 && !matches!(decree, Decree::Seal(seal) if !self.has_reached(seal))
-                && !matches!(decree, Decree::Migration(it) if !self.has_causes_of(it))
+                && self.has_causes_of(decree)
     }
 
     /// Whether this node may be the one to publish a decree. It may not publish a seal that would

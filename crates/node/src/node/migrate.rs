@@ -150,8 +150,8 @@ impl Node {
         Ok(WriteReply { results, time, token, notes, ..WriteReply::default() })
     }
 
-    /// No node can apply a decree before the writes that its rows follow. If those were lost with
-    /// this node, no later decree could pass either. So they get the copies of a strict write first.
+    /// A voter accepts a decree only once it holds the writes that its rows follow. While those
+    /// cannot spread, a refusal here is certain, whereas a vote would end with an unknown outcome.
     async fn spread_causes(&self, deadline: Instant) -> Result<(), ApiError> {
         loop {
             let holders = self.spread(deadline).await;

@@ -2,7 +2,7 @@
 
 use meshrow_core::control::{Control, Decree, Migration, MigrationRows};
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
-use meshrow_core::engine::{Event, STRICT_COPIES};
+use meshrow_core::engine::{Event};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND, Stamp, TxnId};
 use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
 use meshrow_core::txn::Txn;
@@ -176,11 +176,21 @@ impl World {
     /// Asks for a random schema change. The reply comes in [`World::outcomes`].
     pub fn change_schema(&mut self, host: Host) -> Option<u64> {
         let nonce = self.next_serial();
+        self.migrate(host, nonce, nonce.is_multiple_of(3))
+    }
+
+    /// The same, with rows in any case.
+    pub fn change_schema_and_rows(&mut self, host: Host) -> Option<u64> {
+        let nonce = self.next_serial();
+        self.migrate(host, nonce, true)
+    }
+
+    fn migrate(&mut self, host: Host, nonce: u64, has_rows: bool) -> Option<u64> {
         let disk = self.machines[host].disk.as_ref()?;
         let change =
             postcard::to_stdvec(&(nonce, disk.schema.random_change(&mut self.rng))).ok()?;
         let (base, change) = (disk.ledger.schema_number(), change.into());
-        let rows = nonce.is_multiple_of(3).then(|| self.migration_rows(host));
+        let rows = has_rows.then(|| self.migration_rows(host));
         self.propose(
             host,
             Decree::Migration(Box::new(Migration { base, change, key: None, rows })),
@@ -188,15 +198,13 @@ impl World {
         )
     }
 
-    /// Rows to go with a schema change. A real node first spreads the writes that they follow, so
-    /// these follow only writes that have their copies.
+    /// Rows to go with a schema change. They follow all that the host holds, spread or not.
     fn migration_rows(&mut self, host: Host) -> MigrationRows {
         self.count("write: beside a schema change");
         let origin = OriginId(self.rng.u64(..));
-        let (disk, writes) = (self.disk(host), &self.history.writes);
+        let disk = self.disk(host);
         let (ledger, lineage) = (&disk.ledger, disk.past.lineage);
-        let (stamp, mut deps) = (Stamp { time: ledger.clock() + 1, origin }, ledger.frontier());
-        deps.retain(|dep| writes.get(dep).is_some_and(|it| it.copies.len() >= STRICT_COPIES));
+        let (stamp, deps) = (Stamp { time: ledger.clock() + 1, origin }, ledger.frontier());
         let settled = ledger.report().settled.max(ledger.prune_point());
         let effects = [End::First, End::Last].map(|end| witness(origin, end, 1)).to_vec();
         let encoded = rows::encode(effects.clone()).into();

@@ -9,6 +9,7 @@ mod histories;
 mod jams;
 mod late_writes;
 mod latecomers;
+mod migrations;
 mod seeds;
 mod spread;
 mod stage;

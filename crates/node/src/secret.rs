@@ -111,7 +111,9 @@ mod tests {
     fn comments_are_not_secrets_and_a_short_line_is_refused() {
         let file = "\u{feff}# The secret of the fleet\r\n#\r\n\r\n0123456789abcdef#\r\n";
         assert_eq!(parse(file).unwrap().len(), 1);
-        for text in ["hunter2", "0123456789abcdef\nold", "# The secret of the fleet"] {
+        for text in
+            ["hunter2", "0123456789abcdef\nold", "# The secret of the fleet", "#0123456789abcdef"]
+        {
             assert!(parse(text).is_err(), "{text}");
         }
     }

@@ -135,6 +135,8 @@ pub struct History {
     pub admissions: BTreeMap<(MemberId, u64), BTreeMap<u64, Holdings>>,
     /// Members whose disk's clone has started in their name.
     pub usurped: BTreeSet<MemberId>,
+    /// Those starts.
+    pub clones: Vec<(MemberId, Stamp)>,
     /// Each origin's member, and the time of its first transaction.
     pub starts: BTreeMap<OriginId, (MemberId, Micros)>,
 }

@@ -5,6 +5,7 @@ use meshrow_core::council::majority;
 use meshrow_core::engine::State;
 use meshrow_core::ids::MemberId;
 
+use super::host::Run;
 use super::{World, address};
 use crate::disk::Disk;
 use crate::history::lacking;
@@ -23,14 +24,17 @@ impl World {
 
     /// A node answers. If it is new, it must hold what its witnesses did when it was admitted.
     pub(super) fn check_admitted(&mut self, host: Host) {
-        let startup = &self.run_mut(host).startup;
+        let Run { startup, origin, .. } = &*self.run_mut(host);
+        let origin = *origin;
         let (returning, undisturbed) = (startup.returning, startup.undisturbed);
         let Disk { member, ledger, past, .. } = self.disk(host);
         if returning || past.tampered {
             return;
         }
         // A stale request can displace it, and have it admitted again before it hears of either.
-        let number = ledger.admitted(*member).map_or(0, |it| it.number);
+        // The admission of an earlier run would be an older floor, and counts for nothing.
+        let number =
+            ledger.admitted(*member).filter(|it| it.origin == origin).map_or(0, |it| it.number);
         let Some(then) = self.history.admissions.get(&(*member, number)) else {
             return self.violate(
                 Check::NoStaleAnswers,

@@ -24,7 +24,8 @@ pub struct Startup {
     /// Its member had caught up and started before this run.
     pub returning: bool,
     pub heard_at: Micros,
-    pub has_heard: bool,
+    /// It has heard from a node that knows that its clone has gone on in its name.
+    pub is_told_of_clone: bool,
 }
 
 impl World {
@@ -45,7 +46,7 @@ impl World {
             undisturbed: floor.is_some(),
             floor,
             heard_at: self.now(),
-            has_heard: false,
+            is_told_of_clone: false,
         }
     }
 
@@ -97,6 +98,14 @@ impl World {
         self.read(host);
     }
 
+    /// Whether `peer` holds a start that a clone made in the name of `host`'s member.
+    pub(super) fn knows_of_clone(&self, peer: Host, host: Host) -> bool {
+        let member = self.disk(host).member;
+        let Some(Disk { ledger, .. }) = &self.machines[peer].disk else { return false };
+        let mut starts = self.history.clones.iter();
+        starts.any(|(of, start)| *of == member && ledger.holds(*start))
+    }
+
     /// Runs at each tick of a node.
     pub(super) fn check_serves_alone(&mut self, host: Host) {
         if self.run_mut(host).state == State::Ready {
@@ -114,11 +123,9 @@ impl World {
             && self.living().into_iter().all(|peer| peer == host || reachable(peer));
         let past = &self.disk(host).past;
         let intact = past.served && !past.tampered && !self.settings.waits_for_voters;
-        let is_usurped = self.history.usurped.contains(&self.disk(host).member);
         let run = self.run_mut(host);
         run.startup.undisturbed &= calm;
-        // A peer may have told it that its clone has gone on in its name.
-        let intact = intact && !(is_usurped && run.startup.has_heard);
+        let intact = intact && !run.startup.is_told_of_clone;
         if intact && run.state != State::Outcast && now > run.startup.heard_at + ALONE_WITHIN {
             self.violate(
                 Check::Local,

@@ -2,7 +2,7 @@
 
 use meshrow_core::control::{Control, Decree, Migration, MigrationRows};
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
-use meshrow_core::engine::{Event};
+use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND, Stamp, TxnId};
 use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
 use meshrow_core::txn::Txn;

@@ -1,9 +1,10 @@
 //! The one history in which the voters may forget a decree: of the disks that accepted it, some were
-//! rolled back unseen and the rest gave way to other directories. `journal/admission.md` shows why.
+//! rolled back unseen and the rest gave way to other directories. `journal/doubles.md` shows why.
 
 use meshrow_core::council::Vote;
 
 use super::World;
+use crate::disk::Disk;
 use crate::history::{Acceptance, Passed};
 use crate::network::Host;
 
@@ -29,8 +30,14 @@ impl World {
         let Some(Passed { voters, .. }) = self.history.decrees.get(&passed.after) else {
             return false;
         };
-        let mut of_voters = disks().filter(|disk| voters.contains(&disk.member));
-        if of_voters.any(|disk| disk.ledger.decree_digest(passed.number) == Some(digest)) {
+        // A disk may be rolled back to a moment after it accepted.
+        let is_vote_for_it =
+            |vote: &Vote| vote.slot() == passed.number && vote.accepted() == Some(&passed.decree);
+        let knows_it = |disk: &Disk| {
+            disk.ledger.decree_digest(passed.number) == Some(digest)
+                || disk.vote.as_ref().is_some_and(is_vote_for_it)
+        };
+        if disks().any(|disk| voters.contains(&disk.member) && knows_it(disk)) {
             return false;
         }
         let is_for_it = |it: &&Acceptance| it.number == passed.number && it.decree == passed.decree;

@@ -125,7 +125,8 @@ impl World {
         }
         match happening {
             Happening::Frame { from, frame } => {
-                (run.startup.heard_at, run.startup.has_heard) = (now, true);
+                run.startup.heard_at = now;
+                self.run_mut(host).startup.is_told_of_clone |= self.knows_of_clone(from, host);
                 trace!(
                     self,
                     3,

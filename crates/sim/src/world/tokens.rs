@@ -26,7 +26,7 @@ pub struct Tokens {
     /// By request: what a strict write found.
     found: BTreeMap<u64, Holdings>,
     /// By request: the latest decree that any node held when it began.
-    barriers: BTreeMap<u64, u64>,
+    barriers: BTreeMap<u64, (u64, Vec<u64>)>,
 }
 
 #[derive(Debug)]
@@ -137,16 +137,20 @@ impl World {
         let was_forced = |passed: &crate::history::Passed| passed.voters.len() == 1;
         let is_behind = next.next().is_some_and(|passed| !was_forced(passed));
         let least = self.disk(host).ledger.decree_number() + u64::from(is_behind);
-        self.history.tokens.barriers.insert(request, least);
+        let missing = self.history.decrees.iter().filter(|(_, passed)| passed.after == digest);
+        let missing = missing.map(|(digest, _)| *digest).collect();
+        self.history.tokens.barriers.insert(request, (least, missing));
         self.notify(host, Event::Barrier { request, timeout: 3 * SECOND });
     }
 
     /// Says whether the request was a barrier.
     pub(super) fn on_barrier(&mut self, host: Host, request: u64, result: &Outcome) -> bool {
-        let Some(least) = self.history.tokens.barriers.remove(&request) else { return false };
+        let Some((least, missing)) = self.history.tokens.barriers.remove(&request) else {
+            return false;
+        };
         self.count(if result.is_ok() { "barrier: passed" } else { "barrier: refused" });
         let is_forgotten =
-            self.history.decrees.values().any(|it| it.number == least && it.forgotten);
+            !missing.is_empty() && missing.iter().all(|it| self.history.decrees[it].forgotten);
         if result.as_ref().is_ok_and(|number| *number < least) && !is_forgotten {
             self.violate(
                 Check::Decrees,

@@ -307,6 +307,7 @@ impl World {
             Some(Control::Start { member, .. }) => {
                 if disk.past.is_clone {
                     self.history.usurped.insert(*member);
+                    self.history.clones.push((*member, txn.stamp()));
                 }
                 self.history.starts.insert(txn.id().origin, (*member, txn.stamp().time));
             }

@@ -58,6 +58,7 @@ fn force_that_the_majority_did_not_contradict_forks_nothing() {
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         world.converge()?;
         assert!(!world.counts.contains_key("node: cast out"));
+        assert!(world.history.forks.is_empty());
         Ok(())
     });
 }

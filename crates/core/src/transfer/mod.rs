@@ -210,10 +210,9 @@ impl Transfer {
                 let will = self.state != State::Outcast && held.contains(id);
                 self.out.push_back(Output::Send(from, Message::WillSend(id, will)));
             }
-            Message::WillSend(id, will) => {
-                let until = if will { now + AUTHOR_SILENCE } else { now };
-                self.awaited.entry(id).and_modify(|it| *it = until);
-            }
+            // Its silence counts from the next question, however long the next offer takes.
+            Message::WillSend(id, true) => drop(self.awaited.remove(&id)),
+            Message::WillSend(id, false) => drop(self.awaited.entry(id).and_modify(|it| *it = now)),
             Message::Offer(manifest) => self.on_offer(now, from, manifest, held),
             reply => {
                 if let Some(fetch) = &mut self.fetch {

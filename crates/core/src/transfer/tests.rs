@@ -404,13 +404,15 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
         held.clone_from(&old);
         let next = crate::ids::TxnId { origin: OriginId(1), version: 2 };
         held.apply(&crate::txn::Txn::of_rows(next, 9, vec![], vec![1].into()));
-        let mut takes = |id: u64, ledger: &Ledger, author: &mut Transfer| {
+        let mut takes = |id: u64, ledger: &Ledger, author: Option<&mut Transfer>| {
             let (now, ledger, owner) = (id * 3 * SECOND, ledger.clone(), DONOR);
             transfer.start(now, donors.clone(), site.clone(), true, held);
             transfer.tick(now);
             let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
             transfer.on_message(now, address(0), Message::Offer(Box::new(offer)), held);
             let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
+            let is_taken = outputs.iter().any(|output| matches!(output, Output::Receive(_)));
+            let Some(author) = author else { return is_taken };
             for output in &outputs {
                 if let Output::Send(_, question @ Message::WillYouSend(_)) = output {
                     author.on_message(now, address(1), question.clone(), held);
@@ -419,18 +421,22 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
             while let Some(Output::Send(_, answer)) = author.poll() {
                 transfer.on_message(now, address(0), answer, held);
             }
-            outputs.iter().any(|output| matches!(output, Output::Receive(_)))
+            is_taken
         };
-        assert!((1..20).all(|id| !takes(id, &old, &mut author.transfer)));
+        // The last two offers come long after the author's answer.
+        assert!((1..10).chain([14, 19]).all(|id| !takes(id, &old, Some(&mut author.transfer))));
         let (id, image) = match end {
             "the donor has them" => (20, &*held),
-            "the author is silent" => (25, &old),
+            "the author is silent" => {
+                assert!((20..24).all(|id| !takes(id, &old, None)));
+                (24, &old)
+            }
             _ => {
                 author.transfer.set_state(State::Outcast);
-                assert!(!takes(20, &old, &mut author.transfer));
+                assert!(!takes(20, &old, Some(&mut author.transfer)));
                 (21, &old)
             }
         };
-        assert!(takes(id, image, &mut author.transfer), "{end}");
+        assert!(takes(id, image, None), "{end}");
     }
 }

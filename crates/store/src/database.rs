@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{RowVersions, TableId, Value};
+use meshrow_core::writer::SORTED_BYTES;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
@@ -93,8 +94,8 @@ pub struct Database {
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
-    /// Of the effects that it has merged in the order of their keys.
-    sorted_bytes: usize,
+    /// Of the effects that it has merged in bulk.
+    bulk_bytes: usize,
     feed: Feed,
     lost_inserts: u64,
 }
@@ -169,7 +170,7 @@ impl Database {
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
-            sorted_bytes: 0,
+            bulk_bytes: 0,
             feed: Feed::default(),
             lost_inserts: 0,
         };
@@ -263,6 +264,9 @@ impl Database {
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
     pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
+        if local.rows.len() >= SORTED_BYTES {
+            self.widen_cache(local.rows.len())?;
+        }
         let recorded = self.replica.record(Some(&self.conn), stamp, &local.rows, &self.dir);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;

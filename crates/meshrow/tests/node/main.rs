@@ -18,6 +18,7 @@ mod harness;
 mod images;
 mod jams;
 mod joining;
+mod large;
 mod limits;
 mod live;
 mod members;

@@ -155,7 +155,7 @@ impl Database {
         let patch = || durable::patch(&self.conn, &self.path, &*pages, preparation.began);
         let commit = || Commit { effects: vec![preparation.rows.clone()], ..Commit::default() };
         let frames = self.feed.around(patch, commit)?;
-        self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));
+        self.checkpointer.iter_mut().for_each(|it| it.on_patch(frames));
         self.replica.versions.swap(&mut fork.replica.versions);
         self.lost_inserts += fork.lost_inserts;
         // Freeing its memory and its files takes a while. Without a thread that happens here.

@@ -40,15 +40,15 @@ impl Database {
 
     /// SQLite never drops a changed page from its cache. Once those fill it, each row would read
     /// every page from the root down again.
-    fn widen_cache(&mut self, effect_bytes: usize) -> Result<()> {
-        self.sorted_bytes += effect_bytes;
-        let extra = MOST_CACHE_BYTES.min(self.sorted_bytes.saturating_mul(CACHE_PER_EFFECT_BYTE));
+    pub(super) fn widen_cache(&mut self, effect_bytes: usize) -> Result<()> {
+        self.bulk_bytes += effect_bytes;
+        let extra = MOST_CACHE_BYTES.min(self.bulk_bytes.saturating_mul(CACHE_PER_EFFECT_BYTE));
         file::set_extra_cache(&self.conn, extra)
     }
 
     /// A large cache makes small commits slower.
     pub(super) fn narrow_cache(&mut self) -> Result<()> {
-        match std::mem::take(&mut self.sorted_bytes) {
+        match std::mem::take(&mut self.bulk_bytes) {
             0 => Ok(()),
             _ => file::set_extra_cache(&self.conn, 0),
         }

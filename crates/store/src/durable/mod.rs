@@ -180,6 +180,15 @@ impl Checkpointer {
         self.frames.store(frames, Ordering::Relaxed);
     }
 
+    /// The same, after a [`patch`]. Those may keep coming, so only the first puts off the end of a
+    /// checkpoint, until the thread has copied it.
+    pub fn on_patch(&mut self, frames: u32) {
+        if self.least_passes == 0 {
+            self.least_passes = self.passes + 2;
+        }
+        self.frames.store(frames, Ordering::Relaxed);
+    }
+
     /// Called by the writer between transactions.
     pub fn tend(&mut self) -> Result<()> {
         if self.main.checksums().met_damage() {

@@ -34,8 +34,7 @@ const MEDDLING: [&str; 9] = [
     "PRAGMA mmap_size = 100000000",
     "PRAGMA journal_mode = WAL",
 ];
-const CLEAN_ERRORS: [&str; 5] =
-    ["disk I/O error", "is locked", "unable to open", "readonly", "not a database"];
+const CLEAN_ERRORS: [&str; 4] = ["disk I/O error", "is locked", "unable to open", "readonly"];
 
 #[derive(Default)]
 struct Record {
@@ -48,6 +47,8 @@ struct Record {
     node: Mutex<Option<Http>>,
     /// From a power cut until the next boot no program runs.
     is_off: AtomicBool,
+    /// The node joins a donor.
+    joins: bool,
     answers: AtomicU64,
     errors: AtomicU64,
 }
@@ -62,7 +63,9 @@ impl Record {
         let Some(numbers) = answer.strip_suffix("|1|ok") else {
             let is_empty = least == [0, 0] && answer.contains("no such");
             let is_clean = answer.is_empty() || CLEAN_ERRORS.iter().any(|it| answer.contains(it));
-            assert!(is_empty || is_clean, "{answer}");
+            // A newcomer that moves before its first start replaces its tables, and hides them.
+            let is_hidden = self.joins && least[0] == 0 && answer.contains("not a database");
+            assert!(is_empty || is_clean || is_hidden, "{answer}");
             self.errors.fetch_add(1, SeqCst);
             return;
         };
@@ -153,7 +156,8 @@ impl Stage {
         });
         let args = args.collect();
         assert!(donor_dir.is_some() || first.terminate().success());
-        Self { dir, args, donor: donor_dir.map(|_| first), bulk_rows: 0, record: Record::default() }
+        let record = Record { joins: donor_dir.is_some(), ..Record::default() };
+        Self { dir, args, donor: donor_dir.map(|_| first), bulk_rows: 0, record }
     }
 
     /// Puts the donor so far ahead that the node takes a snapshot.

@@ -219,12 +219,13 @@ fn a_receiver_that_restarts_fetches_only_what_it_lacks_or_what_was_damaged() {
         let fleet = TestFleet::up_with(2, 1, &["--snapshot-mbit", "40"]);
         fleet.kill("n1").unwrap();
         write_much(&fleet.n(0), 0, 28);
+        // The donor forgets its queued pushes, which would leave too little to need a snapshot.
+        fleet.kill("n0").unwrap();
+        fleet.start("n0").unwrap();
         let (donor, receiver) = (fleet.n(0), fleet.n(1));
         let (made, sent) =
             (counter(&donor, "snapshots_made"), counter(&donor, "snapshot_bytes_out"));
         let incoming = db_path(&fleet, "n1").with_file_name("incoming");
-        // Pushes stay queued until the donor's next attempt to connect has failed.
-        std::thread::sleep(Duration::from_secs(1));
         fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();
         eventually("half has come", || incoming.metadata().is_ok_and(|it| it.len() > IMAGE / 2));
         fleet.kill("n1").unwrap();

@@ -32,3 +32,26 @@ would not save the decree, which is on no disk.
 Two seeds in 20,000 drew this. The simulator now excuses a reused number, or a barrier that misses the decree, only if all of these held
 at some start: no voter's disk had the decree, every disk that accepted it was rolled back unseen or had given way to another directory,
 and there was at least one of each. Rollbacks alone, or lost disks alone, excuse nothing.
+
+## A migration that nobody could apply
+
+A migration's rows follow the writes that their author held, so no node can apply the decree without those. The author used to give them
+two copies first, and the voters accepted the decree unseen. In one seed of 20,000 the author was a rolled-back disk. The voters agreed
+to its migration, refused the branch with the write that it followed, and cast it out. The slot was decided, no node could publish it, and
+so no node could join again.
+
+| Option | Verdict |
+|---|---|
+| Skip a migration whose causes are lost | No node can tell lost from late, so two could differ. It would also undo an acknowledged change |
+| More copies before the vote | Copies on disks that are not voters can be lost while the votes remain |
+| A node ignores any offer or vote that carries a migration whose causes it lacks | Chosen |
+
+An ignored message is a lost one, which agreement already survives, and questions are repeated every half second. Ignoring votes as well as
+offers matters: a restarted voter would otherwise adopt the value without its causes. So every disk with the vote has the writes. The cost
+is that half second if an offer overtakes a write. The simulator's migrations now follow all that their author holds, spread or not.
+
+## A newcomer that moves
+
+An admitted directory that has never started, and boots at another address, cannot be told from a clone of a machine image. So it takes a
+new id and a second snapshot. Its first id used to hold pruning back until an operator retired it. A new id that comes with data now
+replaces members of its name that have never started, wherever they were. If such a member is alive after all, it is admitted again.

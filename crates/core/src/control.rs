@@ -134,7 +134,8 @@ pub struct Candidate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     pub candidate: Candidate,
-    /// The members with its name and address. It takes any seat that they have among the voters.
+    /// The members with its name and address, or with its name and no start if it may have moved.
+    /// It takes any seat that they have among the voters.
     pub replaces: Vec<MemberId>,
 }
 

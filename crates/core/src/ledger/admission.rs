@@ -41,9 +41,14 @@ impl Ledger {
 
     /// What a decree must say to give a node its place, unless it has that or is retired.
     pub fn admission(&self, candidate: &Candidate) -> Option<Admission> {
-        let Candidate { member: id, card, origin, .. } = candidate;
+        let Candidate { member: id, card, origin, has_data } = candidate;
+        // A newcomer that moves before its first start passes for a clone, and asks under a new id.
+        let may_have_moved = *has_data && !self.members.contains_key(id);
         let is_predecessor = |(other, member): &(MemberId, &Member)| {
-            other != id && member.card.address == card.address && member.card.name == card.name
+            let is_left_behind = may_have_moved && member.started.is_none();
+            other != id
+                && member.card.name == card.name
+                && (member.card.address == card.address || is_left_behind)
         };
         let replaces: Vec<_> = self.members().filter(is_predecessor).map(|it| it.0).collect();
         let may_run =

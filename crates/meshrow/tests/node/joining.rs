@@ -260,3 +260,24 @@ fn an_empty_node_at_a_dead_members_address_joins_only_the_fleet_of_its_seeds() {
     await_reason(&node.http, "from its seeds");
     assert_eq!(node.http.status()["fleet"], "0000000000000000");
 }
+
+#[test]
+fn a_newcomer_that_moves_before_its_first_start_leaves_no_dead_member() {
+    let flags = ["--snapshot-mbit", "40", "--replaced-grace-seconds", "2"];
+    let fleet = TestFleet::up_with(3, 1, &flags);
+    crate::catch_up::write_much(&fleet.n(0), 0, 10);
+    fleet.converge();
+    let (secret, home) = (secret(&fleet), fleet.dir().join("mover"));
+    let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
+    let start = || Process::start(&home, &["--name=mover", &secret, &seed]);
+    let first = start();
+    eventually("it is admitted", || fleet.n(0).members().len() == 4);
+    assert_ne!(first.http.get("/v1/health").status, 200);
+    drop(first);
+
+    let moved = start();
+    moved.http.await_health();
+    fleet.n(0).write("DELETE FROM items WHERE id = 1").ok();
+    eventually("pruning waits for nobody", || fleet.n(0).status()["markers"] == 0);
+    assert_eq!((fleet.n(0).members().len(), moved.http.count()), (4, 999));
+}

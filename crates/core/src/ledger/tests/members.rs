@@ -55,6 +55,27 @@ fn one_decree_admits_a_successor_and_seats_it_and_the_predecessor_still_holds_pr
     assert!(a.ledger.voters().contains(&old.id) && a.ledger.is_replaced(MemberId(9)));
 }
 
+#[test]
+fn a_newcomer_that_moved_replaces_its_unstarted_self_but_no_namesake_that_runs() {
+    let [mut a, b] = fleet();
+    let first = Node::empty(8).candidate();
+    a.decree(Decree::Admit(vec![a.ledger.admission(&first).unwrap()]));
+    let moved = |name: &str, has_data| {
+        let card = Card { name: name.into(), ..card(MemberId(9)) };
+        Candidate { card, has_data, ..Node::empty(9).candidate() }
+    };
+    for other in [moved("n8", false), moved(&card(b.id).name, true), moved("n9", true)] {
+        assert_eq!(a.ledger.admission(&other).unwrap().replaces, []);
+    }
+    a.decree(Decree::Admit(vec![a.ledger.admission(&moved("n8", true)).unwrap()]));
+    assert!(a.ledger.is_replaced(first.member));
+
+    // If the first was a live namesake after all, it gets its place back and both keep theirs.
+    a.decree(Decree::Admit(vec![a.ledger.admission(&first).unwrap()]));
+    assert_eq!(a.ledger.members().count(), 4);
+    assert_eq!([&first, &moved("n8", true)].map(|it| a.ledger.admission(it)), [None, None]);
+}
+
 /// A backup from between a member's admission and its first start could otherwise start unnoticed.
 #[test]
 fn reports_name_the_first_start_of_a_member_that_was_admitted_twice() {

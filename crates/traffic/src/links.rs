@@ -24,6 +24,10 @@ const REDIAL: Micros = 250 * MILLI;
 const FIRST_WINDOW: usize = 10 * PACKET;
 /// How long TCP waits before it repeats a packet that no other has followed.
 const RETRANSMISSION: Micros = 200 * MILLI;
+/// The most of a frame that one datagram holds.
+const FRAGMENT: usize = 1200;
+/// The envelope's fleet and member, which datagrams leave off.
+const PREFIX: usize = 16;
 /// A datagram's header and authentication tag.
 const DATAGRAM_OVERHEAD: usize = 21;
 /// IPv4 and UDP.
@@ -41,14 +45,18 @@ impl Wire {
     /// The bytes of IP's headers, and TCP's or UDP's.
     pub fn headers(self) -> usize {
         match self.lane {
-            Lane::Datagram => DATAGRAM_HEADERS,
+            Lane::Datagram => self.datagrams() * DATAGRAM_HEADERS,
             _ => self.bytes.div_ceil(PACKET) * PACKET_HEADERS,
         }
     }
 
+    fn datagrams(self) -> usize {
+        self.bytes.div_ceil(FRAGMENT + DATAGRAM_OVERHEAD)
+    }
+
     /// The CPU that it takes at either end.
     pub fn cost(self, script: &Script) -> Micros {
-        let packets = if self.lane == Lane::Datagram { 1 } else { 3 };
+        let packets = if self.lane == Lane::Datagram { self.datagrams() as Micros } else { 3 };
         packets * script.setup.packet_micros + self.bytes as Micros / 1000
     }
 }
@@ -156,9 +164,10 @@ impl Links {
         let abroad = script.place_of[self.node] != script.place_of[to];
         let loss = script.loss(abroad);
         if lane == Lane::Datagram && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
-            let wire = Wire { lane, bytes: len + DATAGRAM_OVERHEAD };
+            let rest = len - PREFIX;
+            let wire = Wire { lane, bytes: rest + rest.div_ceil(FRAGMENT) * DATAGRAM_OVERHEAD };
             let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
-            let is_lost = loss > 0.0 && self.rng.f64() < loss;
+            let is_lost = loss > 0.0 && (0..wire.datagrams()).any(|_| self.rng.f64() < loss);
             return if is_lost { Fate::Lost(wire) } else { Fate::Arrives(arrival, wire) };
         }
         let wire = Wire { lane: stream, bytes };

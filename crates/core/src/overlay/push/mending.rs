@@ -6,12 +6,16 @@ use std::net::SocketAddr;
 
 use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, Duty, size};
 use super::timing::TAIL_MARGIN;
-use crate::ids::{MILLI, Micros};
+use crate::ids::{MILLI, Micros, SECOND};
 
 /// How many batches a sender keeps for each receiver. A longer gap is an outage, and left to repair.
 const KEPT: u16 = 16;
 /// So is an older one.
 const WORTH_MENDING: Micros = 500 * MILLI;
+/// The empty batch follows this late while none has been lost for [`LOSSY`]. Sooner, it would wake
+/// the nodes of a half-busy fleet twice for most batches.
+const CALM_TAIL: Micros = 40 * MILLI;
+const LOSSY: Micros = 600 * SECOND;
 /// How many times a receiver asks for one. Repair fetches what is still missing.
 const TRIES: u8 = 3;
 
@@ -35,6 +39,7 @@ pub struct Mending {
     sending: BTreeMap<SocketAddr, Sending>,
     receiving: BTreeMap<SocketAddr, Receiving>,
     tails_at: Option<Micros>,
+    lossy_until: Micros,
 }
 
 impl Mending {
@@ -58,7 +63,8 @@ impl Mending {
         stream.recent.push_back((now, duty.clone(), batch.clone()));
         stream.open = (!batch.is_empty()).then_some(beat);
         if !batch.is_empty() {
-            self.tails_at = Some(now + Micros::from(beat.tick_millis) * MILLI + TAIL_MARGIN);
+            let prompt = Micros::from(beat.tick_millis) * MILLI + TAIL_MARGIN;
+            self.tails_at = Some(now + if now < self.lossy_until { prompt } else { CALM_TAIL });
         }
         duty
     }
@@ -97,8 +103,9 @@ impl Mending {
         stream.missing.iter().map(|(missing, _)| *missing).collect()
     }
 
-    /// A batch that was sent to a node, if it is still kept.
-    pub fn recall(&self, now: Micros, to: SocketAddr, number: u16) -> Option<(Duty, Batch)> {
+    /// A batch that a node has missed, if it is still kept.
+    pub fn recall(&mut self, now: Micros, to: SocketAddr, number: u16) -> Option<(Duty, Batch)> {
+        self.lossy_until = now + LOSSY;
         let stream = self.sending.get(&to)?;
         let back = stream.numbered.wrapping_sub(number).into();
         let (sent, duty, batch) = stream.recent.iter().nth_back(back)?;

@@ -106,9 +106,9 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Relay {
-    /// Sends the region's writes to the other regions, and passes theirs on.
+    /// Passes every region's writes on to its own.
     Main,
-    /// Sends a second copy of the region's writes.
+    /// Gets a further copy of them, and passes on what the main relay fails to.
     Spare,
 }
 

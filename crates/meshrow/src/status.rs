@@ -55,7 +55,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     });
     let relay = match status.relay {
         Some(Relay::Main) => "its region's main relay",
-        Some(Relay::Spare) => "its region's spare relay",
+        Some(Relay::Spare) => "a spare relay of its region",
         None => "no",
     };
     let mut lines = vec![

@@ -12,6 +12,9 @@ pub const MAX_ROWS_BYTES: usize = 320 << 20;
 pub const MAX_TXN_BYTES: usize = MAX_ROWS_BYTES + (4 << 20);
 /// A longer transaction crosses the wire in pieces of this size.
 pub const PIECE_BYTES: usize = 64 << 10;
+/// Up to this length, its pieces are instead short enough to go in datagrams.
+const MAX_FINELY_CUT_BYTES: usize = 256 << 10;
+const FINE_PIECE_BYTES: usize = 4700;
 
 /// Bytes that are not a transaction or a piece of one.
 #[derive(Debug, thiserror::Error)]
@@ -126,8 +129,8 @@ impl Txn {
     pub fn pieces(&self, first: u32) -> impl Iterator<Item = Piece> + '_ {
         let total = self.encoded_len();
         (first..piece_count(total)).map(move |index| {
-            let start = index as usize * PIECE_BYTES;
-            let end = total.min(start + PIECE_BYTES);
+            let start = index as usize * piece_bytes(total);
+            let end = total.min(start + piece_bytes(total));
             let head = self.head.len();
             let rows = start.saturating_sub(head)..end.saturating_sub(head);
             let data = if start >= head {
@@ -140,8 +143,13 @@ impl Txn {
     }
 }
 
+fn piece_bytes(total: usize) -> usize {
+    let is_fine = (PIECE_BYTES + 1..=MAX_FINELY_CUT_BYTES).contains(&total);
+    if is_fine { FINE_PIECE_BYTES } else { PIECE_BYTES }
+}
+
 fn piece_count(total: usize) -> u32 {
-    total.div_ceil(PIECE_BYTES) as u32
+    total.div_ceil(piece_bytes(total)) as u32
 }
 
 /// A whole small transaction, or one part of a large one. It is the unit of broadcast.
@@ -163,7 +171,12 @@ impl Piece {
 
     /// Where `data` starts in the encoded transaction.
     pub fn offset(&self) -> usize {
-        self.index as usize * PIECE_BYTES
+        self.index as usize * piece_bytes(self.total as usize)
+    }
+
+    /// Whether it is one of many pieces that are short enough for datagrams.
+    pub fn is_fine(&self) -> bool {
+        piece_bytes(self.total as usize) == FINE_PIECE_BYTES
     }
 }
 
@@ -204,7 +217,7 @@ impl TryFrom<WirePiece> for Piece {
         let fits = total <= MAX_TXN_BYTES
             && piece.id.version > 0
             && piece.index < piece.count()
-            && piece.data.len() == PIECE_BYTES.min(total - piece.offset());
+            && piece.data.len() == piece_bytes(total).min(total - piece.offset());
         fits.then_some(piece).ok_or(DecodeError::Invalid("a piece does not fit its transaction"))
     }
 }
@@ -223,7 +236,9 @@ mod tests {
     #[test]
     fn pieces_of_any_length_join_into_the_same_transaction() {
         let head = txn_of(0).encoded_len();
-        for len in [0, 1, PIECE_BYTES - head, PIECE_BYTES - head + 1, 3 * PIECE_BYTES] {
+        for len in
+            [0, 1, PIECE_BYTES - head, PIECE_BYTES - head + 1, 3 * PIECE_BYTES, 5 * PIECE_BYTES]
+        {
             let txn = txn_of(len);
             let mut joined = Vec::new();
             for piece in txn.pieces(0) {

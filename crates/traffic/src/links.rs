@@ -76,6 +76,8 @@ struct Connection {
     last_use: Micros,
     /// The most that it has carried in one round trip.
     window: usize,
+    /// When the bytes of its latest round trip began to arrive, and how many they are.
+    round: (Micros, usize),
     failing_until: Micros,
 }
 
@@ -175,11 +177,16 @@ impl Links {
             self.sending.book(now, stream, bytes + wire.headers(), abroad).max(open) + delay;
         // The window doubles in each round trip that fills it.
         connection.window = connection.window.max(FIRST_WINDOW);
-        let mut unsent = bytes;
-        while unsent > connection.window {
-            (unsent, arrival) = (unsent - connection.window, arrival + 2 * delay);
+        let (began, sent) = &mut connection.round;
+        if arrival >= *began + 2 * delay {
+            (*began, *sent) = (arrival, 0);
+        }
+        *sent += bytes;
+        while *sent > connection.window {
+            (*began, *sent) = (*began + 2 * delay, *sent - connection.window);
             connection.window *= 2;
         }
+        arrival = arrival.max(*began);
         // A thin stream repeats a lost packet on a timer, and waits twice as long if it is lost again.
         let mut chance = 1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32);
         let is_thin = connection.last_arrival + 20 * MILLI < arrival;

@@ -61,3 +61,10 @@ fn a_seed_decides_the_whole_run() {
         format!("{:?}", small(Scenario::Rolling))
     );
 }
+
+#[test]
+fn a_bulk_edit_does_not_wait_for_slow_start() {
+    let report = run(&Setup { seconds: 4, ..setup(Scenario::Bulk) });
+    // The origin and each receiver take 75 ms to apply its rows.
+    assert!(report.lag_max.unwrap() <= report.floor_p99.unwrap() + 2 * 75 + 30, "{report:?}");
+}

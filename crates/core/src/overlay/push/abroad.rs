@@ -11,13 +11,14 @@ use super::routes::{Route, Way};
 use super::{Errand, Goal};
 use crate::ids::{MILLI, Micros};
 use crate::overlay::directory::Directory;
+use crate::txn::Piece;
 
 /// The speed that a node's uplink is assumed to have, in bytes a microsecond: 240 Mbit/s.
 const UPLINK: u64 = 30;
 /// Sharing work costs a further crossing, so it must gain at least this.
 const WORTH_SHARING: Micros = 20 * MILLI;
 /// With this much queued, spare copies would come too late to help, and only delay the rest.
-const TOO_BUSY_FOR_SPARES: Micros = 200 * MILLI;
+const TOO_BUSY_FOR_SPARES: Micros = 400 * MILLI;
 
 pub struct Abroad {
     /// The other regions, by name.
@@ -141,7 +142,8 @@ impl Abroad {
         links: &Links<Errand>,
     ) -> Option<SocketAddr> {
         let start = self.busy_until.max(now);
-        if start < now + WORTH_SHARING {
+        // A helper has to dial first, which takes longer than a short transaction does here.
+        if start < now + WORTH_SHARING || batch.first().is_some_and(Piece::is_fine) {
             return None;
         }
         let one_copy = size(batch) as u64 / UPLINK;

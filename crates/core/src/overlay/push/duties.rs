@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::message::{Batch, Beat, Duty, Message, PLANES, Plane, is_large, size};
+use super::message::{Batch, Beat, Duty, Message, PLANES, Plane, is_large, planes_of, size};
 use super::routes::{Route, first_of};
 use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local, tree};
@@ -18,11 +18,7 @@ impl Push {
     pub(super) fn originate(&mut self, now: Micros, batch: Batch, directory: &Directory) {
         let (me, others) = (directory.me(), directory.regions().len() - 1);
         let large = is_large(&batch);
-        // The pieces of a large transaction take one plane each, so the three share the copying.
-        let planes = match large {
-            true => std::slice::from_ref(&PLANES[batch[0].index as usize % PLANES.len()]),
-            false => &PLANES,
-        };
+        let planes = planes_of(&batch);
         let errand = |plane, goal| Errand { goal, plane, batch: batch.clone(), since: now };
         if self.home(directory).0.is_small() {
             batch.iter().for_each(|piece| self.serve(now, Plane::Third, me, piece));
@@ -33,7 +29,9 @@ impl Push {
             return;
         }
         if large {
-            return self.run(now, errand(planes[0], Goal::Exit), directory);
+            return planes
+                .iter()
+                .for_each(|plane| self.run(now, errand(*plane, Goal::Exit), directory));
         }
         self.exits.on_batch(now);
         let bytes = ((size(&batch) + PACKET_BYTES) * others) as u64;

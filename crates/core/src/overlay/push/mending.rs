@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, Duty, size};
+use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, Duty, is_large, size};
 use super::timing::TAIL_MARGIN;
 use crate::ids::{MILLI, Micros, SECOND};
 
@@ -43,7 +43,7 @@ pub struct Mending {
 }
 
 impl Mending {
-    /// The duty with which a batch goes down to a node. One that no datagram holds is not lost.
+    /// The duty with which a batch goes down to a node. One that goes by TCP needs no number.
     pub fn duty(
         &mut self,
         now: Micros,
@@ -51,7 +51,7 @@ impl Mending {
         (beat, rest): (Beat, Vec<SocketAddr>),
         batch: &Batch,
     ) -> Duty {
-        if size(batch) > DATAGRAM_BATCH_BYTES {
+        if is_large(batch) || size(batch) > DATAGRAM_BATCH_BYTES {
             return Duty::Down { beat, number: None, rest };
         }
         let stream = self.sending.entry(to).or_default();

@@ -43,6 +43,19 @@ pub enum Plane {
 
 pub const PLANES: [Plane; 3] = [Plane::First, Plane::Second, Plane::Third];
 
+/// The planes that a batch takes. The pieces of a large transaction take turns, so the exits share
+/// the copying. A fine piece crosses in datagrams, which need not wait for TCP to widen its window,
+/// and on a second plane by TCP, in case they are lost.
+pub fn planes_of(batch: &[Piece]) -> &'static [Plane] {
+    static RING: [Plane; 4] = [Plane::First, Plane::Second, Plane::Third, Plane::First];
+    match batch {
+        [piece] if piece.count() > 1 => {
+            &RING[piece.index as usize % PLANES.len()..][..1 + usize::from(piece.is_fine())]
+        }
+        _ => &PLANES,
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Duty {
     /// Bring it to every other region. With an empty batch, only get ready for that.
@@ -116,6 +129,15 @@ impl Message {
     }
 
     pub fn lane(&self) -> Lane {
-        if is_bulk(self.pieces()) { Lane::Bulk } else { Lane::Datagram }
+        match self {
+            Self::Work { batch, .. } if is_bulk(batch) => Lane::Bulk,
+            Self::Work { duty: Duty::Enter(plane), batch, .. }
+                if is_large(batch) && *plane == planes_of(batch)[0] =>
+            {
+                Lane::Datagram
+            }
+            Self::Work { batch, .. } if is_large(batch) => Lane::Live,
+            _ => Lane::Datagram,
+        }
     }
 }

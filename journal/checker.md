@@ -211,8 +211,8 @@ The manual came to promise more, and a passing run said nothing of it.
 
 [Fourteen planted bugs](../experiments/planted-bugs/README.md) were each caught by their own check. One took four tries: a token that leaves out what a write of rows found
 shows only if a peer gets that write before something that it does not depend on, and our transactions depend on nearly everything. Cuts did not bring that about; loss between
-seven regions did, 15 times. A fifteenth, which opened the gate early, was not caught, and we dropped it. We believe that the admission's own dependencies mask it. So the
-bar for new members has caught only hand-made histories, though the same code caught two bugs in `stale_seconds`.
+seven regions did, 15 times. A fifteenth, which opened the gate early, was not caught, and we dropped it. We believe that the admission's own dependencies mask it.
+The bar for new members does catch release 0.1.0, which answers from a cut-off peer.
 
 The new clients raised one false alarm: `meshrow.after` binds a session's later writes too, and one that we took for plain waited for a stranded write. Such a session is now closed.
 An older flaw raised another, at 50 nodes. A node gives an empty member id while it opens its directory, and we took that for a retired node's new membership. So its real
@@ -230,6 +230,21 @@ Changes that came with the node's own were reviewed by somebody who wrote none o
 
 The nemesis also took `not_found` for a retirement while the member's admission was still under way (seed 680697863). It now retires only members that have served, and believes
 `not_found` only from a node that has caught up with the voters. A member that runs again before its retirement is retired by force, which the history records.
+
+### Results on a crowded machine
+
+All ran at normal priority in a debug build, at a load average of 70 to 230.
+
+| Commit | Run | Result |
+|---|---|---|
+| dfe37cc | 9 nodes with both staged histories; 9 nodes with `--gap 40` | All kept |
+| dfe37cc | The four variants of `deleted`, 40 `members`, and `churn` of 2M keys, at `nice 15` | Passed. The churn was too short to fill the log, and passed narrowly: 1.19 times |
+| dfe37cc | 50 nodes, 623 s, seed 401460135 | Failed `local` 4 times, all sent within 1.6 s. The recorder's own timer and its reads of `data.db` stalled twice for 3 s just then. Seven more blocks passed 5 s only by running again |
+| 69459c6 | 16 nodes with both staged histories; 6 nodes with seed 680697863 | All kept |
+| 69459c6 | 9 nodes with `--gap 40`, seed 577359313 | Failed `local` 48 times at a sixteenth of the machine's speed, where a large transaction took up to 15 s. To see whether the new broadcast was to blame, we ran that seed on the commits before and after it side by side. Both kept all, on a less crowded machine |
+| 96eb9f2 | 50 nodes, 245 s, with both staged histories | Failed `local` once, at 1/32 of the machine's speed. Not traced |
+| 96eb9f2 | 12 nodes with `--gap 40`, seed 88569482 | Failed `converges` and `local`, at a thirteenth to a thirtieth. Merges took 25 to 76 s. The two nodes that had served changes to the other side began their own fetches 90 and 133 s after the heal, which we have not explained |
+| 83c2cea | 5 nodes with `--staged stale-peer` | Broke `whole`, `ordered`, `same-winner`, `stays-deleted`, `one-schema` and `no-stale-answers`, as its known faults should |
 
 ## What it does not see
 

@@ -30,6 +30,8 @@ pub struct Spread {
 struct Sample {
     at: Micros,
     held: Vec<(Host, OriginId, Holdings)>,
+    /// The latest decree that any of them held.
+    decree: u64,
 }
 
 impl World {
@@ -81,7 +83,9 @@ impl World {
     /// Checks that a host is no staler than it says.
     pub fn check_staleness(&mut self, host: Host) {
         let held = |(host, origin)| (host, origin, holdings(&self.disk(host).tables, End::First));
-        let sample = Sample { at: self.now(), held: self.runs().into_iter().map(held).collect() };
+        let decrees = self.runs().into_iter().map(|(it, _)| self.disk(it).ledger.decree_number());
+        let (held, decree) = (self.runs().into_iter().map(held).collect(), decrees.max());
+        let sample = Sample { at: self.now(), held, decree: decree.unwrap_or(0) };
         self.history.spread.samples.truncate(SAMPLES - 1);
         self.history.spread.samples.push_front(sample);
         let Some(stale) = self.staleness(host) else { return };
@@ -91,17 +95,23 @@ impl World {
         let agrees = |(other, _)| self.disk(other).ledger.voters() == ledger.voters();
         let Some(sample) = sample.filter(|_| self.runs().into_iter().all(agrees)) else { return };
         let own = holdings(&self.disk(host).tables, End::First);
-        let is_ahead = |(other, origin, held): &&(Host, OriginId, Holdings)| {
+        let ahead = sample.held.iter().filter_map(|(other, origin, held)| {
             let mut held = held.clone();
             self.history.drop_sealed_off(&mut held, ledger.latest_digest());
-            self.sole_member(*other, *origin).is_some_and(|id| ledger.voters().contains(&id))
-                && lacking(&own, &held).is_some()
+            lacking(&own, &held).and(self.sole_member(*other, *origin))
+        });
+        let ahead: Vec<_> = ahead.collect();
+        let is_untrue = |voters: &[MemberId]| {
+            voters.iter().filter(|id| !ahead.contains(id)).count() <= voters.len() / 2
         };
-        let (ahead, voters) = (sample.held.iter().filter(is_ahead).count(), ledger.voters().len());
+        // It speaks of the voters of its moment, who may since have changed.
+        let mut earlier = (sample.decree..ledger.decree_number())
+            .filter_map(|number| self.history.decrees.get(&ledger.decree_digest(number)?));
+        let is_untrue = is_untrue(ledger.voters()) && earlier.all(|it| is_untrue(&it.voters));
         self.count("staleness: checked");
-        if voters - ahead <= voters / 2 {
+        if is_untrue {
             let detail =
-                format!("n{host} says {stale} µs stale, and lacks what {ahead} voters held then");
+                format!("n{host} says {stale} µs stale, and lacks what {ahead:?} held then");
             self.violate(Check::Tokens, detail);
         }
     }

@@ -158,6 +158,12 @@ impl Gate {
         if summary.standing == Standing::Ready {
             self.quiet_since = now;
         }
+        // A reply that was overtaken must not lower what a witness has said since. If the witness
+        // really has gone back, its word runs out and it is asked again.
+        let is_ahead = |it: &Target| it.is_witness && it.goal.decree > summary.decree;
+        if self.targets.get(&from).is_some_and(|it| it.member == member && is_ahead(it)) {
+            return;
+        }
         let is_full = self.running().count() >= ENOUGH_OPINIONS;
         let is_witness = reply.tag.purpose == Purpose::Witness;
         match self.targets.get_mut(&from).filter(|target| target.member == member) {
@@ -360,5 +366,30 @@ impl Target {
                 || (self.skips_frozen && inbox.is_ended(*origin))
         };
         held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Tag;
+
+    #[test]
+    fn a_reply_from_before_the_admission_does_not_lower_what_a_witness_said_after_it() {
+        let (peer, ledger) = (SocketAddr::from(([127, 0, 0, 1], 1)), Ledger::default());
+        let card = Card { name: "a".into(), region: "".into(), address: peer, http: "".into() };
+        let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: false };
+        for standing in [Standing::Ready, Standing::Starting] {
+            let mut gate = Gate::new(0, me.clone(), &ledger, true, false);
+            let mut hear = |purpose, standing, decree, version| {
+                let held = vec![(OriginId(2), version)];
+                let summary = Summary { decree, held, ..Summary::of(&ledger, standing) };
+                let reply = Reply::bare(Tag::new(me.origin, purpose));
+                gate.on_reply(0, (peer, MemberId(2)), &summary, &reply);
+            };
+            hear(Purpose::Witness, Standing::Ready, 12, 29);
+            hear(Purpose::Exchange, standing, 11, 26);
+            assert_eq!(gate.targets[&peer].goal.version(OriginId(2)), 29);
+        }
     }
 }

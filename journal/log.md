@@ -16,7 +16,7 @@ file (ext4 on a virtual disk, a busy machine). The last column is what `/proc/se
 The first version wrote zeros, on the usual advice that an overwrite changes no metadata. It is a little quicker at p99, but
 the kernel keeps a large write in large folios, and counts a whole folio as written each time one byte of it changes. We had
 not guessed that, and the baseline's figure for disk writes includes it. We did not check how much of it reached the device.
-The log now uses `fallocate`, 1 MiB at a time, and turns off readahead on the open segment for the same reason.
+The log then used `fallocate`, 1 MiB at a time. It has since [gone back to zeros](writer.md#a-commit), in small writes.
 
 ## Torn or damaged
 

@@ -78,6 +78,9 @@ pub enum Message {
     AskPosition(freshness::Question),
     Position(freshness::Answer),
     Reach(reach::Message),
+    /// Asks whether the transactions of the sender's origin pile up at the receiver.
+    AskFlooded(OriginId),
+    Flooded(bool),
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

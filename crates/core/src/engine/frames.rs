@@ -75,6 +75,11 @@ impl Engine {
             }
             Message::Position(answer) => self.on_position(steady, member, answer),
             Message::Reach(message) => self.on_reach(steady, from, message),
+            Message::AskFlooded(origin) => {
+                let is_flooded = self.is_ready() && self.inbox.is_flooded_by(origin);
+                self.out.send(from, Message::Flooded(is_flooded));
+            }
+            Message::Flooded(is_flooded) => self.backpressure.on_answer(steady, from, is_flooded),
             Message::Hold(hold) => self.on_hold(steady, from, member, hold),
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.

@@ -10,6 +10,7 @@
 mod backlog;
 mod missing;
 mod queue;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -20,6 +21,7 @@ use std::net::SocketAddr;
 use self::backlog::{Pace, is_old, is_paced};
 pub use self::missing::Needs;
 use self::queue::{Queue, weight};
+use self::shares::Shares;
 use self::waits::{Class, Wait, Waits};
 use super::Action;
 use super::assembly::Assembly;
@@ -68,6 +70,7 @@ pub struct Inbox {
     with_writer: VecDeque<(TxnId, usize, bool)>,
     writer_bytes: usize,
     arrears_bytes: usize,
+    shares: Shares,
     assembly: Assembly,
     pace: Pace,
     /// How many times a queue's head has been looked at.
@@ -87,6 +90,7 @@ impl Inbox {
             with_writer: VecDeque::new(),
             writer_bytes: 0,
             arrears_bytes: 0,
+            shares: Shares::default(),
             assembly: Assembly::default(),
             pace: Pace::default(),
             #[cfg(test)]
@@ -226,12 +230,14 @@ impl Inbox {
             self.with_writer.retain(|(id, ..)| !over(*id));
         }
         self.waits.note_change();
+        self.free_shares(txns);
     }
 
     /// Starts again from the writer's ledger. The writer skips whatever it is given twice.
     pub fn reset(&mut self, durable: &Ledger) {
         self.admitted = durable.clone();
         self.with_writer.clear();
+        self.shares = Shares::default();
         (self.writer_bytes, self.arrears_bytes) = (0, 0);
         self.waits.wake_all();
     }
@@ -260,6 +266,7 @@ impl Inbox {
     fn next_turn(&self, now: Micros) -> Option<(Class, OriginId)> {
         let has_room = |class, head| match class {
             Class::Live => true,
+            Class::Heavy => self.shares.has_room(),
             Class::Arrears => !self.is_in_arrears(),
             Class::Backlog => self.may_take_backlog(now, head),
         };
@@ -294,10 +301,13 @@ impl Inbox {
                     if is_unneeded {
                         return self.waits.file(origin, Wait::news());
                     }
+                    let is_heavy = queue.is_head_pushed() && self.shares.is_heavy(origin);
                     let class = match queue.is_backlog {
                         true if is_paced(head, &self.admitted) => Class::Backlog,
-                        false if head.id().version > queue.arrears_to => Class::Live,
-                        _ => Class::Arrears,
+                        true => Class::Arrears,
+                        false if head.id().version <= queue.arrears_to => Class::Arrears,
+                        false if is_heavy => Class::Heavy,
+                        false => Class::Live,
                     };
                     let is_free = class == Class::Live && !self.is_writer_busy();
                     if !(turn.take() == Some(class) || is_free) {
@@ -332,6 +342,8 @@ impl Inbox {
     }
 
     fn hand_over(&mut self, now: Micros, txn: Txn, class: Class, out: &mut Outbox) {
+        self.shares.add(&txn);
+        let class = if class == Class::Heavy { Class::Live } else { class };
         match class {
             Class::Backlog => self.pace.on_taken(now, &txn),
             Class::Live if txn.control().is_none() => self.pace.on_live(now),

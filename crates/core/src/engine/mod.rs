@@ -6,6 +6,7 @@
 
 mod admissions;
 mod assembly;
+mod backpressure;
 mod clock;
 mod double;
 mod entry;
@@ -32,6 +33,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use self::admissions::Admissions;
+use self::backpressure::Backpressure;
 use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
 use self::freshness::Freshness;
@@ -95,6 +97,7 @@ pub struct Engine {
     repair: Repair,
     server: Server,
     strain: Strain,
+    backpressure: Backpressure,
     strict: Strict,
     reach: Reach,
     freshness: Freshness,
@@ -151,6 +154,7 @@ impl Engine {
             repair: Repair::new(rng.fork()),
             server: Server::default(),
             strain: Strain::default(),
+            backpressure: Backpressure::default(),
             strict: Strict::default(),
             reach: Reach::default(),
             freshness: Freshness::default(),
@@ -198,8 +202,7 @@ impl Engine {
 
     /// Whether peers' transactions arrive faster than the writer takes them.
     pub fn is_overloaded(&self) -> bool {
-        self.inbox.is_writer_busy() && !self.inbox.is_empty()
-            || self.inbox.is_in_arrears() && self.inbox.is_full()
+        self.inbox.is_overloaded()
     }
 
     /// It takes time in proportion to the fleet.
@@ -311,6 +314,9 @@ impl Engine {
         if due(self.strict.deadline()) {
             self.tick_strict(steady);
         }
+        if due(self.backpressure.deadline()) {
+            self.tick_backpressure(steady);
+        }
         if due(self.reach.deadline()) {
             self.tick_reach(steady);
         }
@@ -330,6 +336,7 @@ impl Engine {
             self.strict.deadline(),
             self.council_deadline(),
             self.reach.deadline(),
+            self.backpressure.deadline(),
         ];
         let fixed =
             self.overlay.deadline().min(self.timers.deadline()).min(self.freshness.deadline());
@@ -416,6 +423,7 @@ impl Engine {
                 || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
             if own {
                 self.unshared.on_own(txn);
+                self.backpressure.on_written(txn.encoded_len());
             }
             if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.may_be_clone() {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));

@@ -218,7 +218,7 @@ impl Host {
         if self.prefix.replace(engine.sender()) != Some(engine.sender()) {
             self.transport.set_prefix(&Envelope::prefix(engine.sender()));
         }
-        self.node.set_conditions(engine.is_alone(), engine.is_overloaded());
+        self.node.set_conditions(engine);
         Some((engine.deadline(), engine.rests_until(now.steady)))
     }
 

@@ -11,6 +11,7 @@ mod pace;
 mod read;
 mod status;
 mod stranded;
+mod throttle;
 mod valve;
 mod verify;
 mod wait;
@@ -175,9 +176,12 @@ impl Node {
         }
     }
 
-    /// Takes the engine's word on whether it has heard no peer, and whether it is falling behind.
-    pub(crate) fn set_conditions(&self, alone: bool, overloaded: bool) {
-        self.0.writes.valve.set_behind(overloaded);
+    /// Takes the engine's word on whether it has heard no peer, and who is falling behind.
+    pub(crate) fn set_conditions(&self, engine: &meshrow_core::engine::Engine) {
+        self.0.writes.valve.set_behind(engine.is_overloaded());
+        self.0.writes.throttle.set_outrunning(engine.is_outrunning());
+        self.0.writes.throttle.set_written(engine.written_bytes());
+        let alone = engine.is_alone();
         if self.0.gate.borrow().is_alone() != alone {
             self.change_gate(|gate| gate.set_alone(alone));
         }

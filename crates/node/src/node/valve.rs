@@ -10,12 +10,12 @@ use meshrow_api::{ApiError, Code};
 use parking_lot::Mutex;
 
 /// 2,000 row changes a second.
-const TIME_FOR_ROW: Duration = Duration::from_micros(500);
+pub(super) const TIME_FOR_ROW: Duration = Duration::from_micros(500);
 /// How far ahead of that rate the clients may be.
-const LEAD: Duration = Duration::from_secs(1);
+pub(super) const LEAD: Duration = Duration::from_secs(1);
 /// One transaction closes the valve for no longer than this.
 const LONGEST_DEBT: Duration = Duration::from_secs(5);
-const LARGE_BYTES: usize = 64 << 10;
+pub(super) const LARGE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Valve {

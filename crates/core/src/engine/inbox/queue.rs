@@ -18,6 +18,8 @@ pub fn weight(txn: &Txn) -> usize {
 #[derive(Debug)]
 pub struct Queue {
     txns: BTreeMap<u64, (Txn, Way)>,
+    /// The sum of their weights.
+    pub bytes: usize,
     /// Versions up to this one are arrears.
     pub arrears_to: u64,
     /// Its arrears included old transactions. Then all count as arrears until the queue is empty, or
@@ -30,7 +32,14 @@ pub struct Queue {
 
 impl Queue {
     pub fn new(now: Micros, source: SocketAddr) -> Self {
-        Self { txns: BTreeMap::new(), arrears_to: 0, is_backlog: false, moved_at: now, source }
+        Self {
+            txns: BTreeMap::new(),
+            bytes: 0,
+            arrears_to: 0,
+            is_backlog: false,
+            moved_at: now,
+            source,
+        }
     }
 
     pub fn has(&self, id: TxnId) -> bool {
@@ -39,6 +48,10 @@ impl Queue {
 
     pub fn head(&self) -> Option<&Txn> {
         self.txns.values().next().map(|(txn, _)| txn)
+    }
+
+    pub fn is_head_pushed(&self) -> bool {
+        self.txns.values().next().is_some_and(|(_, way)| *way == Way::Pushed)
     }
 
     /// The newest transaction, unless it is the head.
@@ -57,17 +70,18 @@ impl Queue {
         if way == Way::Arrears {
             self.arrears_to = self.arrears_to.max(version);
         }
+        self.bytes += weight(&txn);
         self.txns.insert(version, (txn, way));
         self.txns.keys().next() == Some(&version)
     }
 
     pub fn pop_head(&mut self, now: Micros) -> Option<(Txn, Way)> {
         self.moved_at = now;
-        self.txns.pop_first().map(|(_, head)| head)
+        self.txns.pop_first().map(|(_, head)| head).inspect(|(txn, _)| self.bytes -= weight(txn))
     }
 
     pub fn pop_tail(&mut self) -> Option<(Txn, Way)> {
-        self.txns.pop_last().map(|(_, tail)| tail)
+        self.txns.pop_last().map(|(_, tail)| tail).inspect(|(txn, _)| self.bytes -= weight(txn))
     }
 
     pub fn into_txns(self) -> impl Iterator<Item = (Txn, Way)> {

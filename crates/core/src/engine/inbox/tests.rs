@@ -1,4 +1,5 @@
 use super::backlog::{QUIET, ROWS_PER_SECOND};
+use super::shares::{FLOOD_BYTES, HEAVY_BYTES, SHARE_BYTES};
 use super::*;
 use crate::author::Author;
 use crate::control::Card;
@@ -209,4 +210,53 @@ fn past_its_limit_the_inbox_drops_the_newest_and_keeps_what_they_wait_for() {
     node.give(padded(AWAY[0], 2, 60_000), Way::Pulled);
     node.settle();
     assert!(node.inbox.is_empty() && node.taken() > 450, "{}", node.taken());
+}
+
+impl Node {
+    /// What the writer is given now. It commits nothing.
+    fn given(&mut self) -> Vec<Txn> {
+        self.inbox.release(self.now, &mut self.out);
+        let txn = |action| if let Action::Apply(txn) = action { Some(txn) } else { None };
+        std::iter::from_fn(|| self.out.poll()).filter_map(txn).collect()
+    }
+
+    fn commit(&mut self, txns: &[Txn]) {
+        txns.iter().for_each(|txn| _ = self.durable.apply(txn));
+        self.inbox.on_committed(txns, &self.durable);
+    }
+}
+
+#[test]
+fn a_flood_from_one_origin_waits_in_the_inbox_and_others_pass_it() {
+    let mut node = Node::with(&AWAY, std::iter::empty());
+    let (heavy, light) = (AWAY[0], AWAY[1]);
+    (2..1002).for_each(|version| node.give(padded(heavy, version, 4000), Way::Pushed));
+    for version in 2..12 {
+        node.give(padded(light, version, 100), Way::Pushed);
+        assert!(node.inbox.is_flooded_by(heavy) && !node.inbox.is_flooded_by(light));
+        let given = node.given();
+        assert_eq!(given.iter().filter(|txn| txn.id().origin == light).count(), 1);
+        let bytes: usize = given.iter().map(Txn::encoded_len).sum();
+        assert!(bytes.abs_diff(HEAVY_BYTES) < 5000, "{bytes}");
+        node.commit(&given);
+    }
+    while !node.inbox.is_empty() {
+        assert_eq!(node.inbox.is_flooded_by(heavy), node.inbox.waiting_bytes >= FLOOD_BYTES);
+        let given = node.given();
+        node.commit(&given);
+    }
+    assert_eq!((node.durable.version(heavy), node.inbox.backlog_bytes()), (1001, 0));
+}
+
+#[test]
+fn a_heavy_origin_keeps_its_share_while_another_fills_the_writer() {
+    let mut node = Node::with(&AWAY, std::iter::empty());
+    node.give(padded(AWAY[0], 2, 2 * HEAVY_BYTES), Way::Pushed);
+    assert_eq!(node.given().len(), 1);
+    (2..102).for_each(|version| node.give(padded(AWAY[1], version, SHARE_BYTES / 4), Way::Pushed));
+    for _ in 0..25 {
+        let given = node.given();
+        assert_eq!(given.len(), 4);
+        node.commit(&given);
+    }
 }

@@ -8,6 +8,8 @@ use crate::ids::{Micros, OriginId, Stamp};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Live,
+    /// It was pushed by an origin that has its share of the writer already.
+    Heavy,
     /// It came in a long pull.
     Arrears,
     /// Old arrears, which go at a set pace.
@@ -39,7 +41,7 @@ pub struct Waits {
     live_deps: BTreeSet<(Stamp, OriginId)>,
     on_news: BTreeSet<OriginId>,
     /// By class.
-    ready: [BTreeSet<Stamp>; 3],
+    ready: [BTreeSet<Stamp>; 4],
     woken: BTreeSet<OriginId>,
     has_news: bool,
 }
@@ -105,8 +107,21 @@ impl Waits {
 
     /// The oldest head of each class that waits only for the writer.
     pub fn oldest_ready(&self) -> impl Iterator<Item = (Class, Stamp)> {
-        let classes = [Class::Live, Class::Arrears, Class::Backlog].into_iter();
+        let classes = [Class::Live, Class::Heavy, Class::Arrears, Class::Backlog].into_iter();
         classes.filter_map(|class| Some((class, *self.ready[class as usize].first()?)))
+    }
+
+    /// How many heads of this class wait only for the writer.
+    pub fn count_ready(&self, class: Class) -> usize {
+        self.ready[class as usize].len()
+    }
+
+    /// The class of the head of `origin`, if it waits only for the writer.
+    pub fn class_of(&self, origin: OriginId) -> Option<Class> {
+        match self.filed.get(&origin)? {
+            Wait::Room(class, _) => Some(*class),
+            Wait::Early { .. } => None,
+        }
     }
 
     /// The origins that wait for transactions of `origin`, each with the time that it needs.

@@ -1,0 +1,89 @@
+//! How the writer is shared among origins.
+//!
+//! The writer takes transactions in the order in which it is given them, so whatever it has been
+//! given stands before the next small one. Origins that send much therefore get only a short queue
+//! there, and the rest of what they send waits in the inbox, where others pass it.
+
+use std::collections::BTreeMap;
+
+use super::waits::Class;
+use super::{Inbox, MAX_WRITER_BYTES};
+use crate::ids::OriginId;
+use crate::txn::Txn;
+
+/// An origin is heavy while the writer has this much of its transactions.
+pub(super) const SHARE_BYTES: usize = 16 << 10;
+/// A heavy origin's pushes wait while the writer has this much in all: about 60 ms of work.
+pub(super) const HEAVY_BYTES: usize = 256 << 10;
+/// The origins that wait for the writer may have this much waiting between them before they are
+/// told to slow down. It keeps the writer busy until an origin hears that it may go on.
+pub(super) const FLOOD_BYTES: usize = 1 << 20;
+
+/// What the writer has been given and has not committed.
+#[derive(Debug, Default)]
+pub struct Shares {
+    by_origin: BTreeMap<OriginId, usize>,
+    total: usize,
+}
+
+impl Shares {
+    pub fn add(&mut self, txn: &Txn) {
+        *self.by_origin.entry(txn.id().origin).or_default() += txn.encoded_len();
+        self.total += txn.encoded_len();
+    }
+
+    /// Says whether its origin is heavy no longer.
+    fn remove(&mut self, txn: &Txn) -> bool {
+        let Some(share) = self.by_origin.get_mut(&txn.id().origin) else { return false };
+        let (had, bytes) = (*share, txn.encoded_len().min(*share));
+        *share -= bytes;
+        self.total -= bytes;
+        if had == bytes {
+            self.by_origin.remove(&txn.id().origin);
+        }
+        had >= SHARE_BYTES && had - bytes < SHARE_BYTES
+    }
+
+    pub fn is_heavy(&self, origin: OriginId) -> bool {
+        self.by_origin.get(&origin).is_some_and(|share| *share >= SHARE_BYTES)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.total < HEAVY_BYTES
+    }
+}
+
+impl Inbox {
+    pub(super) fn free_shares(&mut self, committed: &[Txn]) {
+        for txn in committed {
+            if self.shares.remove(txn) {
+                self.waits.wake(txn.id().origin);
+            }
+        }
+        // The writer drops a closed origin's transactions without a commit.
+        if self.with_writer.is_empty() {
+            self.shares = Shares::default();
+        }
+    }
+
+    /// Whether more than the writer may be given is ready for it, or is being dropped.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_writer_busy() && !self.is_empty()
+            || self.waits.count_ready(Class::Heavy) > 0 && self.backlog_bytes() >= MAX_WRITER_BYTES
+            || self.is_in_arrears() && self.is_full()
+    }
+
+    /// Whether `origin` sends faster than the writer takes its share. What was written during a
+    /// partition, or waits behind a gap, counts only once it has filled the inbox.
+    pub fn is_flooded_by(&self, origin: OriginId) -> bool {
+        let Some(queue) = self.queues.get(&origin) else { return false };
+        let sharers = match self.waits.class_of(origin) {
+            _ if self.is_full() => self.queues.len(),
+            Some(Class::Live | Class::Heavy) => {
+                self.waits.count_ready(Class::Live) + self.waits.count_ready(Class::Heavy)
+            }
+            _ => return false,
+        };
+        queue.bytes >= FLOOD_BYTES / sharers
+    }
+}

@@ -5,6 +5,8 @@
 //! It also tells the [`budget`] what is in use, and lets that refuse clients' SQL more.
 #![allow(unsafe_code)]
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long, c_void};
 use std::ptr;
@@ -13,6 +15,7 @@ use libmimalloc_sys as mi;
 use mimalloc::MiMalloc;
 use rusqlite::ffi;
 
+use self::recent::Class;
 use crate::budget::{self, count, weight};
 
 #[global_allocator]
@@ -51,6 +54,7 @@ pub fn configure() {
 
 /// Returns freed memory to the system at once, and not within a second.
 pub fn give_back() {
+    recent::release();
     // SAFETY: it takes no pointers, and any thread may call it.
     unsafe { mi::mi_collect(true) }
 }
@@ -60,35 +64,70 @@ fn counted(block: *mut u8, bytes: usize) -> *mut u8 {
     block
 }
 
-// SAFETY: every call is passed on as it came.
+#[inline]
+fn class_of(layout: Layout, bytes: usize) -> Option<Class> {
+    Class::of(bytes).filter(|_| layout.align() <= recent::ALIGN)
+}
+
+// SAFETY: a layout that has a class always gets a block of that class, and others are passed on.
 unsafe impl GlobalAlloc for Counted {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: by the caller's promise.
-        counted(unsafe { MiMalloc.alloc(layout) }, layout.size())
+        let block = match class_of(layout, layout.size()) {
+            Some(class) => recent::take(class),
+            // SAFETY: by the caller's promise.
+            None => unsafe { MiMalloc.alloc(layout) },
+        };
+        counted(block, layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: by the caller's promise.
-        counted(unsafe { MiMalloc.alloc_zeroed(layout) }, layout.size())
+        // SAFETY: by the caller's promise, and a new block has room for its layout.
+        unsafe {
+            if class_of(layout, layout.size()).is_none() {
+                return counted(MiMalloc.alloc_zeroed(layout), layout.size());
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-weight(block.addr(), layout.size()));
         // SAFETY: by the caller's promise.
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe {
+            match class_of(layout, layout.size()) {
+                Some(class) => recent::give(class, block),
+                None => MiMalloc.dealloc(block, layout),
+            }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        // SAFETY: by the caller's promise.
-        let moved = unsafe { MiMalloc.realloc(block, layout, bytes) };
-        if !moved.is_null() {
-            count(weight(moved.addr(), bytes) - weight(block.addr(), layout.size()));
+        let classes = (class_of(layout, layout.size()), class_of(layout, bytes));
+        // SAFETY: by the caller's promise, and the copy fits both blocks.
+        unsafe {
+            if classes.0 != classes.1 {
+                let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+                if !moved.is_null() {
+                    ptr::copy_nonoverlapping(block, moved, bytes.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+                return moved;
+            }
+            let moved =
+                if classes.0.is_some() { block } else { MiMalloc.realloc(block, layout, bytes) };
+            if !moved.is_null() {
+                count(weight(moved.addr(), bytes) - weight(block.addr(), layout.size()));
+            }
+            moved
         }
-        moved
     }
 }
 
@@ -99,7 +138,10 @@ unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
     }
     // SAFETY: any size may be asked for, and a refused block is not used again.
     unsafe {
-        let block = mi::mi_malloc(bytes as usize);
+        let block = match Class::of(bytes as usize) {
+            Some(class) => recent::take(class).cast(),
+            None => mi::mi_malloc(bytes as usize),
+        };
         let weight = weight(block.addr(), mi::mi_usable_size(block));
         count(weight);
         if weight == 0 || budget::may_allocate(weight) {
@@ -112,14 +154,18 @@ unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
 }
 
 unsafe extern "C" fn free(block: *mut c_void) {
-    // SAFETY: SQLite passes only blocks that it got from here.
+    // SAFETY: SQLite passes only blocks that it got from here. Null has no size, and so no class.
     unsafe {
-        let weight = weight(block.addr(), mi::mi_usable_size(block));
+        let bytes = mi::mi_usable_size(block);
+        let weight = weight(block.addr(), bytes);
         if weight != 0 {
             count(-weight);
             budget::forget(weight);
         }
-        mi::mi_free(block);
+        match Class::of(bytes).filter(|class| class.bytes() == bytes) {
+            Some(class) => recent::give(class, block.cast()),
+            None => mi::mi_free(block),
+        }
     }
 }
 

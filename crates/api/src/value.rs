@@ -67,6 +67,7 @@ impl Value {
             Some(b'n') | None => Self::Null,
             Some(b't') => Self::Integer(1),
             Some(b'f') => Self::Integer(0),
+            Some(b'"') if !json.contains('\\') => json[1..json.len() - 1].into(),
             Some(b'"') => Self::Text(
                 serde_json::from_str(json).map_err(|_| "a string has an unpaired surrogate")?,
             ),

@@ -1,7 +1,7 @@
 //! Tells the writes whose outcome says nothing about other writes, so that a stamp is all that
 //! their token needs.
 
-use meshrow_schema::lexer::tokenize;
+use meshrow_schema::lexer::tokens;
 use meshrow_store::{Request, Step};
 
 /// Longer SQL is not worth reading for this.
@@ -29,7 +29,7 @@ pub fn is_blind(request: &Request) -> bool {
 fn is_plain_insert(sql: &str) -> bool {
     let verb = sql.trim_start().get(..6);
     verb.is_some_and(|verb| verb.eq_ignore_ascii_case("INSERT"))
-        && !tokenize(sql).iter().any(|token| token.is_any(READING) || token.is("REPLACE"))
+        && !tokens(sql).any(|token| token.is_any(READING) || token.is("REPLACE"))
         && !sql.trim_end().trim_end_matches(';').contains(';')
 }
 

@@ -31,7 +31,7 @@ impl Node {
         let normaliser = match known {
             Some((_, normaliser)) => normaliser,
             None => {
-                let normaliser = Arc::new(Normaliser::new(&self.catalog().await?));
+                let normaliser = Arc::new(Normaliser::new(&Box::pin(self.catalog()).await?));
                 *self.0.normaliser.0.write() = Some((number, normaliser.clone()));
                 normaliser
             }

@@ -104,12 +104,23 @@ impl Node {
                 return outcome.map(|()| sink);
             }
         }
+        // The rarer paths are boxed, so that the usual one has little to set up and copy.
+        Box::pin(self.query_aside(statement, shape, options, move || new_sink(readers.spool())))
+            .await
+    }
 
+    async fn query_aside<S: RowSink + Send + 'static>(
+        &self,
+        statement: Statement,
+        shape: Shape,
+        options: &ReadOptions,
+        new_sink: impl Fn() -> S,
+    ) -> Result<S, ApiError> {
         let (statement, mut time) = (Arc::new(statement), allowed(options.timeout, RUN_TIME));
         let mut stops = 0;
         loop {
             let (node, statement, began) = (self.clone(), statement.clone(), Instant::now());
-            let mut sink = new_sink(readers.spool());
+            let mut sink = new_sink();
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
                 let started = Instant::now();
                 let outcome =
@@ -155,6 +166,14 @@ impl Node {
 
     /// Waits until this node holds all that these tokens cover.
     pub async fn wait_for(&self, tokens: &[Token], wait: Option<Duration>) -> Result<(), ApiError> {
+        if tokens.is_empty() { Ok(()) } else { Box::pin(self.wait_for_each(tokens, wait)).await }
+    }
+
+    async fn wait_for_each(
+        &self,
+        tokens: &[Token],
+        wait: Option<Duration>,
+    ) -> Result<(), ApiError> {
         let (disk, wait) = (&self.0.disk, allowed(wait, TOKEN_WAIT));
         let mut deadline = None;
         for token in tokens.iter().filter(|token| !disk.with_ledger(|ledger| ledger.covers(token)))

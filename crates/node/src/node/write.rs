@@ -116,7 +116,8 @@ impl Node {
         let written = written?;
         let token = written.client_token();
         if slot.is_some() {
-            self.confirm(written.txn.filter(|_| written.changed), &token, options).await?;
+            Box::pin(self.confirm(written.txn.filter(|_| written.changed), &token, options))
+                .await?;
         }
         Ok(WriteReply {
             results: written.results,

@@ -45,7 +45,7 @@ impl Session {
 
     async fn prepare_own(&mut self, sql: &str) -> Result<Arc<Prepared>> {
         let schema = self.schema().await?;
-        self.prepare(&Arc::new(Source { text: sql.to_owned(), types: Vec::new() }), &schema)
+        self.prepare(&Source::new(sql.to_owned(), Vec::new()), &schema)
     }
 
     async fn copy_from(

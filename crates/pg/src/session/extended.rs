@@ -1,6 +1,5 @@
 //! The extended query protocol: `Parse`, `Bind`, `Describe`, `Execute` and `Close`.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshrow_api::Value;
@@ -10,6 +9,7 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, PortalSuspended,
 };
 
+use super::names::Names;
 use super::prepare::Source;
 use super::{Outcome, Session};
 use crate::error::{Error, Result, fail, state};
@@ -23,9 +23,8 @@ const MAX_PORTALS: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Extended {
-    /// The unnamed statement and portal are called "".
-    statements: HashMap<String, Statement>,
-    portals: HashMap<String, Portal>,
+    statements: Names<Statement>,
+    portals: Names<Portal>,
 }
 
 struct Statement {
@@ -108,7 +107,7 @@ impl Session {
 
     async fn parse(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
-        if self.extended.statements.contains_key(&name) && !name.is_empty() {
+        if !name.is_empty() && self.extended.statements.get_mut(&name).is_some() {
             fail!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists");
         }
         self.extended.statements.remove(&name);
@@ -118,7 +117,7 @@ impl Session {
         if !name.is_empty() {
             meshrow_store::budget::check_to_keep()?;
         }
-        let source = Arc::new(Source { text: parse.query, types: parse.type_oids });
+        let source = Source::new(parse.query, parse.type_oids);
         let schema = self.schema().await?;
         let prepared = self.prepare(&source, &schema)?;
         self.extended
@@ -200,7 +199,7 @@ impl Session {
         portal.owes_description = !matches!(portal.prepared.command, Command::Copy(_))
             && matches!(
                 self.link.wire.peek().await?,
-                Request::Execute(next) if next.name.as_deref().unwrap_or_default() == name
+                Request::Execute(next) if next.name.as_deref().unwrap_or_default().bytes().eq(name.bytes())
             );
         if portal.owes_description {
             return Ok(());
@@ -231,7 +230,7 @@ impl Session {
                 let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
                 let mut layout = portal.layout.clone();
                 if !layout.announced && !portal.owes_description {
-                    let statement = self.extended.statements.get(&portal.statement);
+                    let statement = self.extended.statements.get_mut(&portal.statement);
                     layout.expected = statement.and_then(|it| it.told.clone()).or(layout.expected);
                     layout.announced = true;
                 }

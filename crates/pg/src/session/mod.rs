@@ -8,10 +8,12 @@ mod extended;
 mod finish;
 mod lease;
 mod locks;
+mod names;
 mod prepare;
 mod statements;
 mod transaction;
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -112,7 +114,11 @@ impl Link {
 
     /// Waits for the writer's `work` to its end, since only that tells whether it committed. A
     /// cancel request sets `cancel`.
-    async fn attend_writer<T>(&self, cancel: &AtomicBool, work: impl Future<Output = T>) -> T {
+    async fn attend_writer<T>(
+        &self,
+        cancel: &AtomicBool,
+        work: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
         let relay = async {
             self.seat.signals.cancel.notified().await;
             cancel.store(true, SeqCst);

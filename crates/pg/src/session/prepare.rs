@@ -21,7 +21,14 @@ const RECENT_TEXTS: usize = 64;
 #[derive(PartialEq, Eq, Hash)]
 pub(super) struct Source {
     pub text: String,
-    pub types: Vec<u32>,
+    /// `None` if it gave none, since [empty lists are slow to compare](super::names::Names).
+    types: Option<Vec<u32>>,
+}
+
+impl Source {
+    pub fn new(text: String, types: Vec<u32>) -> Arc<Self> {
+        Arc::new(Self { text, types: Some(types).filter(|types| !types.is_empty()) })
+    }
 }
 
 pub(super) type Recent = HashMap<Arc<Source>, Arc<Prepared>>;
@@ -36,7 +43,7 @@ impl Session {
         if let Some(known) = self.recent.get(source).filter(|it| it.holds_for(schema.id, reading)) {
             return Ok(known.clone());
         }
-        let Source { text, types } = &**source;
+        let (text, types) = (&source.text, source.types.as_deref().unwrap_or_default());
         let prepared = Arc::new(unhurried(text, || {
             let tokens = tokens_of(text, reading.dialect)?;
             let mut statements = lexer::statements(&tokens);
@@ -86,7 +93,7 @@ impl Session {
         lifted: Lifted,
         schema: &Schema,
     ) -> Result<(Arc<Prepared>, Vec<Value>)> {
-        let source = Arc::new(Source { text: lifted.text, types: lifted.types });
+        let source = Source::new(lifted.text, lifted.types);
         let prepared = self.prepare(&source, schema)?;
         let value = |(text, &parameter): (&std::borrow::Cow<str>, &Parameter)| {
             // SQLite takes a string as it is, wherever it stands.

@@ -1,5 +1,6 @@
 //! Reads, writes and DDL on the node, alone or as part of a [`Transaction`].
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
@@ -53,7 +54,7 @@ impl Session {
         let options = ReadOptions { after: Vec::new(), timeout: self.settings.timeout };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
         let query = self.server.node.query(self.statement(prepared, values), &options, writer);
-        Ok(Outcome { rows: self.link.attend(query).await?.finish()?, tag: Tag::Select })
+        Ok(Outcome { rows: self.link.attend(pin!(query)).await?.finish()?, tag: Tag::Select })
     }
 
     async fn read_own_changes(
@@ -115,7 +116,7 @@ impl Session {
         let may_not_fit =
             (layout.announced || layout.formats.contains(&1)) && !prepared.fields.is_empty();
         if may_not_fit && self.commits(last) {
-            return self.commit_if_it_fits(prepared, line, layout).await;
+            return Box::pin(self.commit_if_it_fits(prepared, line, layout)).await;
         }
         let result = self.write_line(prepared, line, last).await?;
         self.outcome(prepared, &result, layout)
@@ -140,7 +141,7 @@ impl Session {
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
         let before = self.server.node.committed_time();
-        match self.rehearse(Some(&line)).await? {
+        match Box::pin(self.rehearse(Some(&line))).await? {
             Ok((result, seen)) => {
                 self.begin().locks.on_write(prepared, before);
                 self.begin().note_write(prepared);
@@ -271,7 +272,7 @@ impl Session {
         let ddl = transaction.map(|transaction| transaction.ddl.clone()).unwrap_or_default();
         if !writes {
             if !ddl.is_empty() {
-                self.migrate(ddl).await?;
+                Box::pin(self.migrate(ddl)).await?;
             }
             return Ok(Vec::new());
         }
@@ -296,7 +297,7 @@ impl Session {
                 false => Box::pin(node.migrate_and_commit(ddl, script, &options)).await,
             }
         };
-        let reply = self.link.attend_writer(&cancel, commit).await?;
+        let reply = self.link.attend_writer(&cancel, pin!(commit)).await?;
         self.acknowledge(reply)
     }
 

@@ -262,7 +262,7 @@ impl Inbox {
         }
     }
 
-    /// The oldest head that waits only for room, of the first class that has room now.
+    /// The first head that waits only for room, of the first class that has room now.
     fn next_turn(&self, now: Micros) -> Option<(Class, OriginId)> {
         let has_room = |class, head| match class {
             Class::Live => true,
@@ -311,7 +311,11 @@ impl Inbox {
                     };
                     let is_free = class == Class::Live && !self.is_writer_busy();
                     if !(turn.take() == Some(class) || is_free) {
-                        return self.waits.file(origin, Wait::Room(class, head.stamp()));
+                        let rank = match class {
+                            Class::Heavy => self.shares.rank(origin),
+                            _ => head.stamp(),
+                        };
+                        return self.waits.file(origin, Wait::Room(class, rank));
                     }
                     Some(class)
                 }

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 use super::waits::Class;
 use super::{Inbox, MAX_WRITER_BYTES};
-use crate::ids::OriginId;
+use crate::ids::{OriginId, Stamp};
 use crate::txn::Txn;
 
 /// An origin is heavy while the writer has this much of its transactions.
 pub(super) const SHARE_BYTES: usize = 16 << 10;
-/// A heavy origin's pushes wait while the writer has this much in all: about 60 ms of work.
-pub(super) const HEAVY_BYTES: usize = 256 << 10;
+/// A heavy origin's pushes wait while the writer has this much in all: 25 to 40 ms of work.
+pub(super) const HEAVY_BYTES: usize = 128 << 10;
 /// The origins that wait for the writer may have this much waiting between them before they are
 /// told to slow down. It keeps the writer busy until an origin hears that it may go on.
 pub(super) const FLOOD_BYTES: usize = 1 << 20;
@@ -32,7 +32,7 @@ impl Shares {
         self.total += txn.encoded_len();
     }
 
-    /// Says whether its origin is heavy no longer.
+    /// Says whether its origin was heavy.
     fn remove(&mut self, txn: &Txn) -> bool {
         let Some(share) = self.by_origin.get_mut(&txn.id().origin) else { return false };
         let (had, bytes) = (*share, txn.encoded_len().min(*share));
@@ -41,11 +41,16 @@ impl Shares {
         if had == bytes {
             self.by_origin.remove(&txn.id().origin);
         }
-        had >= SHARE_BYTES && had - bytes < SHARE_BYTES
+        had >= SHARE_BYTES
     }
 
     pub fn is_heavy(&self, origin: OriginId) -> bool {
         self.by_origin.get(&origin).is_some_and(|share| *share >= SHARE_BYTES)
+    }
+
+    /// Heavy origins take turns in this order: the one that has least with the writer goes first.
+    pub fn rank(&self, origin: OriginId) -> Stamp {
+        Stamp { time: self.by_origin.get(&origin).map_or(0, |share| *share as u64), origin }
     }
 
     pub fn has_room(&self) -> bool {

@@ -260,3 +260,22 @@ fn a_heavy_origin_keeps_its_share_while_another_fills_the_writer() {
         node.commit(&given);
     }
 }
+
+#[test]
+fn heavy_origins_get_equal_parts_of_the_writer_however_old_their_queues_are() {
+    let mut node = Node::with(&AWAY, std::iter::empty());
+    (2..1002).for_each(|version| node.give(padded(AWAY[0], version, 4000), Way::Pushed));
+    let first = node.given();
+    for version in 2..1002 {
+        let id = TxnId { origin: AWAY[1], version };
+        let txn = Txn::of_rows(id, HEALED + SECOND + version, Vec::new(), vec![0; 4000].into());
+        node.give(txn, Way::Pushed);
+    }
+    node.commit(&first);
+    for _ in 0..10 {
+        let given = node.given();
+        let older = given.iter().filter(|txn| txn.id().origin == AWAY[0]).count();
+        assert!(older > 10 && given.len().abs_diff(2 * older) <= 1, "{older} of {}", given.len());
+        node.commit(&given);
+    }
+}

@@ -21,7 +21,7 @@ pub enum Wait {
     /// For its origin's previous transaction, or for `deps`. With `on_news`, any other transaction
     /// may end the wait too.
     Early { deps: Vec<Stamp>, is_live: bool, on_news: bool },
-    /// Only for the writer. It has this stamp.
+    /// Only for the writer. It has this stamp, or if it is heavy, this rank.
     Room(Class, Stamp),
 }
 

@@ -9,6 +9,7 @@ use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{
     Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
@@ -42,6 +43,9 @@ pub struct Batch<'a> {
     rows: u64,
     /// The row changes of each transaction that was last applied together.
     together: Vec<u64>,
+    /// What clients' writes have found of other origins since the last that came from one. Making
+    /// it takes time in proportion to the fleet.
+    found: Option<Position>,
     prepared: Option<PreparedRows>,
 }
 
@@ -93,6 +97,7 @@ impl Storage for Batch<'_> {
     }
 
     fn record(&mut self, txn: &Txn) -> Result<(), Error> {
+        self.found = None;
         self.replica.record(txn, &[])
     }
 
@@ -177,7 +182,16 @@ impl<'a> Batch<'a> {
         replica: &'a mut Replica,
         author: &'a mut Author,
     ) -> Self {
-        Self { shared, origin, replica, author, rows: 0, together: Vec::new(), prepared: None }
+        Self {
+            shared,
+            origin,
+            replica,
+            author,
+            rows: 0,
+            together: Vec::new(),
+            found: None,
+            prepared: None,
+        }
     }
 
     /// Does waiting jobs. After an error the replica must be dropped.
@@ -264,7 +278,10 @@ impl<'a> Batch<'a> {
         let changed = !local.rows.is_empty();
         let found = match changed {
             true if terms.is_blind => None,
-            true => Some(ledger.position_without(self.origin)).filter(|it| !it.is_sealed()),
+            true => {
+                let found = self.found.get_or_insert_with(|| ledger.position_without(self.origin));
+                (!found.is_sealed()).then(|| found.clone())
+            }
             false => Some(ledger.position()),
         };
         let results = local.results;

@@ -9,7 +9,7 @@ and serve 1,000 keyed subscriptions and one on a 1.8M-row table at 6,000 row cha
 
 ## Options
 
-Only the last was built as a whole. The first is inside it, as its fallback.
+Only the last was built as a whole. [A later entry](incremental-subscriptions.md) widens it to views, subqueries and totals. The first is inside it, as its fallback.
 
 | Option | Verdict |
 |---|---|
@@ -78,10 +78,3 @@ windows and compounds, and random writes on three databases delivered in any ord
 
 The last is a race that its pace rarely reaches. A test of 3,000 transfers against a running subscription was added, and
 catches it.
-
-## What is still slow
-
-- Subqueries, views and totals over large tables rerun in full, at a third of a core at most.
-- A join from one row to many on a column outside the key reruns in full when the many side changes.
-- Any schema change reruns every subscription, which pauses a large one for seconds.
-- A new listener to a large subscription with `ORDER BY` reruns it, and its other listeners wait.

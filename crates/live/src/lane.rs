@@ -37,6 +37,8 @@ const CHORE_PERIOD: Duration = Duration::from_secs(1);
 const LANE_BYTES: usize = 1 << 20;
 /// The memory budget for each such lane.
 const BUDGET_FOR_LANE: usize = 8 << 20;
+/// Its two or three files take numbers that clients' sockets could have, so it needs this many of those.
+const SOCKETS_FOR_LANE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -77,6 +79,7 @@ pub fn admit(shared: &Arc<Shared>, subscription: Subscription, kind: Kind) {
 fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
     let lane = Lane::new(shared, Kind::Own);
     let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
+    let most = most.min(budget::socket_ceiling() / SOCKETS_FOR_LANE);
     if shared.lanes.own.fetch_add(1, Relaxed) < most {
         return lane.spawn(subscription);
     }
@@ -306,9 +309,11 @@ impl Lane {
         };
         let (budget, started) =
             (if self.is_own() { OWN_BUDGET } else { SHARED_BUDGET }, cpu_time());
+        let moves_under = if self.kind == Kind::Light { QUICK } else { Duration::ZERO };
         let asked_for = subscription.missed || !subscription.joiners.is_empty();
-        let outcome =
-            budget::confine(|| view.within(budget, || subscription.advance(view, changes)));
+        let outcome = budget::confine(|| {
+            view.within(budget, || subscription.advance(view, changes, moves_under))
+        });
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
         subscription.usage += spent;

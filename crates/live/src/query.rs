@@ -90,7 +90,9 @@ impl Query {
             (Some(_), Some(cells)) => report(ChangeKind::Update, id, cells),
             (old, None) => report(ChangeKind::Delete, id, old.unwrap_or_default()),
         };
-        if let Some(changes) = changes {
+        // Kept rows that show the clock cannot be matched with fresh ones, to put them in order.
+        let must_run = listing.is_some() && self.plan.inputs.ordered && self.plan.inputs.volatile;
+        if let Some(changes) = changes.filter(|_| !must_run) {
             match self.follow(view, changes, differences) {
                 Err(Stop::OverBudget) => {}
                 followed => {

@@ -156,8 +156,14 @@ impl Subscription {
         watched
     }
 
-    /// Brings listeners up to the view's snapshot, and says whether that took a full run.
-    pub fn advance(&mut self, view: &View, changes: &Changes) -> Result<bool> {
+    /// Brings listeners up to the view's snapshot, and says whether that took a full run. A new
+    /// subscription that costs less than `moves_under` lets them wait for the lane that it moves to.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        changes: &Changes,
+        moves_under: Duration,
+    ) -> Result<bool> {
         let (started, mut all) = (Instant::now(), Changes::default());
         let (earlier, _) = std::mem::take(&mut self.deferred);
         if !earlier.is_empty() {
@@ -175,6 +181,9 @@ impl Subscription {
             Some(table) => self.notify(view, changes, table).map(|()| false)?,
             None => self.update(view, changes, listing.as_mut())?,
         };
+        if !self.started && self.shared_cost().is_some_and(|cost| cost < moves_under) {
+            return Ok(reran);
+        }
         (self.missed, self.started) = (false, true);
         self.stale.clear();
         if let Some(changes) = self.unpublished.take() {

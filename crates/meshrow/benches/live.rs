@@ -191,6 +191,11 @@ async fn main() -> Result<()> {
             // A total shows only the latest mark of a step.
             let at =
                 seen.range(mark.clone()..).next().filter(|it| *it.0 == mark || kind == "total");
+            // A mark on a failing service shows when that recovers, after later marks have.
+            let is_late = |at: &Instant| {
+                kind == "anti-join" && seen.range(mark.clone()..).any(|it| it.1 < at)
+            };
+            let at = at.filter(|(_, at)| !is_late(at));
             delays.entry(kind).or_default().push(at.map(|(_, at)| *at - visible));
         }
     }

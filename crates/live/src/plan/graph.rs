@@ -1,6 +1,7 @@
 //! The tables that one part of a query reads, at any depth, and the equalities that a row of each
 //! must meet to have any effect on the result.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use meshrow_core::rows::Value;
@@ -59,6 +60,9 @@ pub struct Graph<'a> {
     pub equalities: Vec<Equality<'a>>,
     pub anchors: Vec<Anchor<'a>>,
     pub lookups: Vec<Lookup>,
+    /// A compound in `FROM` has a column whose arms differ in affinity. How that compares depends on
+    /// SQLite's plan, so only the query as it was written gives the rows that a fresh one does.
+    pub is_plan_dependent: bool,
     params: &'a [Value],
     conn: &'a Connection,
 }
@@ -107,27 +111,51 @@ impl<'a> Scope<'_, 'a> {
 impl<'a> Graph<'a> {
     pub fn of(part: &Compound<'a>, params: &'a [Value], conn: &'a Connection) -> Self {
         let mut graph = Self::empty(params, conn);
-        graph.compound(part, None);
+        graph.compound(part, None, false);
         graph
     }
 
     fn empty(params: &'a [Value], conn: &'a Connection) -> Self {
-        Self { tables: vec![], equalities: vec![], anchors: vec![], lookups: vec![], params, conn }
+        Self {
+            tables: vec![],
+            equalities: vec![],
+            anchors: vec![],
+            lookups: vec![],
+            is_plan_dependent: false,
+            params,
+            conn,
+        }
     }
 
-    fn compound(&mut self, compound: &Compound<'a>, outer: Option<&Scope<'_, 'a>>) -> Shown<'a> {
-        let Some(chosen) = compound.chosen.or((compound.arms.len() == 1).then_some(0)) else {
-            compound.arms.iter().for_each(|arm| drop(self.select(arm, outer, false)));
-            return Vec::new();
-        };
-        let mut shown = self.select(&compound.arms[chosen], outer, compound.chosen.is_some());
-        // A compound's column compares as one arm's does only if all the arms agree.
-        for (_, arm) in compound.arms.iter().enumerate().filter(|(at, _)| *at != chosen) {
+    fn compound(
+        &mut self,
+        compound: &Compound<'a>,
+        outer: Option<&Scope<'_, 'a>>,
+        is_source: bool,
+    ) -> Shown<'a> {
+        // For each column, the rules of the tables' columns that the arms show there.
+        let (mut shown, mut rules) = (Vec::new(), BTreeMap::<usize, Vec<_>>::new());
+        for (at, arm) in compound.arms.iter().enumerate() {
             let mut aside = Self::empty(self.params, self.conn);
-            let others = aside.select(arm, None, false);
-            for (at, place) in shown.iter_mut().enumerate() {
-                let other = others.get(at).copied().flatten();
-                place.take_if(|it| other.is_none_or(|other| aside.rules(other) != self.rules(*it)));
+            let (graph, outer) = match compound.chosen {
+                Some(chosen) if chosen != at => (&mut aside, None),
+                _ => (&mut *self, outer),
+            };
+            let places = graph.select(arm, outer, compound.chosen == Some(at));
+            for (column, place) in places.iter().enumerate() {
+                rules.entry(column).or_default().extend(place.and_then(|it| graph.rules(it)));
+            }
+            if compound.chosen == Some(at) || compound.arms.len() == 1 {
+                shown = places;
+            }
+        }
+        for (column, rules) in rules {
+            self.is_plan_dependent |= is_source && rules.iter().any(|it| it.0 != rules[0].0);
+            // A compound's column compares as one arm's does only if all the arms agree.
+            let agree =
+                rules.len() == compound.arms.len() && rules.iter().all(|it| *it == rules[0]);
+            if let Some(place) = shown.get_mut(column).filter(|_| !agree) {
+                *place = None;
             }
         }
         shown
@@ -166,7 +194,7 @@ impl<'a> Graph<'a> {
                     let place = |column| Some(Place { source: at, column, optional: false });
                     table.columns.iter().map(place).collect()
                 }
-                Rows::Nested(nested) => self.compound(nested, outer),
+                Rows::Nested(nested) => self.compound(nested, outer, true),
                 Rows::Virtual => Vec::new(),
             };
             shown.iter_mut().flatten().for_each(|place| place.optional |= source.optional);
@@ -174,7 +202,7 @@ impl<'a> Graph<'a> {
         }
         self.conditions(&scope);
         for (offset, subquery) in &select.subqueries {
-            let shown = self.compound(subquery, Some(&scope));
+            let shown = self.compound(subquery, Some(&scope), false);
             if let (Some(offset), [Some(listed)]) = (offset, &shown[..]) {
                 self.membership(&scope, *offset, &subquery.arms[0], *listed);
             }

@@ -199,7 +199,7 @@ fn cut(parsed: &Parsed, width: usize, params: &[Value], view: &View) -> Option<C
                 view.conn.prepare_cached(sql).is_ok_and(|it| it.column_count() == width + 1)
             })
         };
-        parts.push(checked(Extent::AllRows).and_then(|sql| {
+        parts.push(checked(Extent::AllRows).filter(|_| !graph.is_plan_dependent).and_then(|sql| {
             let mut part = Part::unanchored(sql, width, tables);
             if let Some(anchor) = anchor {
                 let (sql, to_explain) = (checked(Extent::OneAnchor)?, write(Extent::ToExplain)?);

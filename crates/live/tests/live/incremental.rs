@@ -174,6 +174,30 @@ async fn a_stream_of_several_queries_shows_them_all_at_one_moment() {
 }
 
 #[tokio::test]
+async fn groups_and_conditions_that_only_look_plain_stay_right() {
+    let mut node = node(300);
+    node.migrate("CREATE TABLE tags (id INTEGER PRIMARY KEY, tag TEXT COLLATE NOCASE, code TEXT)");
+    node.write("INSERT INTO tags VALUES (1, 'a', '1'), (2, 'A', '2')");
+    for (sql, write) in [
+        ("SELECT count(*) FROM tags GROUP BY tag", "INSERT INTO tags VALUES (3, 'A', '3')"),
+        ("SELECT upper(max(tag)) FROM tags", "INSERT INTO tags VALUES (4, 'B', '4')"),
+        (
+            "SELECT id FROM tags t WHERE (SELECT count(*) = 0 FROM checks WHERE 1 AND t.id = 1 AND 1)",
+            "INSERT INTO tags VALUES (5, 'c', '5')",
+        ),
+        (
+            "SELECT t.id, x FROM tags t JOIN (SELECT id AS x FROM tags UNION ALL SELECT code FROM tags)
+                ON x = t.id WHERE x <> 1",
+            "UPDATE tags SET code = '1' WHERE id = 2",
+        ),
+    ] {
+        let mut client = node.subscribe(sql).await;
+        node.write(write);
+        settle(&node, &mut client, sql).await;
+    }
+}
+
+#[tokio::test]
 async fn a_sum_of_reals_keeps_no_trace_of_a_term_that_is_gone() {
     let (mut node, sql) = (node(300), "SELECT sum(weight), avg(weight) FROM services");
     let mut client = node.subscribe(sql).await;

@@ -122,7 +122,7 @@ async fn so_do_views_subqueries_unions_and_totals() {
         }
     }
     println!("checked {boundaries} boundaries of {queries} queries, {incremental} incremental");
-    assert!(boundaries > 2 * queries && incremental > queries / 4);
+    assert!(boundaries > 2 * queries && incremental > queries / 5);
 }
 
 #[tokio::test]

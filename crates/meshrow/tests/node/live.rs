@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, Subscription, Update};
@@ -53,7 +54,9 @@ fn a_subscription_has_corrosions_shapes_and_resumes_until_its_node_restarts() {
     let (_, mut events) = open(&node, &resume, None);
     let change = events.find(|event| event.get("change").is_some());
     assert_eq!(change.unwrap(), json!({"change": ["delete", 1, [1, "b"], start + 2]}));
-    assert_eq!(events.next().unwrap(), json!({"boundary": {"change_id": start + 2}}));
+    let boundary = events.next().unwrap();
+    let token = boundary["boundary"]["token"].as_str().unwrap();
+    assert_eq!(boundary, json!({"boundary": {"change_id": start + 2, "token": token}}));
 
     fleet.stop("n1").unwrap();
     assert!(events.last().unwrap()["error"].as_str().unwrap().starts_with("start over"));
@@ -162,6 +165,43 @@ fn a_subscription_goes_on_through_a_snapshot_install_without_starting_over() {
     }
     eventually("it was a snapshot", || node.status()["counters"]["snapshots_installed"] != 0);
     assert_eq!((folded.resets, folded.column(0).sum::<i64>()), (1, 7500 * 7501 / 2 - 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_of_several_queries_gives_tokens_and_tells_when_it_has_passed_a_write() {
+    let fleet = TestFleet::up(3, 1);
+    let client = |number| Client::new(&fleet.n(number).url).unwrap();
+    let queries = ["SELECT id FROM items WHERE id > 0", "SELECT count(*) FROM items WHERE id > 0"];
+    let mut both = client(1).subscribe_all(queries.map(Into::into).to_vec()).incremental();
+    let progress = both.progress();
+    assert!(matches!(
+        both.next_all().await.unwrap()[..],
+        [Update::Reset { .. }, Update::Reset { .. }]
+    ));
+
+    fleet.partition("n2").unwrap();
+    let write = async |sql: &str| client(0).execute(&[sql.into()]).await.unwrap().token;
+    let token = write("INSERT INTO items VALUES (1, 'a')").await;
+    let step = both.next_all().await.unwrap();
+    assert!(step.iter().all(|it| matches!(it, Update::Changes(changes) if changes.len() == 1)));
+    let after = format!("?after={}&timeout=0.2", both.token().unwrap());
+    fleet.n(2).post(&format!("/v1/queries{after}"), json!("SELECT 1")).refused(
+        504,
+        "token_timeout",
+        "did not reach",
+    );
+
+    let early = tokio::time::timeout(Duration::from_millis(300), progress.passed(&token)).await;
+    assert!(early.is_err(), "the step counts as applied only once the next is asked for");
+    let unseen = write("INSERT INTO items VALUES (-1, 'in neither result')").await;
+    for token in [token, unseen] {
+        tokio::select! {
+            step = both.next_all() => panic!("{step:?}"),
+            passed = progress.passed(&token) => passed.unwrap(),
+        }
+    }
+    let mut top = client(1).subscribe("SELECT id FROM items ORDER BY value LIMIT 1").incremental();
+    assert!(top.next().await.unwrap_err().to_string().contains("not incremental"));
 }
 
 #[test]

@@ -40,6 +40,8 @@ const LARGE: [(&str, &str); 6] = [
     ),
     ("total", "SELECT status, count(*), avg(latency_ms), max(probe) FROM health GROUP BY status"),
 ];
+/// The kind "crowd" adds 500 of these, each of which runs again at nearly every commit.
+const LIGHT: &str = "SELECT count(*), ? FROM (SELECT status FROM health LIMIT 10000)";
 const KEYED: &str = "SELECT r.path_prefix, s.address, s.port, s.weight, h.check_name, h.status, \
     h.latency_ms, h.probe FROM routes r JOIN services s ON s.id = r.service_id \
     JOIN health h ON h.service_id = s.id WHERE r.hostname = ?";
@@ -74,7 +76,7 @@ fn hash(state: &RandomState, cells: &[Value]) -> u64 {
 
 fn watch(node: &Client, statement: Statement, state: RandomState) -> Watched {
     let (mut subscription, seen) =
-        (node.subscribe(statement.clone()).incremental(), Arc::<Mutex<Seen>>::default());
+        (node.subscribe(statement.clone()), Arc::<Mutex<Seen>>::default());
     let watched = Watched { statement, seen: seen.clone() };
     tokio::spawn(async move {
         while let Ok(update) = subscription.next().await.inspect_err(|error| eprintln!("{error}")) {
@@ -158,6 +160,9 @@ async fn main() -> Result<()> {
     let keyed =
         start("keyed", hosts.iter().map(|host| Statement::new(KEYED, host.clone())).collect())
             .await?;
+    let crowd = (0..500_i64).filter(|_| rest.iter().any(|kind| kind == "crowd"));
+    let _crowd =
+        start("crowd", crowd.map(|it| Statement::new(LIGHT, [it.into()])).collect()).await?;
     let mut large = Vec::new();
     for (kind, sql) in
         LARGE.iter().filter(|it| rest.len() < 2 || rest.iter().any(|kind| kind == it.0))

@@ -177,6 +177,24 @@ fn after_an_idle_spell_the_links_that_were_kept_open_hide_a_frozen_entry() {
     assert!(worst_lag(&mut fleet, 0, |_| true) <= BY_A_SPARE);
 }
 
+#[test]
+fn the_links_of_the_next_term_are_open_before_it_begins() {
+    let mut fleet = Fleet::new(16, 4);
+    let mut terms = std::collections::BTreeSet::new();
+    for _ in 0..850 {
+        let open: Vec<_> = fleet.nodes.iter().map(|node| node.open.clone()).collect();
+        fleet.run(SECOND);
+        let is_open = move |from: usize, to| open[from].contains(&to) || open[to].contains(&from);
+        fleet.cut = Box::new(move |from, to| !is_open(from, to));
+        (0..4).for_each(|node| fleet.write(node));
+        fleet.run(100 * MILLI);
+        terms.insert(with_role(&fleet, Relay::Main));
+    }
+    assert!(terms.len() > 1);
+    // No write had to wait for a spare.
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= WAN_DELAY + 6 * MILLI);
+}
+
 /// Drives traffic for two seconds with each node's health as given, and returns the main relays.
 fn relays_with(fleet: &mut Fleet, health: impl Fn(usize) -> Health) -> Vec<usize> {
     for _ in 0..20 {

@@ -41,9 +41,10 @@ impl Abroad {
         self.routes.iter_mut().for_each(|route| route.rank(wall));
     }
 
-    /// The entries that a plane's exit sends to.
-    pub fn entries(&self, plane: Plane, links: &Links<Errand>) -> impl Iterator<Item = SocketAddr> {
-        self.routes.iter().filter_map(move |route| route.entry(plane, links))
+    /// The entries that a plane's exit sends to, or is about to.
+    pub fn entries(&self, wall: Micros, plane: Plane, links: &Links<Errand>) -> Vec<SocketAddr> {
+        let next: Vec<_> = self.routes.iter().filter_map(|route| route.successor(wall)).collect();
+        self.routes.iter().chain(&next).filter_map(|route| route.entry(plane, links)).collect()
     }
 
     /// Brings a batch from this region to all the others.

@@ -12,8 +12,8 @@ use super::routes::{Route, first_of};
 use super::timing::READINESS;
 use crate::ids::{MILLI, Micros, SECOND};
 
-/// What an origin lets one node send for it, in bytes a millisecond: 32 Mbit/s.
-const BUDGET: u64 = 4000;
+/// What an origin lets one node send for it, in bytes a millisecond: 28 Mbit/s.
+const BUDGET: u64 = 3500;
 /// How far ahead of that budget a node may get.
 const BURST: Micros = 200 * MILLI;
 /// The time that a node is given to open its links, before it is first used.

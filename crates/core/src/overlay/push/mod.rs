@@ -291,7 +291,7 @@ impl Push {
         if !directory.is_listed() {
             return;
         }
-        let (me, exit_until) = (directory.me(), self.exit_until);
+        let (me, exit_until, wall) = (directory.me(), self.exit_until, self.wall);
         let (home, links) = self.home(directory);
         let ranks = PLANES.iter().flat_map(|plane| [home.entries(*plane), home.exits(*plane)]);
         let mut open: Vec<_> = ranks.clone().filter_map(|rank| first_of(rank, links)).collect();
@@ -305,8 +305,11 @@ impl Push {
         for addr in probed.into_iter().filter(|addr| *addr != me) {
             links.probe(now, local(directory, addr));
         }
+        let successor = home.successor(wall);
         let is_exit = PLANES.map(|plane| {
-            now < exit_until[plane as usize] || first_of(home.exits(plane), links) == Some(me)
+            let mut terms = [&*home].into_iter().chain(&successor);
+            now < exit_until[plane as usize]
+                || terms.any(|route| first_of(route.exits(plane), links) == Some(me))
         });
         let locals = &directory.regions()[directory.region()];
         if locals.len() <= CLOSE_KNIT || open.contains(&me) {
@@ -315,7 +318,7 @@ impl Push {
         self.spares.iter_mut().for_each(|spares| spares.round_trip = round_trip.unwrap_or(0));
         for plane in PLANES.into_iter().filter(|plane| is_exit[*plane as usize]) {
             let (abroad, links) = self.abroad(directory);
-            open.extend(abroad.entries(plane, links));
+            open.extend(abroad.entries(wall, plane, links));
         }
         open.retain(|addr| *addr != me);
         open.sort_unstable();

@@ -16,6 +16,8 @@ use crate::overlay::directory::{mix, scatter};
 /// How long an entry serves. Terms end at different times in each region and on each plane.
 const TERM: Micros = 900 * SECOND;
 const STAGGER: Micros = TERM / PLANES.len() as Micros;
+/// The links of the next term are opened this long before it.
+const HANDOVER: Micros = 5 * SECOND;
 const RETRY_GAP: Micros = 500 * MILLI;
 /// With this many entries failed, the fault is more likely in the path than in the nodes.
 const SUSPICIOUS: usize = 2;
@@ -81,7 +83,7 @@ pub fn passed_over<'a, T>(rank: &'a [SocketAddr], links: &Links<T>) -> &'a [Sock
 pub struct Route {
     pub region: Arc<str>,
     entries: Ranks,
-    /// Empty except in the node's own region.
+    /// Known only for the node's own region.
     exits: Option<Ranks>,
     retries: [Retries; PLANES.len()],
     /// The span of wall time for which the ranks hold.
@@ -136,6 +138,16 @@ impl Route {
             let load = |addr| (addr == heads[0], heads.contains(&addr));
             deal(exits, |plane, addr| (load(addr), scatter(addr, !salt(plane))));
         }
+    }
+
+    /// The route as it will be in a moment, if a term is about to end. In a region of few nodes
+    /// one change can move every plane.
+    pub fn successor(&self, wall: Micros) -> Option<Self> {
+        (self.valid.end < wall.saturating_add(HANDOVER) && !self.is_small()).then(|| {
+            let mut next = Self::new(self.region.clone(), &self.entries[0], self.exits.is_some());
+            next.rank(self.valid.end);
+            next
+        })
     }
 
     pub fn entries(&self, plane: Plane) -> &[SocketAddr] {

@@ -221,7 +221,6 @@ impl Database {
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.replica.versions.committed();
-        self.checkpointer.iter_mut().for_each(Checkpointer::on_commit);
         if let Some(preparation) = &self.preparation {
             preparation.on_commit(batch);
         }

@@ -61,9 +61,6 @@ const START_FRAMES: u32 = 6000;
 /// Frames that the writer is willing to copy, for each pass that the thread has made.
 const TAIL_FRAMES: u32 = 300;
 const MAX_TAIL_FRAMES: u32 = 1200;
-/// But first the thread makes this many passes just after a commit. One that ends before the next
-/// commit leaves the writer nothing to copy, and no journal to sync.
-const PASSES_BETWEEN_COMMITS: u32 = 4;
 /// When commits are so large that the thread never comes that close, the writer takes what is left
 /// once the log has grown by this much more.
 const SLACK_FRAMES: u32 = 50_000;
@@ -95,9 +92,6 @@ pub(crate) struct Checkpointer {
     start_at: u32,
     passes: u32,
     least_passes: u32,
-    passes_between_commits: u32,
-    /// The next pass begins when the open batch is committed.
-    is_due_after_commit: bool,
     last_copied: Option<u32>,
     running: bool,
     held_since: Option<Instant>,
@@ -142,8 +136,6 @@ impl Checkpointer {
             start_at: START_FRAMES,
             passes: 0,
             least_passes: 0,
-            passes_between_commits: 0,
-            is_due_after_commit: false,
             last_copied: None,
             running: false,
             held_since: None,
@@ -210,16 +202,8 @@ impl Checkpointer {
             self.running = false;
             let (copied, tail) = (copied?, MAX_TAIL_FRAMES.min(TAIL_FRAMES * self.passes));
             let blocked = self.last_copied.replace(copied) == Some(copied);
-            let left = frames.saturating_sub(copied);
-            self.is_due_after_commit = !blocked
-                && (1..=TAIL_FRAMES).contains(&left)
-                && !self.gaps.is_open()
-                && self.passes_between_commits < PASSES_BETWEEN_COMMITS;
-            if self.is_due_after_commit {
-                return Ok(());
-            }
             if blocked
-                || left <= tail
+                || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
                 return self.finish(frames).map(drop);
@@ -231,26 +215,14 @@ impl Checkpointer {
             }
             return Ok(());
         }
-        self.start_pass();
-        Ok(())
-    }
-
-    pub fn on_commit(&mut self) {
-        if self.is_due_after_commit {
-            self.passes_between_commits += 1;
-            self.start_pass();
-        }
-    }
-
-    fn start_pass(&mut self) {
-        (self.passes, self.is_due_after_commit) = (self.passes + 1, false);
+        self.passes += 1;
         self.running = self.requests.as_ref().is_some_and(|requests| requests.send(()).is_ok());
+        Ok(())
     }
 
     /// Says whether the log will start over.
     fn finish(&mut self, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
-        (self.passes_between_commits, self.is_due_after_commit) = (0, false);
         let Outcome { held, copied, .. } = self.keeper.lock().finish(self.gaps.patience())?;
         if !held {
             self.frames.store(0, Ordering::Relaxed);

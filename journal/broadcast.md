@@ -1,5 +1,7 @@
 # Broadcast: region relays with a spare plane
 
+This is the design of commit 83c2cea. [Three planes](three-planes.md) have since replaced its spacing, receipts and spare plane.
+
 ## The problem
 
 The first push was random fanout. At 900 simulated nodes it gave each node about nine copies of every write and each region 136, against targets of 90 bytes a row and 2.5 copies. Its p99 lag was 91 ms over the network's own, where 50 is allowed.
@@ -24,6 +26,10 @@ The relay designs in this section are as first built; later sections have what c
 | | 2,000 | 81 / 155 | 58 | 2.0 | 30 | 230,000 |
 
 Random fanout and Plumtree at 2,000 nodes ran later, and were measured for 2 s.
+
+![p99 lag against fleet size](lag-by-size.svg)
+![Bytes against fleet size](bytes-by-size.svg)
+![p99 lag through a failure](lag-through-failure.svg)
 
 At 900 nodes, under faults:
 

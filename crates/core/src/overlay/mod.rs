@@ -86,9 +86,10 @@ pub struct Peer {
     pub round_trip: Option<Micros>,
 }
 
-/// The work that a node does for its region this term.
+/// Which of its region's entries a node is this term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relay {
+    /// That of the first plane.
     Main,
     Spare,
 }

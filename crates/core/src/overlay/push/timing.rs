@@ -1,4 +1,4 @@
-//! How long push waits, at each step. `journal/broadcast.md` has what other values gave.
+//! How long push waits, at each step. `journal/three-planes.md` has what other values gave.
 
 use std::ops::RangeInclusive;
 

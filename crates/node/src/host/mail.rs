@@ -85,3 +85,54 @@ impl Postponed {
         std::mem::take(self).commits.into_iter().map(|(at, txns)| Input::Committed(at, txns))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::ids::TxnId;
+
+    use super::*;
+
+    const OWN: OriginId = OriginId(1);
+    const PEER: OriginId = OriginId(2);
+
+    fn commit(origin: OriginId, version: u64, bytes: usize) -> Input {
+        let txn = Txn::of_rows(TxnId { origin, version }, 1, Vec::new(), vec![0; bytes].into());
+        Input::Disk(Notice::Event(Event::Committed(vec![txn])))
+    }
+
+    fn version(input: Input) -> u64 {
+        match input {
+            Input::Disk(Notice::Event(Event::Committed(txns))) | Input::Committed(_, txns) => {
+                txns[0].id().version
+            }
+            _ => 0,
+        }
+    }
+
+    fn received(mailbox: &mut Mailbox) -> Vec<u64> {
+        std::iter::from_fn(|| mailbox.channel.try_recv().ok()).map(version).collect()
+    }
+
+    #[test]
+    fn only_peers_small_commits_wait_and_nothing_overtakes_them() {
+        let (mailer, mut mailbox) = open();
+        let urgent = [commit(OWN, 0, 1), commit(PEER, 0, 1 << 20), Input::Seeds(Vec::new())];
+        for input in urgent {
+            mailbox.doze(OWN);
+            [1, 2].into_iter().for_each(|version| mailer.send(commit(PEER, version, 1)));
+            assert!(mailbox.channel.is_empty());
+            mailer.send(input);
+            mailer.send(commit(PEER, 3, 1));
+            // The host has not read its mail, so it must not doze.
+            mailbox.doze(OWN);
+            mailer.send(commit(PEER, 4, 1));
+            assert_eq!(mailbox.rise().count(), 0);
+            assert_eq!(received(&mut mailbox), [1, 2, 0, 3, 4]);
+        }
+        mailbox.doze(OWN);
+        mailer.send(commit(PEER, 5, 1));
+        assert_eq!(mailbox.rise().map(version).collect::<Vec<_>>(), [5]);
+        mailer.send(commit(PEER, 6, 1));
+        assert_eq!(received(&mut mailbox), [6]);
+    }
+}

@@ -14,10 +14,12 @@ use crate::ids::{MILLI, Micros, OriginId, SECOND};
 use crate::wire::Message;
 
 const ASKED: usize = 7;
-/// It asks once for this much that it writes, and for as long as it is slowed.
+/// It asks once for this much that it writes, and for as long as most complain.
 const ASK_BYTES: usize = 64 << 10;
 const ASK_PERIOD: Micros = 25 * MILLI;
 const ANSWER_LIFE: Micros = SECOND;
+/// Most must have complained for this long, so that no client is refused for a short burst.
+const PATIENCE: Micros = SECOND;
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
@@ -27,6 +29,8 @@ pub struct Backpressure {
     next_ask: Micros,
     /// The members that it last asked, each with the time until which its complaint holds.
     asked: BTreeMap<SocketAddr, Micros>,
+    /// Since when most of them have complained.
+    since: Option<Micros>,
     is_slowed: bool,
 }
 
@@ -37,7 +41,7 @@ impl Backpressure {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        (self.is_slowed || self.written >= ASK_BYTES).then_some(self.next_ask)
+        (self.since.is_some() || self.written >= ASK_BYTES).then_some(self.next_ask)
     }
 
     /// Each origin draws its own few of the live `members`, and keeps to them.
@@ -69,12 +73,14 @@ impl Backpressure {
 
     fn review(&mut self, now: Micros) {
         let complaints = self.asked.values().filter(|until| now < **until).count();
-        self.is_slowed = complaints > 1 && 2 * complaints > self.asked.len();
+        let are_most = complaints > 1 && 2 * complaints > self.asked.len();
+        self.since = are_most.then(|| self.since.unwrap_or(now));
+        self.is_slowed = self.since.is_some_and(|since| now >= since + PATIENCE);
     }
 }
 
 impl Engine {
-    /// Whether this node's transactions pile up on most of its peers, so that its clients should wait.
+    /// Whether this node's transactions pile up on most of its peers, so that it should refuse heavy writing.
     pub fn is_outrunning(&self) -> bool {
         self.backpressure.is_slowed
     }
@@ -110,7 +116,7 @@ mod tests {
             assert_eq!(asked.len(), ASKED.min(members.into()));
             let slows = |member: &SocketAddr| {
                 pressure.on_answer(1, *member, true);
-                pressure.is_slowed
+                pressure.since.is_some()
             };
             assert_eq!(asked.iter().position(slows).map(|at| at + 1), needed);
         }
@@ -124,14 +130,20 @@ mod tests {
         pressure.on_written(1);
         assert_eq!(pressure.deadline(), Some(0));
         let asked = ask(&mut pressure, 0, 2);
-        asked.iter().for_each(|member| pressure.on_answer(0, *member, true));
-        ask(&mut pressure, ASK_PERIOD, 2);
-        assert_eq!((pressure.is_slowed, pressure.deadline()), (true, Some(2 * ASK_PERIOD)));
-        pressure.on_answer(ASK_PERIOD, asked[0], false);
+        let complain = |pressure: &mut Backpressure, from: Micros| {
+            for now in (from..=from + PATIENCE).step_by(ASK_PERIOD as usize) {
+                assert!(!pressure.is_slowed);
+                asked.iter().for_each(|member| pressure.on_answer(now, *member, true));
+                ask(pressure, now, 2);
+                assert_eq!(pressure.deadline(), Some(now + ASK_PERIOD));
+            }
+            assert!(pressure.is_slowed);
+        };
+        complain(&mut pressure, 0);
+        pressure.on_answer(PATIENCE, asked[0], false);
         assert_eq!((pressure.is_slowed, pressure.deadline()), (false, None));
-        pressure.on_answer(ASK_PERIOD, asked[0], true);
-        assert!(pressure.is_slowed);
-        ask(&mut pressure, ANSWER_LIFE, 2);
+        complain(&mut pressure, PATIENCE);
+        ask(&mut pressure, 2 * PATIENCE + ANSWER_LIFE, 2);
         assert_eq!((pressure.is_slowed, pressure.deadline()), (false, None));
     }
 }

@@ -10,7 +10,7 @@ use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::throttle::{LONGEST_WAIT, Throttle};
+use super::throttle::Throttle;
 use super::valve::Valve;
 use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
@@ -28,7 +28,7 @@ pub struct WriteOptions {
     pub other_region: bool,
     /// Writes that this node must hold before the statements run. No node shows this one earlier.
     pub after: Vec<Token>,
-    /// Limits each of: the wait for `after`, the wait for its turn, the run, and the wait for peers.
+    /// Limits each of: the wait for `after`, the run, and the wait for peers.
     pub timeout: Option<Duration>,
     /// A write that repeats an earlier one's key gets that one's reply and does not run.
     pub idempotency_key: Option<String>,
@@ -102,18 +102,15 @@ impl Node {
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         self.wait_for(&options.after, options.timeout).await?;
-        let throttle = &self.0.writes.throttle;
-        let turn = throttle.admit(bytes, allowed(options.timeout, LONGEST_WAIT)).await?;
         self.admit(Gate::admits_writes)?;
         self.0.writes.valve.admit(Instant::now(), bytes)?;
+        self.0.writes.throttle.admit(Instant::now(), bytes)?;
         let slot = self.strict_slot(options)?;
 
-        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await;
-        let results = written.iter().flat_map(|written| &written.results);
-        let rows = results.map(|result| result.rows_affected).sum();
+        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await?;
+        let rows = written.results.iter().map(|result| result.rows_affected).sum();
         self.0.writes.valve.count(Instant::now(), rows);
-        throttle.count(turn, rows);
-        let written = written?;
+        self.0.writes.throttle.count(Instant::now(), rows);
         let token = written.client_token();
         if slot.is_some() {
             Box::pin(self.confirm(written.txn.filter(|_| written.changed), &token, options))

@@ -17,7 +17,7 @@ pub(super) const SHARE_BYTES: usize = 16 << 10;
 pub(super) const HEAVY_BYTES: usize = 128 << 10;
 /// The origins that wait for the writer may have this much waiting between them before they are
 /// told to slow down. It keeps the writer busy until an origin hears that it may go on.
-pub(super) const FLOOD_BYTES: usize = 1 << 20;
+pub(super) const FLOOD_BYTES: usize = 2 << 20;
 
 /// What the writer has been given and has not committed.
 #[derive(Debug, Default)]
@@ -74,7 +74,8 @@ impl Inbox {
     /// Whether more than the writer may be given is ready for it, or is being dropped.
     pub fn is_overloaded(&self) -> bool {
         self.is_writer_busy() && !self.is_empty()
-            || self.waits.count_ready(Class::Heavy) > 0 && self.backlog_bytes() >= MAX_WRITER_BYTES
+            || self.waits.count_ready(Class::Heavy) > 0
+                && self.backlog_bytes() >= 2 * MAX_WRITER_BYTES
             || self.is_in_arrears() && self.is_full()
     }
 

@@ -41,13 +41,19 @@ impl Inbox {
     fn leads_to_running(&self, origin: OriginId) -> bool {
         let (mut seen, mut next) = (BTreeSet::from([origin]), vec![origin]);
         while let Some(origin) = next.pop() {
-            if !self.is_ended(origin) {
+            if self.has_begun(origin) && !self.is_ended(origin) {
                 return true;
             }
             let waiters = self.waits.waiters(origin).map(|(waiter, _)| waiter);
             next.extend(waiters.filter(|waiter| seen.insert(*waiter)));
         }
         false
+    }
+
+    /// Whether the first transaction of `origin` is here. Until then it may yet prove to be frozen.
+    fn has_begun(&self, origin: OriginId) -> bool {
+        let first = TxnId { origin, version: 1 };
+        self.admitted.contains(first) || self.queues.get(&origin).is_some_and(|it| it.has(first))
     }
 
     /// The origins that hold something up, each with a peer that may have what is missing.

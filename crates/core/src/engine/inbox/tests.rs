@@ -279,3 +279,29 @@ fn heavy_origins_get_equal_parts_of_the_writer_however_old_their_queues_are() {
         node.commit(&given);
     }
 }
+
+/// A rolled-back disk's later transactions may overtake the start that shows them to be a branch.
+#[test]
+fn an_origin_whose_start_has_not_come_thaws_no_late_write() {
+    let mut node = Node::with(&AWAY, [].into_iter());
+    let member = MemberId(AWAY[0].0);
+    let start = |origin, ledger: &Ledger, time| {
+        let card = ledger.member(member).unwrap().card.clone();
+        Author::new(origin).control(ledger, time, Control::Start { member, card }).unwrap()
+    };
+    let (late, mut original) = (rows(AWAY[0], 2, HEALED + 1, Vec::new()), node.durable.clone());
+    original.apply(&late);
+    node.give(start(OriginId(20), &node.durable, HEALED + 2), Way::Pushed);
+    node.settle();
+
+    let branch = start(OriginId(21), &original, HEALED + 3);
+    let follower = rows(OriginId(21), 2, HEALED + SECOND, vec![late.stamp()]);
+    for txn in [follower, late.clone(), branch] {
+        node.give(txn, Way::Pulled);
+        node.settle();
+        assert!(!node.durable.contains(late.id()));
+    }
+    node.now += SECOND;
+    node.write_live(vec![late.stamp()]);
+    assert!(node.durable.contains(late.id()), "a running origin vouches for it");
+}

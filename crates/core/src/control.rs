@@ -103,6 +103,7 @@ pub enum Decree {
     },
     Voters(Vec<MemberId>),
     /// Stops waiting for a member. If it was a voter and `heir` is not, `heir` takes its seat.
+    /// An heir that has been replaced takes only the last seat.
     Retire {
         member: MemberId,
         heir: MemberId,

@@ -449,7 +449,12 @@ impl Ledger {
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
-                decreed.hand_seat(*member, *heir);
+                // The heir may have been replaced since it was named, and its disk be gone.
+                if decreed.replaced.contains_key(heir) && decreed.voters != [*member] {
+                    decreed.voters.retain(|voter| voter != member);
+                } else {
+                    decreed.hand_seat(*member, *heir);
+                }
             }
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,

@@ -76,6 +76,18 @@ fn a_newcomer_that_moved_replaces_its_unstarted_self_but_no_namesake_that_runs()
     assert_eq!([&first, &moved("n8", true)].map(|it| a.ledger.admission(it)), [None, None]);
 }
 
+#[test]
+fn an_heir_that_was_replaced_since_it_was_named_gets_no_seat_back() {
+    let [mut a, b, old] = fleet();
+    a.decree(Decree::Voters(vec![old.id, a.id, b.id]));
+    let retirement = a.ledger.retirement(b.id, b.id).unwrap();
+    assert_eq!(retirement, Decree::Retire { member: b.id, heir: old.id });
+    let successor = Candidate { card: card(old.id), ..Node::empty(9).candidate() };
+    a.decree(Decree::Admit(vec![a.ledger.admission(&successor).unwrap()]));
+    a.decree(retirement);
+    assert_eq!(a.ledger.voters(), [a.id, successor.member]);
+}
+
 /// A backup from between a member's admission and its first start could otherwise start unnoticed.
 #[test]
 fn reports_name_the_first_start_of_a_member_that_was_admitted_twice() {

@@ -46,9 +46,12 @@ impl World {
             .run
             .as_ref()
             .filter(|run| run.origin == origin && self.answers(host))?;
+        (!self.has_twin(host)).then_some(self.disk(host).member)
+    }
+
+    fn has_twin(&self, host: Host) -> bool {
         let member = self.disk(host).member;
-        let twins = self.living().into_iter().filter(|other| self.disk(*other).member == member);
-        (twins.count() == 1).then_some(member)
+        self.living().into_iter().any(|other| other != host && self.disk(other).member == member)
     }
 
     /// Has a host wait until every member holds all that it holds now.
@@ -57,7 +60,9 @@ impl World {
             return;
         }
         let (request, token) = (self.next_serial(), Token::from(self.disk(host).ledger.position()));
-        let runs = self.runs();
+        // A twin may answer in its name, and be gone before the wait ends.
+        let mut runs = self.runs();
+        runs.retain(|(other, _)| !self.has_twin(*other));
         self.history.spread.waits.insert(request, (token.clone(), runs));
         let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
         self.notify(host, Event::Await { request, goal, timeout: WAIT_TIME });

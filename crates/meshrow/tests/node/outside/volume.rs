@@ -47,9 +47,19 @@ impl Volume {
 
     /// Empties the kernel's cache of it. Nothing may have its files open.
     pub fn remount(&self) {
+        // After a cut this writes nothing.
+        let _ = Command::new("sync").arg("-f").arg(&self.path).output();
         crate::harness::eventually("it is unmounted", || {
             Command::new("umount").arg(&self.path).output().unwrap().status.success()
         });
+        // A mount namespace that began meanwhile keeps the old mount, and the same file would get it.
+        let copy = self.image.with_extension("copy");
+        let cp = Command::new("cp").arg("--sparse=always").args([&self.image, &copy]).output();
+        match cp.unwrap().status.success() {
+            true => fs::rename(copy, &self.image).unwrap(),
+            // One test keeps the image on a small disk.
+            false => fs::remove_file(copy).unwrap(),
+        }
         self.mount();
     }
 

@@ -59,4 +59,4 @@ It is a command and not automatic, since 900 nodes would all decide to pause at 
 ## Deleted values
 `secure_delete` makes every freed page a write, which a nearly full disk can least afford, and does nothing for existing files.
 Blanking pages on their way out costs writes nothing. Its price is one more read of the file before a donor's first chunk, because
-only a long value's owner says where in its last page it ends. We have not measured that at 4M rows.
+only a long value's owner says where in its last page it ends. At 4M rows that is [0.2 s](parallel-transfer.md#what-a-join-costs-now).

@@ -5,6 +5,7 @@
 #
 # It uses the cores that it is started on, which must be a single range: CORES for each healthy node,
 # the last two for the driver, and the rest for the joiners. A new DIR is first loaded with ROWS rows.
+# More than half of the voters must be among the healthy nodes, so use waves.sh for many joiners.
 # With CHECK, the path of meshrow-check, the promises are checked too.
 set -euo pipefail
 meshrow=$1 dir=$2 healthy=$3 away=$4 regions=$5 cores=$6

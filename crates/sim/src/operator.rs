@@ -111,7 +111,8 @@ impl World {
         let Refusal::NoMajority { silent, .. } = refusal else {
             return *refusal == Refusal::Blocked;
         };
-        self.absent_member().is_some()
+        // A lost voter's seat may have gone to a newcomer that still needs a majority to start.
+        (self.absent_member().is_some() || !self.can_decide())
             && self.answering().into_iter().all(|host| !silent.contains(&self.disk(host).member))
     }
 

@@ -75,7 +75,7 @@ impl World {
     }
 
     /// Whether enough voters are left to pass a decree, even if all of them have restarted.
-    fn can_decide(&self) -> bool {
+    pub(crate) fn can_decide(&self) -> bool {
         let living = self.living();
         let ledgers = living.iter().map(|host| &self.disk(*host).ledger);
         let Some(ledger) = ledgers.max_by_key(|ledger| ledger.decree_number()) else {

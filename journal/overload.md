@@ -1,0 +1,54 @@
+# Fair overload
+
+## The problem
+
+The inbox gave the writer up to 4 MB, oldest first, and the writer works in that order. So one origin's flood stood before everyone's
+writes. And the only brake was on the node that was behind, which refused its own clients: the flooding origin is not behind, and went on.
+
+`crates/node/bench/overload.sh` shows it. Four nodes in four regions write 2,000 rows a second, and a fifth has 32 clients that each update
+2,000 rows in a loop. The others' p99 lag went from 123 to 2,227 ms.
+
+## What we built
+
+1. **Shares** (`core/engine/inbox/shares.rs`). An origin with under 16 KiB at the writer always gets more. Others get more only while the
+   writer has under 128 KiB in all, the one with least first. The rest waits in the inbox. Pulled transactions are exempt, so catching up is as before.
+2. **Backpressure** (`core/engine/backpressure.rs`, `node/node/throttle.rs`). After each 64 KiB an origin asks seven members whether its own
+   transactions pile up there. Shares make that question exact: only an origin that wants more than its share has a queue. Once most have said
+   so for a second, it refuses all but 2,000 rows and 250 KB a second.
+
+| Option | Verdict |
+|---|---|
+| Each node that is behind tells the origin | Not built. 900 nodes would open 900 connections to it, and one slow node could slow the fleet |
+| A window, acknowledged as strict writes are | Not built. It takes silence for congestion, so a cut-off node would stop taking writes |
+| Rate control alone, without shares | Not built. An origin at ten times the rate queues a second of work in the first round trip |
+| **Writes wait in place of being refused** | Built, and taken out: it breaks the promise that a plain write never waits on another node. It is `experiments/waiting-throttle` |
+| Heavy origins in the order of their stamps | Replaced. A flood's heads are always the oldest, so a modest origin got only its 16 KiB for each commit |
+
+## Figures
+
+Runs of 10 s on a shared machine (load 50 to 75), data in memory, the nodes not pinned to cores. Only the large differences count.
+
+| Others' lag, p50 / p99, ms | Alone | Beside the flood | p99 ratio | Flood, rows a second |
+|---|---|---|---|---|
+| Before, one run | 78 / 123 | 604 / 2,227 | 18 | 360,000 |
+| Shares of 256 KiB, by stamp, with waiting; one run, load 110 | 82 / 156 | 249 / 657 | 4.2 | 255,000 |
+| **As built**, three runs | 85 / 145 | 186 / 334 | 2.3 | 237,000 |
+| | 80 / 125 | 187 / 386 | 3.1 | 273,000 |
+| | 79 / 123 | 185 / 301 | 2.4 | 313,000 |
+
+The first two of those three runs refused nothing, so they show the shares by themselves. **The target of twice the usual p99 is missed.** The flood was
+also only about what the peers could take, and not ten times that.
+
+With the four peers on four cores, we killed one, cut the origin off, healed, and paused another, in 39 s of flood. All copies were equal 2 s
+after its end, and their sum was no less than the 8.8M acknowledged changes. The origin kept its rate while it was cut off. A peer was at most 1.6M rows behind.
+With waiting and no second of patience, a peer stayed within 250,000 rows except around the partition. With refusals it was 500,000 to 900,000 behind.
+
+## Wrong guesses, and what to try next
+
+- We took 256 KiB for 60 ms of work. Narrow updates are 12 bytes a row, so it was nearer 100. The limit should be a time, from the writer's measured rate.
+- The first throttle counted a write once it had run. A client that hangs up was never counted, so the engine now counts bytes too.
+- A small write still waits about 20 ms at its origin and again at each peer, for the batch in progress. Let the writer end a batch for a light origin.
+- The rest of the 100 ms that the median gains is unexplained. We suspect the push path, where a flood's batches leave datagrams for a stream and take
+  others' writes with them.
+- What the shorter queue costs a saturated writer in sorting is not measured. Neither is a fleet of hundreds in which every origin floods.
+- The simulator runs the shares and the questions, but its clients do not heed the answer.

@@ -8,7 +8,8 @@ node for as long as it took. A capped disk took acknowledgements to 286 ms. And 
 The limits, from that probe: 13 µs a row and 100 a commit when paced, so 21 µs a row with a commit every 5 ms and 26 every 2 ms. Flat out it takes
 7.3 µs on the writer and 9.5 in all. A row misses the cache about three times, which is 1.7 µs.
 
-`experiments/writer/run` drives one data directory with 4M rows, with no network or engine. [The manual](../docs/performance.md#one-data-directory) has its figures.
+`experiments/writer/run` drives one data directory with 4M rows, with no network or engine. [The manual](../docs/performance.md#one-data-directory) has its figures. They come from a busy machine, and from
+a build that still had the dropped checkpoint passes below. Repeat them on quiet cores before anything else.
 
 ## How to measure on a noisy machine
 
@@ -25,7 +26,10 @@ pays for is the kernel and cold caches.
 |---|---|
 | Write zeros 512 KiB ahead of the log, 4 KiB at a time | On ext4 with a journal, 510 operations a second in place of 585. On the capped disk, median acknowledgements of 1.5 and 2.6 ms in place of 94 and 69, with the map below. The disk was at its cap for about half of each run, so the median is sensitive. CPU: within the noise |
 | Write the WAL through its map | The writes were 9% of the paced writer and 13% flat out, and a copy remains. Side by side: 13.3 against 13.8 µs at 300 rows a commit, and 11.1 against 13.4 at 1,200 (one noisy run each) |
-| Begin a checkpoint's last passes just after a commit | The writer no longer syncs the page journal once a second, if a pass fits between two commits. Not measured apart |
+| Begin a checkpoint's last passes just after a commit, so that the writer need not sync the page journal | **Dropped** (`experiments/writer`). With it p99 was 14.7, 15.2 and 14.5 ms against 14.4, 16.0 and 15.8 on a busy disk, and checkpoints took 0.3 to 0.9 µs more a row |
+
+Together they took the paced writer from 47.7, 43.8 and 39.2 µs a row to 46.4, 41.8 and 38.9, side by side on a busy machine. **So a commit is hardly cheaper in CPU.** We had
+expected a fifth. What remains is the sync's two or three sleeps and the caches that go cold meanwhile, and only fewer commits avoid those.
 
 **Recycling old segments lost on paper.** It begins only after 64 MB of log, a segment that a peer is being served from cannot be reused, and old
 records would blur the line between a torn write and damage. Zeros cost 70 bytes a row. [The first version](log.md) had dropped them for their large

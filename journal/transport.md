@@ -1,5 +1,7 @@
 # TCP with Noise, not QUIC
 
+New writes have since moved to [datagrams](datagrams.md), whose sessions ride on these connections.
+
 ## The problem
 
 A node receives a small batch of changes every few milliseconds, and a relay sends each batch to about 15 peers. The budget is 25 µs of CPU and 90 bytes for each row change, and hundreds of nodes must share one machine in tests. So the fixed cost of one small frame matters more than throughput. Peers must also authenticate from one shared secret, and catch-up must never delay live changes.

@@ -68,6 +68,8 @@ The limits on a source's silence also grow with the time that a new start would 
 
 - A donor also served as another source's helper, and so sent over two copies. It now lets no detour open through it.
 - A path was probed only while the client lacked something that had been sent. Had its last receipts been lost, its window would have stayed full for good. We found that by reading.
+- A receiver named its helpers once, when it asked. Nodes that start 0.2 s apart do not all know each other by then, and on a quiet machine a test's region got one detour where it
+  could have had three. The receiver now names each neighbour that turns to it later. The figures above are from before that.
 - A test emptied three nodes of six, and hung once joining became a decree. Six nodes are six voters, and three are no majority. Letting them
   decide would let two halves each go on alone, so that fleet needs force, as another test now shows. `experiments/snapshots/join.sh` empties most voters too, when it is given many joiners.
 

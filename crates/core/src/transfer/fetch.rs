@@ -157,9 +157,8 @@ impl Fetch {
     /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
     /// lowest address goes outside for it, unless another already has.
     fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {
-        if !answers.is_empty() {
-            self.helpers = answers.keys().copied().take(MAX_DETOURS).collect();
-        }
+        self.helpers.retain(|helper| !answers.contains_key(helper));
+        self.helpers = answers.keys().chain(&self.helpers).copied().take(MAX_DETOURS).collect();
         let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
         near.retain(|(presence, peer)| match presence {
             Presence::Fetching | Presence::Asking => true,
@@ -198,12 +197,29 @@ impl Fetch {
     }
 
     /// A neighbour that asks is looking too, though it may just have said that it was not.
-    pub fn on_canvassed(&mut self, by: SocketAddr) {
+    pub fn on_canvassed(&mut self, by: SocketAddr, out: &mut Outputs) {
+        self.add_helper(by, out);
         if let Stage::Canvassing { answers, asked, .. } = &mut self.stage
             && answers.insert(by, Presence::Looking).is_none()
             && !self.site.neighbours.contains(&by)
         {
             *asked += 1;
+        }
+    }
+
+    pub fn add_helper(&mut self, neighbour: SocketAddr, out: &mut Outputs) {
+        if self.helpers.len() < MAX_DETOURS && !self.helpers.contains(&neighbour) {
+            self.helpers.push(neighbour);
+            self.name_helpers(out);
+        }
+    }
+
+    fn name_helpers(&self, out: &mut Outputs) {
+        if let (Stage::Downloading(contact), Some(image)) = (&self.stage, self.image())
+            && contact.to.far
+        {
+            let helpers = Message::Helpers(image, self.helpers.clone());
+            out.push_back(Output::Send(contact.to.address, helpers));
         }
     }
 
@@ -314,6 +330,7 @@ impl Fetch {
             self.download = Some(Download::new(now, offer, kept));
         }
         self.download.iter_mut().for_each(|download| download.got.clear());
+        self.name_helpers(out);
         self.go_on(now, out);
         is_new
     }

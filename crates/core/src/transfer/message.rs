@@ -143,6 +143,8 @@ pub enum Message {
     },
     /// It follows a path's chunks, to show whether the path works and which of them are lost.
     Probe(Route),
+    /// [`Ask::helpers`] again, since neighbours that start together learn of each other late.
+    Helpers(ImageId, Vec<SocketAddr>),
     /// The sender wants no more of the image.
     Leave(ImageId),
     /// To its author, from an outcast that waits for this transaction to reach a donor.

@@ -193,9 +193,12 @@ impl Transfer {
             _ if is_for_another => self.pacer.forward(from, message),
             Message::Who => {
                 self.out.push_back(Output::Send(from, Message::Here(self.presence())));
-                self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from));
+                self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from, &mut self.out));
             }
             Message::Ask(ask) => {
+                if let Some(fetch) = self.fetch.as_mut().filter(|_| !ask.far) {
+                    fetch.add_helper(from, &mut self.out);
+                }
                 let answer = self.on_ask(now, from, ask, held);
                 self.out.push_back(Output::Send(from, answer));
             }
@@ -204,6 +207,9 @@ impl Transfer {
                 let answer =
                     source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, &got));
                 self.out.extend(answer.map(|answer| Output::Send(from, answer)));
+            }
+            Message::Helpers(image, theirs) => {
+                self.source(image).into_iter().for_each(|s| s.add_detours(from, &theirs));
             }
             Message::Leave(image) => self.source(image).into_iter().for_each(|s| s.leave(from)),
             Message::WillYouSend(id) => {
@@ -250,7 +256,7 @@ impl Transfer {
     }
 
     fn on_ask(&mut self, now: Micros, from: SocketAddr, ask: Ask, held: &Ledger) -> Message {
-        let helpers = if ask.helpers.is_empty() { Vec::new() } else { self.helpers(held) };
+        let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
             match self.source(image) {

@@ -28,6 +28,8 @@ struct Client {
     far: bool,
     heard_at: Micros,
     detours: Vec<Detour>,
+    /// This node's neighbours that have no partner yet, the best last.
+    unpaired: Vec<SocketAddr>,
     /// Once it has begun to fetch.
     stream: Option<Stream>,
 }
@@ -142,17 +144,32 @@ impl Source {
         };
         let mut ours: Vec<_> = helpers.iter().filter(|ours| far && **ours != from).collect();
         ours.sort_by_key(is_taken);
-        let detours =
-            ours.into_iter().zip(theirs).take(MAX_DETOURS).map(|(a, b)| [*a, b]).collect();
+        let unpaired = ours.into_iter().take(MAX_DETOURS).rev().copied().collect();
+        let (address, detours) = (from, Vec::new());
         self.clients.push(Client {
-            address: from,
+            address,
             region,
             far,
             heard_at: now,
             detours,
+            unpaired,
             stream: None,
         });
+        self.add_detours(from, &theirs);
         self.offer()
+    }
+
+    /// Pairs a client's helpers with this node's.
+    pub fn add_detours(&mut self, client: SocketAddr, helpers: &[SocketAddr]) {
+        let Some(client) = self.clients.iter_mut().find(|it| it.address == client) else { return };
+        for &theirs in helpers {
+            if client.detours.iter().all(|it| it[1] != theirs)
+                && let Some(ours) = client.unpaired.pop()
+            {
+                client.detours.push([ours, theirs]);
+                client.stream.iter_mut().for_each(|stream| stream.add_detour([ours, theirs]));
+            }
+        }
     }
 
     /// Gives the answer, if chunks are not it.

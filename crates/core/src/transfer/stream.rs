@@ -124,6 +124,10 @@ impl Stream {
         }
     }
 
+    pub fn add_detour(&mut self, detour: Detour) {
+        self.paths.push(Path { detour: Some(detour), ..Path::default() });
+    }
+
     /// The client lacks chunk `have`, though these have arrived. Says whether it is any further.
     pub fn on_fetch(&mut self, now: Micros, have: usize, got: &[u64], offsets: &[u64]) -> bool {
         got.iter().for_each(|serial| self.on_receipt(now, *serial, offsets));

@@ -99,3 +99,17 @@ fn a_long_transfer_outlasts_ten_seconds_of_silence() {
     net.finish();
     assert!(net.made == 1 && far_copies(&net) < 1.02);
 }
+
+#[test]
+fn neighbours_that_start_after_the_transfer_has_begun_carry_their_share() {
+    let mut net = two_regions(1);
+    net.agenda.clear();
+    net.strangers = true;
+    net.plan(0, 6, Happening::Start);
+    net.run_until(2 * SECOND);
+    net.strangers = false;
+    (7..12).for_each(|node| net.plan(0, node, Happening::Start));
+    net.finish();
+    assert_eq!((net.made, far_copies(&net)), (1, 1.0));
+    assert!((7..12).all(|node| net.copies(|from, to| from < 6 && to == node) > 0.1));
+}

@@ -84,13 +84,13 @@ impl<W: Write> Schedule<W> {
     /// Gives the write back if too many are waiting.
     pub fn push_write(&mut self, write: W) -> Result<(), W> {
         let bytes = write.size();
-        let full = self.writes.front().or(self.held.first()).is_some_and(|(oldest, _)| {
-            self.writes.len() + self.held.len() >= MAX_WRITES
-                || self.write_bytes + bytes > MAX_WRITE_BYTES
-                || !self.writes.is_empty()
-                    && write.since().saturating_sub(oldest.since()) > MAX_WAIT
-        });
-        if full {
+        let count = self.writes.len() + self.held.len();
+        let is_full =
+            count >= MAX_WRITES || count > 0 && self.write_bytes + bytes > MAX_WRITE_BYTES;
+        // An offloaded write is running, so its age says nothing about the wait.
+        let oldest = self.writes.get(usize::from(self.is_offloaded()));
+        let waited = oldest.map(|(oldest, _)| write.since().saturating_sub(oldest.since()));
+        if is_full || waited > Some(MAX_WAIT) {
             return Err(write);
         }
         self.write_bytes += bytes;

@@ -94,3 +94,27 @@ fn after_a_long_write_small_ones_and_replication_share_the_time() {
     }
     assert!((795..805).contains(&tried), "{tried}");
 }
+
+/// A write that came at this second.
+impl Write for (u64, Stage) {
+    fn size(&self) -> usize {
+        0
+    }
+
+    fn since(&self) -> Duration {
+        Duration::from_secs(self.0)
+    }
+
+    fn stage(&self) -> Stage {
+        self.1
+    }
+}
+
+#[test]
+fn only_a_write_that_waits_counts_towards_the_longest_wait() {
+    let mut queue = Schedule::default();
+    queue.put_back((0, Stage::Offloaded { is_over: false }));
+    queue.push_write((11, Stage::Untried)).unwrap();
+    queue.push_write((21, Stage::Untried)).unwrap();
+    assert!(queue.push_write((22, Stage::Untried)).is_err());
+}

@@ -100,8 +100,18 @@ pub fn check_growth(file: &File) -> io::Result<()> {
     if free >= RESERVE || free >= file.metadata()?.len() {
         return Ok(());
     }
+    Err(too_full(free))
+}
+
+/// Fails unless the disk that holds `file` would take this many more bytes.
+pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
+    let free = free_bytes(rustix::fs::fstatvfs(file));
+    if free >= bytes { Ok(()) } else { Err(too_full(free)) }
+}
+
+fn too_full(free: u64) -> io::Error {
     let message = format!("only {} MiB of the disk is still free", free >> 20);
-    Err(io::Error::new(io::ErrorKind::StorageFull, message))
+    io::Error::new(io::ErrorKind::StorageFull, message)
 }
 
 /// If the disk cannot be asked, a write will say why.

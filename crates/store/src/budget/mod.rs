@@ -12,6 +12,7 @@ mod temporary;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
+pub(crate) use self::disk::check_room;
 pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
 pub use self::heap::{
     Reservation, check, check_rest, check_to_keep, memory, reserve, reserve_for_row,

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
@@ -128,6 +128,14 @@ impl Still {
         Ok(())
     }
 
+    /// Fails if a copy of this many of the log's pages would take room that their checkpoint needs.
+    /// That writes each page that the file still lacks twice: to the journal, and to the file.
+    fn check_room_for(&self, pages: usize) -> io::Result<()> {
+        let (copy, main) = (pages as u64 * self.page_bytes(), self.main.file().metadata()?);
+        let growth = self.bytes().saturating_sub(main.len().min(main.blocks() * 512)).min(copy);
+        crate::budget::check_room(&self.aside, copy + 2 * growth)
+    }
+
     /// Sets aside the file's version of these pages, unless they have one aside.
     fn keep(&self, pages: impl Iterator<Item = u32>) -> io::Result<()> {
         let mut lot = Lot::default();
@@ -205,12 +213,13 @@ impl Exposure {
     /// Copies those pages, which is better done off the writer's thread.
     pub fn finish(self) -> Result<Arc<Still>> {
         let mut lot = Lot { overrides: true, ..Lot::default() };
-        let mut seen = foldhash::HashSet::default();
+        let (mut seen, mut frames) = (foldhash::HashSet::default(), Vec::new());
         for frame in self.hold.latest()? {
-            let frame = frame?;
-            if seen.insert(frame.page) {
-                lot.add(&self.still, frame.page, frame.bytes)?;
-            }
+            frames.extend(Some(frame?).filter(|frame| seen.insert(frame.page)));
+        }
+        self.still.check_room_for(frames.len())?;
+        for frame in frames {
+            lot.add(&self.still, frame.page, frame.bytes)?;
         }
         lot.write(&self.still)?;
         drop(self.hold);

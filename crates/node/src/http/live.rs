@@ -4,9 +4,9 @@ use std::convert::Infallible;
 
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
-use axum::http::{HeaderValue, Uri};
+use axum::http::{HeaderValue, Uri, header};
 use meshrow_api::{
-    ApiError, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER, StreamPosition,
+    ApiError, Code, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER, StreamPosition,
 };
 use meshrow_live::{Listener, Start};
 
@@ -73,7 +73,15 @@ async fn stream(
     listening: impl Future<Output = Result<Listener, ApiError>>,
 ) -> Reply {
     let wants_tokens = params.flag("token")?.unwrap_or(true);
-    let (mut listener, node) = (listening.await?, app.node.clone());
+    let (mut listener, node) = match listening.await {
+        // Each subscription comes with a connection, and refused ones must not use up the node's.
+        Err(error) if error.code == Code::Overloaded => {
+            let mut response = reply::failure(&error, &error);
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+            return Ok(response);
+        }
+        listener => (listener?, app.node.clone()),
+    };
     if wants_tokens {
         listener.send_tokens(Box::new(move || node.read_token()));
     }

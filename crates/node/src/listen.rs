@@ -21,8 +21,8 @@ const STALL_MILLIS: u32 = 15 * 60 * 1000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Connections that are being refused at one time. Further ones wait in the kernel's queue.
 const MAX_REFUSALS: usize = 64;
-/// How long a refused client has to speak and hear why.
-const REFUSAL_TIME: Duration = Duration::from_secs(1);
+/// How long a refused client has to send its request, which may be large, and hear why.
+const REFUSAL_TIME: Duration = Duration::from_secs(5);
 /// While the node is full, a connection that has sent nothing for this long gives up its place.
 const SILENCE: Duration = Duration::from_millis(250);
 

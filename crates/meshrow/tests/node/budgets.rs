@@ -271,10 +271,34 @@ async fn idle_sockets_leave_storage_its_descriptors_and_give_way_to_clients() {
 
     let select = || begin(&node, "/v1/queries", json!("SELECT 1"));
     let pooled: Vec<_> = (0..1050).map(|_| select()).collect();
-    assert!(pooled.iter().filter(|(status, _)| *status == 200).count() > 250);
-    Http::new(&node.url).query("", "SELECT 1").refused(429, "overloaded", "too many connections");
+    let mut admitted = pooled.iter().filter(|(status, _)| *status == 200).count();
+    assert!(admitted > 250);
+    // An idle socket or a file that closes meanwhile makes room, which the next client rightly gets.
+    let (mut clients, mut sessions) = (Vec::new(), Vec::new());
+    let mut count_one = || {
+        admitted += 1;
+        assert!(admitted < 512, "clients hold over half of the descriptors");
+    };
+    loop {
+        let client = Http::new(&node.url);
+        match client.query("", "SELECT 1") {
+            reply if reply.status == 200 => {
+                count_one();
+                clients.push(client);
+            }
+            reply => break drop(reply.refused(429, "overloaded", "too many connections")),
+        }
+    }
     assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
-    assert_eq!(state(node.connect().await), "53300");
+    loop {
+        match node.connect().await {
+            Ok(session) => {
+                count_one();
+                sessions.push(session);
+            }
+            refused => break assert_eq!(state(refused), "53300"),
+        }
+    }
     node.assert_unharmed();
 }
 
@@ -321,4 +345,13 @@ fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
         format!("SELECT count(*) FROM ({padded} WHERE x > 0 LIMIT 20000) GROUP BY pad LIMIT 1");
     assert_eq!(node.rows(&fits), json!([[1]]));
     node.assert_unharmed();
+}
+
+#[test]
+fn a_client_that_is_refused_while_it_still_sends_a_large_request_hears_why() {
+    let node = Confined::start();
+    let large = format!(r#"[["SELECT ?", ["{}"]]]"#, "x".repeat(50_000_000));
+    let request = node.agent.post(format!("{}/v1/transactions", node.url));
+    let reply = request.header("Origin", "http://elsewhere.example").send(large).unwrap();
+    assert_eq!(reply.status(), 403);
 }

@@ -22,7 +22,7 @@ const COPIES: usize = 3;
 const RESULT_BYTES: usize = 256;
 const STALL_TIME: Duration = Duration::from_secs(30);
 /// How long a refused body is still read, so that its sender sees the reply and not a reset.
-const LINGER_TIME: Duration = Duration::from_secs(5);
+const LINGER_TIME: Duration = Duration::from_secs(10);
 
 /// Also gives room to work on it. Keep that until the request is done.
 pub(super) async fn statement(body: Body) -> Result<(Statement, Reservation), ApiError> {
@@ -130,7 +130,8 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
     }
 }
 
-fn linger(mut body: Body) {
+/// Reads and drops the rest of a refused request.
+pub(super) fn linger(mut body: Body) {
     tokio::spawn(timeout(
         LINGER_TIME,
         async move { while let Some(Ok(_)) = body.frame().await {} },

@@ -14,6 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -70,10 +73,16 @@ where
 {
     let routes = TowerToHyperService::new(router);
     let keep_alive = full.is_none();
-    let service = service_fn(move |request| {
+    let service = service_fn(move |request: Request<Incoming>| {
         let refusal = guard::refusal(&node.config().access, &request);
         let refusal = refusal.or_else(|| guard::lack_of_room(full.as_ref(), &request));
-        let routed = refusal.map_or_else(|| Ok(routes.call(request)), Err);
+        let routed = match refusal {
+            None => Ok(routes.call(request)),
+            Some(refusal) => {
+                body::linger(Body::new(request.into_body()));
+                Err(refusal)
+            }
+        };
         async {
             match routed {
                 Ok(reply) => reply.await,

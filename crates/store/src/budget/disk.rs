@@ -38,7 +38,9 @@ impl Claim {
         let add = |all: u64| {
             Some(all + more).filter(|&all| all <= MAX_BYTES.min(free.saturating_sub(more)))
         };
-        CLAIMED.fetch_update(Relaxed, Relaxed, add).map_err(|_| refuse(Refusal::Disk(len)))?;
+        // Judged now, since the others may have given their room back by the time of the reply.
+        let short = |all| refuse(Refusal::Disk { is_crowded: all > 2 * len });
+        CLAIMED.fetch_update(Relaxed, Relaxed, add).map_err(short)?;
         self.0 += more;
         Ok(())
     }
@@ -119,9 +121,9 @@ fn free_bytes(disk: rustix::io::Result<StatVfs>) -> u64 {
     disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-/// The error for a file that may not grow to `len`. Another try helps only if others hold the room.
-pub(super) fn shortage(len: u64) -> ApiError {
-    let code = if CLAIMED.load(Relaxed) > 2 * len { Code::Overloaded } else { Code::TooLarge };
+/// The error for a file that may not grow. Another try helps only if others hold the room.
+pub(super) fn shortage(is_crowded: bool) -> ApiError {
+    let code = if is_crowded { Code::Overloaded } else { Code::TooLarge };
     let message = format!(
         "there is no room for more temporary files, which may take half of the free disk and at \
          most {} GiB",

@@ -33,7 +33,7 @@ pub(super) enum Refusal {
     TooDeep,
     TooComplex,
     Memory(usize),
-    Disk(u64),
+    Disk { is_crowded: bool },
     Files,
 }
 
@@ -202,7 +202,7 @@ impl From<Refusal> for ApiError {
                 Self::new(Code::TooLarge, format!("the statement is too large {inlined}"))
             }
             Refusal::Memory(size) => heap::shortage(size),
-            Refusal::Disk(size) => disk::shortage(size),
+            Refusal::Disk { is_crowded } => disk::shortage(is_crowded),
             Refusal::Files => {
                 Self::new(Code::Overloaded, "the node is near its limit of open files")
             }

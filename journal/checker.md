@@ -233,7 +233,7 @@ The nemesis also took `not_found` for a retirement while the member's admission 
 
 ### Results on a crowded machine
 
-All ran at normal priority in a debug build, at a load average of 70 to 230.
+These ran in a debug build, at a load average of 40 to 230, and at normal priority unless a row says otherwise.
 
 | Commit | Run | Result |
 |---|---|---|
@@ -244,6 +244,8 @@ All ran at normal priority in a debug build, at a load average of 70 to 230.
 | 69459c6 | 9 nodes with `--gap 40`, seed 577359313 | Failed `local` 48 times at a sixteenth of the machine's speed, where a large transaction took up to 15 s. To see whether the new broadcast was to blame, we ran that seed on the commits before and after it side by side. Both kept all, on a less crowded machine |
 | 96eb9f2 | 50 nodes, 245 s, with both staged histories | Failed `local` once, at 1/32 of the machine's speed. Not traced |
 | 96eb9f2 | 12 nodes with `--gap 40`, seed 88569482 | Failed `converges` and `local`, at a thirteenth to a thirtieth. Merges took 25 to 76 s. The two nodes that had served changes to the other side began their own fetches 90 and 133 s after the heal, which we have not explained |
+| a5e5b54 | 9 nodes with both staged histories; seed 88569482 again, at a load average near 40 | All kept, and identical within 10.2 s. Nothing was aimed at the failure above, so this does not clear it |
+| d85f4a1 | 12 nodes with `--gap 40` and both staged histories, seed 49199673 | **Failed `converges` at 35.2 s, which is open.** The machine gave a half to a fifth of its speed. Eight nodes had installed snapshots 8 s into the pause. Four more began fetches of 1 to 2 s only at 14, 18, 22 and 26 s, and one took none. Look next at when a node that is replaying a log gives up for a snapshot |
 | 83c2cea | 5 nodes with `--staged stale-peer` | Broke `whole`, `ordered`, `same-winner`, `stays-deleted`, `one-schema` and `no-stale-answers`, as its known faults should |
 
 ## What it does not see

@@ -36,6 +36,9 @@ The writer had 48% and the client threads 43%, of which 17 points were the kerne
 - **`Versions::get`** was 0.4% before and after. **The budgets and the tokens** did not show. The read token is made once for each commit.
 - The rest is spread thinly over the session's code.
 
+On quiet cores [the result](../docs/performance.md#a-nodes-own-writes) is no better than 83c2cea's. These gains, which we saw only on a loaded machine,
+at most paid for the checks added since. Extended and prepared writes are still 13% and 6% slower than they were.
+
 ## What to try next
 
 - **Wake-ups are the largest part.** With 16 clients of one-row writes, a third of all CPU is in switching and waking, and waking clients is 23% of the

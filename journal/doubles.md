@@ -55,3 +55,16 @@ is that half second if an offer overtakes a write. The simulator's migrations no
 An admitted directory that has never started, and boots at another address, cannot be told from a clone of a machine image. So it takes a
 new id and a second snapshot. Its first id used to hold pruning back until an operator retired it. A new id that comes with data now
 replaces members of its name that have never started, wherever they were. If such a member is alive after all, it is admitted again.
+
+## What two later sweeps found
+
+The first ran 10,000 seeds at 2440e4f, with the three-plane broadcast. [Testing](../docs/testing.md) has the second.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 1008000281 | A rolled-back disk's report overtook its start. An origin with no known start counted as running, so the report thawed a late write, and a seal cast out an intact member that had taken it | Such an origin vouches for nothing |
+| 1008001906 | A retirement named an heir that was replaced before the vote. Its lost disk got a seat, and the majority was gone | A replaced heir takes only the last seat |
+| 8000733 | A twin answered a wait truly, and lost its disk before the check | The check leaves out members that had a twin when the wait began |
+| 8007445 | One of two voters lost its disk, and its seat was with a newcomer that needed a new admission. That takes force, which the simulated operator did not use | It uses force whenever too few voters are left |
+| 9001796 | The simulated operator takes a stale retirement for a finished one, though only its heir had been retired | Open. It should ask again |
+| 9003431 | A partition fell while three voters agreed to become four. Two of the three went on counting each other as a majority, so for 5 s, until they finished the decree, `stale_seconds` was too low | Open. A voter that has accepted a change of voters should vouch for nobody's freshness, its own included |

@@ -67,4 +67,4 @@ The first ran 10,000 seeds at 2440e4f, with the three-plane broadcast. [Testing]
 | 8000733 | A twin answered a wait truly, and lost its disk before the check | The check leaves out members that had a twin when the wait began |
 | 8007445 | One of two voters lost its disk, and its seat was with a newcomer that needed a new admission. That takes force, which the simulated operator did not use | It uses force whenever too few voters are left |
 | 9001796 | The simulated operator takes a stale retirement for a finished one, though only its heir had been retired | Open. It should ask again |
-| 9003431 | A partition fell while three voters agreed to become four. Two of the three went on counting each other as a majority, so for 5 s, until they finished the decree, `stale_seconds` was too low | Open. A voter that has accepted a change of voters should vouch for nobody's freshness, its own included |
+| 9003431 | A partition fell while three voters agreed to become four. Two of the three went on counting each other as a majority, so for 5 s, until they finished the decree, `stale_seconds` was too low | A voter that has accepted a change of voters vouches for nobody's freshness, its own included, until it has applied that slot |

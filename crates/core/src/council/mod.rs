@@ -156,6 +156,17 @@ impl Council {
         self.voter.recovered()
     }
 
+    /// Whether this node has accepted a decree that can change the voters, and has yet to apply it.
+    pub fn may_change_voters(&self, ledger: &Ledger) -> bool {
+        let vote = &self.voter.vote;
+        vote.slot > ledger.decree_number()
+            && match vote.accepted() {
+                Some(Decree::Voters(_) | Decree::Retire { .. }) => true,
+                Some(Decree::Admit(batch)) => batch.iter().any(|it| !it.replaces.is_empty()),
+                _ => false,
+            }
+    }
+
     /// Whether no request is waiting.
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()

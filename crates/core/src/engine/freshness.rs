@@ -67,7 +67,7 @@ impl Freshness {
         self.look_at.map_or(self.ask_at, |at| at.min(self.ask_at))
     }
 
-    fn look(&mut self, now: Micros, me: MemberId, ledger: &Ledger) {
+    fn look(&mut self, now: Micros, me: Option<MemberId>, ledger: &Ledger) {
         self.ahead.retain(|peer, marks| {
             let is_reached = |mark: &mut Mark| {
                 mark.decree <= ledger.decree_number() && mark.position.is_held_by(ledger)
@@ -87,9 +87,9 @@ impl Freshness {
         self.look_at = (!self.ahead.is_empty()).then_some(now + LOOK);
     }
 
-    fn by_voters(&self, now: Micros, me: MemberId, ledger: &Ledger) -> Option<Micros> {
+    fn by_voters(&self, now: Micros, me: Option<MemberId>, ledger: &Ledger) -> Option<Micros> {
         let held_at =
-            |id: &MemberId| if *id == me { Some(now) } else { self.voters.get(id).copied() };
+            |id: &MemberId| if Some(*id) == me { Some(now) } else { self.voters.get(id).copied() };
         let mut times: Vec<_> = ledger.voters().iter().filter_map(held_at).collect();
         times.sort_unstable();
         times.into_iter().rev().nth(ledger.voters().len() / 2)
@@ -100,13 +100,19 @@ impl Engine {
     /// How long ago it last held all that a majority of the voters did. `None` if it has not since
     /// it started.
     pub fn staleness(&self, now: Micros) -> Option<Micros> {
-        let by_voters = self.freshness.by_voters(now, self.member, &self.durable);
+        let by_voters = self.freshness.by_voters(now, self.as_witness(), &self.durable);
         let fresh_at = self.freshness.fresh_at.max(by_voters).filter(|_| self.is_ready())?;
         Some(now.saturating_sub(fresh_at))
     }
 
+    /// This member, unless the voters may have changed without its knowing. Every majority of the
+    /// old voters includes one that accepted the change, so none can vouch for a later moment.
+    fn as_witness(&self) -> Option<MemberId> {
+        (!self.council.may_change_voters(&self.durable)).then_some(self.member)
+    }
+
     pub(super) fn tick_freshness(&mut self, now: Micros) {
-        self.freshness.look(now, self.member, &self.durable);
+        self.freshness.look(now, self.as_witness(), &self.durable);
         if now < self.freshness.ask_at {
             return;
         }
@@ -135,7 +141,7 @@ impl Engine {
     }
 
     pub(super) fn position_for(&self, now: Micros, question: Question) -> Option<Message> {
-        self.is_ready().then(|| {
+        (self.is_ready() && self.as_witness().is_some()).then(|| {
             let (position, decree) = (self.durable.position(), self.durable.decree_number());
             Message::Position(Answer { question, position, decree, stale: self.staleness(now) })
         })
@@ -154,6 +160,6 @@ impl Engine {
         }
         let position = Awaited::new(position.into());
         marks.push_back(Mark { asked_at, position, decree, stale });
-        self.freshness.look(now, self.member, &self.durable);
+        self.freshness.look(now, self.as_witness(), &self.durable);
     }
 }

@@ -72,3 +72,9 @@ fn a_decree_is_forgotten_if_one_of_its_two_voters_is_rolled_back_unseen_and_the_
         Ok(())
     });
 }
+
+/// In this seed a partition falls while three voters agree to become four.
+#[test]
+fn a_majority_of_the_former_voters_vouches_for_no_freshness() {
+    scenario::run(9_003_431, None, 0).result.unwrap();
+}

@@ -269,7 +269,9 @@ fn a_newcomer_that_moves_before_its_first_start_leaves_no_dead_member() {
     fleet.converge();
     let (secret, home) = (secret(&fleet), fleet.dir().join("mover"));
     let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
-    let start = || Process::start(&home, &["--name=mover", &secret, &seed]);
+    // The voter with the lowest id retires replaced members by its own grace, and may be this one.
+    let grace = "--replaced-grace-seconds=2";
+    let start = || Process::start(&home, &["--name=mover", &secret, &seed, grace]);
     let first = start();
     eventually("it is admitted", || fleet.n(0).members().len() == 4);
     assert_ne!(first.http.get("/v1/health").status, 200);

@@ -86,5 +86,5 @@ The limits on a source's silence also grow with the time that a new start would 
    backlog's, and compare a gap that has no inserts.
 5. **A donor that packs slowly** is not left; only a slow path is. The source knows which it is, because its client is waiting for a chunk that is not yet packed. It could refuse in its first seconds.
 6. **Chunks still pass through the engine**, and are copied twice more for it. One node's fetch is at its budget all the same, so the gain would be in CPU, and in a relay's lag.
-7. **A first seal during a transfer** makes a running node refuse the whole image, which is safe but wasteful.
+7. **A seal during a transfer** made a running node refuse the whole image, which was safe but wasted the transfer. The node now holds seals back until the transfer ends, as a slow network could. The cost is that later writes of the seal's author wait too, on that node alone. Withholding its reports would not do, since those from before the heal can complete a seal.
 8. The extra read could run on several threads, or after the offer, for at most 0.2 s.

@@ -73,6 +73,7 @@ pub struct Inbox {
     shares: Shares,
     assembly: Assembly,
     pace: Pace,
+    holds_seals: bool,
     /// How many times a queue's head has been looked at.
     #[cfg(test)]
     looks: u64,
@@ -93,6 +94,7 @@ impl Inbox {
             shares: Shares::default(),
             assembly: Assembly::default(),
             pace: Pace::default(),
+            holds_seals: false,
             #[cfg(test)]
             looks: 0,
         }
@@ -249,6 +251,14 @@ impl Inbox {
         self.waits.on_admitted(txn.stamp());
     }
 
+    /// Seals wait while a snapshot travels. A node that applied one meanwhile would have to refuse
+    /// the image, which was made before it.
+    pub fn hold_seals(&mut self, holds: bool) {
+        if std::mem::replace(&mut self.holds_seals, holds) && !holds {
+            self.waits.wake_all();
+        }
+    }
+
     /// Gives the writer all that is ready, as far as it has room.
     pub fn release(&mut self, now: Micros, out: &mut Outbox) {
         loop {
@@ -298,7 +308,12 @@ impl Inbox {
                 Verdict::Ready => {
                     let is_unneeded = self.admitted.is_frozen(head)
                         && self.needed_until(origin) < head.stamp().time;
-                    if is_unneeded {
+                    let is_held = self.holds_seals
+                        && matches!(
+                            head.control(),
+                            Some(Control::Decree { decree: Decree::Seal(_), .. })
+                        );
+                    if is_unneeded || is_held {
                         return self.waits.file(origin, Wait::news());
                     }
                     let is_heavy = queue.is_head_pushed() && self.shares.is_heavy(origin);

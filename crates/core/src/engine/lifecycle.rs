@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use super::strict::strands_none;
 use super::{Action, CHORE, Engine, Now, PROBE};
-use crate::control::Control;
+use crate::control::{Control, Decree};
 use crate::council::{Refusal, majority};
 use crate::ids::{FleetId, MILLI, MemberId, Micros, SECOND};
 use crate::ledger::FORMAT;
@@ -161,6 +161,7 @@ impl Engine {
         if self.council.is_idle()
             && self.has_voice()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
+            && !(self.repair.is_snapshot_running() && matches!(decree, Decree::Seal(_)))
         {
             self.council.propose_if(now, CHORE, decree, CHORE_TIMEOUT, strands_none);
         }

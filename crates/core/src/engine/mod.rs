@@ -496,6 +496,7 @@ impl Engine {
             self.pushes += 1;
             self.duplicate_pushes += u64::from(!kept);
         }
+        self.inbox.hold_seals(self.repair.is_snapshot_running());
         self.inbox.release(now, &mut self.out);
         if !self.inbox.is_empty() {
             self.repair.watch(now);

@@ -305,3 +305,22 @@ fn an_origin_whose_start_has_not_come_thaws_no_late_write() {
     node.write_live(vec![late.stamp()]);
     assert!(node.durable.contains(late.id()), "a running origin vouches for it");
 }
+
+#[test]
+fn a_seal_waits_while_a_snapshot_travels_and_goes_when_it_has_ended() {
+    let mut node = Node::with(&[], std::iter::empty());
+    let first = Stamp { time: 1, origin: LIVE };
+    let seal = crate::control::Seal { point: 1, born: vec![first], ends: Vec::new() };
+    let number = node.durable.decree_number() + 1;
+    let control = Control::Decree { number, decree: Decree::Seal(seal) };
+    let id = TxnId { origin: LIVE, version: node.live_version + 1 };
+
+    node.inbox.hold_seals(true);
+    node.give(Txn::of_control(id, node.now + 1, Vec::new(), control), Way::Pushed);
+    node.settle();
+    assert_eq!(node.durable.prune_point(), 0);
+
+    node.inbox.hold_seals(false);
+    node.settle();
+    assert_eq!(node.durable.prune_point(), 1);
+}

@@ -21,6 +21,8 @@ const STALL_MILLIS: u32 = 15 * 60 * 1000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Connections that are being refused at one time. Further ones wait in the kernel's queue.
 const MAX_REFUSALS: usize = 64;
+/// While no more than this many are, a refused client that is slow to speak keeps its turn.
+const FEW_REFUSALS: usize = 8;
 /// How long a refused client has to send its request, which may be large, and hear why.
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 /// While the node is full, a connection that has sent nothing for this long gives up its place.
@@ -108,6 +110,13 @@ impl Ticket {
             sleep(SILENCE).await;
             if let Some(mut crowded) = crowded {
                 let _ = crowded.changed().await;
+            } else if let Some(permit) = &permit {
+                let crowding = async {
+                    while permit.semaphore().available_permits() >= MAX_REFUSALS - FEW_REFUSALS {
+                        sleep(SILENCE).await;
+                    }
+                };
+                let _ = timeout(REFUSAL_TIME, crowding).await;
             }
         };
         let mut first = [0];

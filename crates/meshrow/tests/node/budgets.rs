@@ -290,6 +290,13 @@ async fn idle_sockets_leave_storage_its_descriptors_and_give_way_to_clients() {
         }
     }
     assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
+    // A client that stalls before its request still gets an answer.
+    let mut slow = socket(&node.url);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    slow.write_all(b"GET /v1/health HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    let mut line = [0; "HTTP/1.1 200".len()];
+    slow.read_exact(&mut line).unwrap();
+    assert_eq!(&line, b"HTTP/1.1 200");
     loop {
         match node.connect().await {
             Ok(session) => {

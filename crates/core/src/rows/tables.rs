@@ -134,4 +134,60 @@ mod tests {
             assert_eq!(snapshot.rows, expected, "seed {seed}");
         }
     }
+
+    /// A node, and each effect that it holds as it was sent and as the oracle is told of it.
+    #[derive(Clone, Default)]
+    struct Replica {
+        tables: Tables,
+        held: BTreeMap<Stamp, (Effect, Effect)>,
+    }
+
+    impl Replica {
+        fn history(&self) -> impl Iterator<Item = (Stamp, &Effect)> + Clone {
+            self.held.iter().map(|(at, (_, told))| (*at, told))
+        }
+
+        /// Changes the one row, with a clock that is ahead by a random amount.
+        fn write(&mut self, origin: OriginId, rng: &mut fastrand::Rng) {
+            let latest = self.held.last_key_value().map_or(0, |(at, _)| at.time);
+            let stamp = Stamp { time: latest + rng.u64(1..9), origin };
+            let key = (1, vec![Value::Integer(0)]);
+            let (op, columns) = match (self.tables.rows.contains_key(&key), rng.u32(..3)) {
+                (false, _) => (Op::Insert, 0..2),
+                (true, 2) => (Op::Delete, 0..0),
+                (true, column) => (Op::Update, column..column + 1),
+            };
+            let cells = columns.map(|column| (column, rng.i64(..).into())).collect();
+            let mut sent = Effect::new(key.0, op, key.1.clone(), cells);
+            let mut told = sent.clone();
+            if op != Op::Update {
+                sent.knew = self.tables.knew(&key, stamp);
+                told.knew = oracle::knew(stamp, self.history());
+            }
+            self.take(stamp, &(sent, told));
+        }
+
+        fn take(&mut self, stamp: Stamp, effect: &(Effect, Effect)) {
+            if self.held.insert(stamp, effect.clone()).is_none() {
+                self.tables.merge(stamp, &effect.0);
+            }
+        }
+    }
+
+    #[test]
+    fn nodes_that_write_apart_and_meet_in_any_order_show_what_the_oracle_does() {
+        for seed in 0..20_000 {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            let mut nodes = vec![Replica::default(); 3];
+            for _ in 0..16 {
+                let (at, from) = (rng.usize(..3), rng.usize(..3));
+                let (theirs, node) = (nodes[from].held.clone(), &mut nodes[at]);
+                match rng.u8(..3) {
+                    0 => theirs.iter().for_each(|(stamp, effect)| node.take(*stamp, effect)),
+                    _ => node.write(OriginId(at as u64), rng),
+                }
+                assert_eq!(node.tables.rows, oracle::rows(node.history()), "seed {seed}");
+            }
+        }
+    }
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod clocks;
 mod decoders;
+mod dependencies;
 mod doubles;
 mod forks;
 mod histories;

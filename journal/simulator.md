@@ -67,3 +67,9 @@ After the [promises](sealing.md#late-writes) went in, 8,000 ordinary seeds passe
 | Newcomers took the refused write from each other, were turned away, and took it again | They never joined | A newcomer keeps the promises too, ignores other newcomers while a sponsor may answer, and copies the peer that turned it away |
 | An outcast alone held a decree, and refused every donor for lacking it | It never came back | A donor may lack one decree. Allowing any stale donor more than doubled the stranded writes |
 | A sole voter recovered its votes from the members that it knew at its start, all since replaced | Decrees stuck | It asks the current members |
+
+## A planted bug that only a lucky seed caught
+
+`no-hidden-updates` went uncaught after an unrelated change to sealing moved what the first 200 seeds draw. The merge rule's own test used only effects of
+format 1, in which an insert's era is its stamp, and there the bug changes nothing. `any-region` and `no-schema-dependency` also hung on one seed each.
+Each now has a directed test. A planted bug that only random faults catch means that a directed test is missing.

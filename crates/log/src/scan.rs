@@ -1,6 +1,7 @@
 //! Reading the segments at start: builds the index, and tells a torn tail from damage.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,6 +12,8 @@ use crate::segment::{self, Segment};
 use crate::{Error, Position};
 
 const WINDOW: usize = 256 << 10;
+/// The least that a disk writes or loses whole.
+const SECTOR: u64 = 512;
 
 /// What opening the log found wrong with it.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -160,7 +163,7 @@ impl<'a> Walk<'a> {
         Ok(None)
     }
 
-    /// Where the record at `offset` ends, if it is whole but for one bit. A torn write lacks more.
+    /// Where the record at `offset` ends, if it is whole but for one bit that no torn write explains.
     fn end_of_flipped(&mut self, offset: u64) -> io::Result<Option<u64>> {
         if offset + RECORD_HEADER as u64 > self.file_len {
             return Ok(None);
@@ -170,25 +173,34 @@ impl<'a> Walk<'a> {
         let with_flip = |bit: usize| {
             let mut front = front.clone();
             front[bit / 8] ^= 1 << (bit % 8);
-            RecordHeader::decode(&front, log_id, at)
+            Some((RecordHeader::decode(&front, log_id, at)?, Some(offset + bit as u64 / 8)))
         };
-        let intact = RecordHeader::decode(&front, log_id, at);
-        let header = intact.or_else(|| (0..8 * front.len()).find_map(with_flip));
-        let Some(header) = header.filter(|it| offset + it.record_len() <= self.file_len) else {
-            return Ok(None);
+        let intact = RecordHeader::decode(&front, log_id, at).map(|header| (header, None));
+        let found = intact.or_else(|| (0..8 * front.len()).find_map(with_flip));
+        let found = found.filter(|(header, _)| offset + header.record_len() <= self.file_len);
+        let Some((header, in_header)) = found else { return Ok(None) };
+        let end = offset + header.record_len();
+        let flipped = match in_header {
+            Some(byte) => self.body_is_intact(offset, &header)?.then_some(byte),
+            // In a longer body some bit would too often fit by chance.
+            None if header.body_len() <= WINDOW => {
+                let body = self.bytes(offset + RECORD_HEADER as u64, header.body_len())?;
+                format::flipped_bit(body, header.body_crc).map(|bit| end - 1 - bit as u64 / 8)
+            }
+            None => None,
         };
-        let is_flipped = if intact.is_none() {
-            self.body_is_intact(offset, &header)?
-        } else if header.body_len() <= WINDOW {
-            // In a longer body some bit would too often fit by chance. A last byte that reads as
-            // zero may be one that was never written.
-            let body = self.bytes(offset + RECORD_HEADER as u64, header.body_len())?;
-            format::flipped_bit(body, header.body_crc)
-                .is_some_and(|bit| bit >= 8 || !body.ends_with(&[0]))
-        } else {
-            false
-        };
-        Ok(is_flipped.then_some(offset + header.record_len()))
+        let Some(byte) = flipped else { return Ok(None) };
+        // What was never written reads as zeros, and may have held just that bit.
+        let sector = byte - byte % SECTOR;
+        let is_unwritten = self.is_zero(sector.max(offset)..end.min(sector + SECTOR))?
+            || self.is_zero(byte..end)?;
+        Ok((!is_unwritten).then_some(end))
+    }
+
+    /// It looks at no more than a window.
+    fn is_zero(&mut self, range: Range<u64>) -> io::Result<bool> {
+        let len = WINDOW.min((range.end - range.start) as usize);
+        Ok(self.bytes(range.start, len)?.iter().all(|byte| *byte == 0))
     }
 
     fn body_is_intact(&mut self, offset: u64, header: &RecordHeader) -> io::Result<bool> {

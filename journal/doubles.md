@@ -33,6 +33,23 @@ Two seeds in 20,000 drew this. The simulator now excuses a reused number, or a b
 at some start: no voter's disk had the decree, every disk that accepted it was rolled back unseen or had given way to another directory,
 and there was at least one of each. Rollbacks alone, or lost disks alone, excuse nothing.
 
+## Two copies of one voter
+
+In seed 9112448, A and C agreed on a seal while B was paused. A was wiped. An older image of C booted at another address, could not reach
+its original, and took itself for a disk that had moved. With B's answer and A's vacancy it trusted its own disk, and it and B used the
+number again. Unlike the history above, this left the decree on a running voter, so two schemas met.
+
+Reading for the rest of that kind found a second history. Of five voters, a clone recovers from three. The fourth has not heard of the
+clone, and counts the original and one of those three as a majority.
+
+| Option | Verdict |
+|---|---|
+| Bind a seat to an address, and move it by decree | Closes both, but a fleet whose addresses all change at once would need force |
+| Remember on disk that a clone was told to step down | It would have saved this seed, but not a clone that never hears its original |
+| A voter that has moved relies on no vacancy until a seal has closed its earlier run | Chosen for the first. A move then counts like a replaced disk, so force is needed only when the two make a majority |
+| Ignore a question from a node that knows a voter at another address | A lagging node would take live voters for dead, and invite force |
+| Answer it, with a digest of the voters' addresses, and let the asker count only equal digests | Chosen for the second. A clone recovers only from voters that know its address, and every majority has one of those |
+
 ## A migration that nobody could apply
 
 A migration's rows follow the writes that their author held, so no node can apply the decree without those. The author used to give them

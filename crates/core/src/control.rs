@@ -182,14 +182,18 @@ impl Decree {
         }
     }
 
-    /// Names the sequence of decrees that this one ends, given the digest of those before it. It
-    /// is FNV-1a, so it is the same on every node.
+    /// Names the sequence of decrees that this one ends, given the digest of those before it.
     pub fn digest_after(&self, before: u64) -> u64 {
-        let encoded = postcard::to_stdvec(&(before, self)).expect("a decree always encodes");
-        encoded.iter().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
-            (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3)
-        })
+        digest(&(before, self))
     }
+}
+
+/// FNV-1a of the value's encoding, so it is the same on every node.
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
+    let encoded = postcard::to_stdvec(value).expect("bookkeeping always encodes");
+    encoded.iter().fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3)
+    })
 }
 
 /// Fixes the fleet's history up to a time, so that markers up to that time can go.

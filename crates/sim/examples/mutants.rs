@@ -53,6 +53,8 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("ignore-accepted-values", "council/attempt.rs", "found.or_else(|| own.cloned())", "own.cloned().or(found)"),
     ("no-vote-recovery", "council/voter.rs", "self.trust == Trust::All", "true"),
     ("wait-for-wiped-voters", "council/voter.rs", "canvass.is_complete()", "false"),
+    ("moved-voter-trusts-itself", "council/voter.rs", "ledger.has_moved(out.me)", "false"),
+    ("count-original-and-clone", "council/canvass.rs", "answer.addresses == self.addresses", "true"),
     ("refuse-what-may-pass", "council/mod.rs", "expired.then_some(Err(Refusal::Undecided))", "expired.then_some(Err(Refusal::Busy))"),
 ];
 

@@ -38,7 +38,7 @@ impl Barrier {
         voters: &BTreeSet<MemberId>,
         out: &mut Outbox,
     ) -> bool {
-        self.canvass.take_if(|canvass| canvass.question.slot != slot);
+        self.canvass.take_if(|canvass| out.has_outgrown(canvass));
         let canvass = self
             .canvass
             .get_or_insert_with(|| out.canvass(now, slot, Ballot::default(), None, voters.clone()));

@@ -14,10 +14,12 @@ const OVERTAKEN: (Micros, u8) = (50 * MILLI, 4);
 #[derive(Debug)]
 pub(super) struct Canvass {
     pub question: Question,
+    /// The digest of the voters' addresses when it began.
+    pub addresses: u64,
     pub asked: BTreeSet<MemberId>,
     /// Answers about the question's slot.
     pub answers: BTreeMap<MemberId, Answer>,
-    /// Members that answered about another slot, with that slot.
+    /// Members that answered about another slot or know a voter at another address, each with its slot.
     pub elsewhere: BTreeMap<MemberId, u64>,
     /// Members at whose place another directory answered.
     pub vacant: BTreeSet<MemberId>,
@@ -28,10 +30,11 @@ pub(super) struct Canvass {
 }
 
 impl Canvass {
-    pub fn new(now: Micros, question: Question, asked: BTreeSet<MemberId>) -> Self {
+    pub fn new(now: Micros, question: Question, addresses: u64, asked: BTreeSet<MemberId>) -> Self {
         let (answers, elsewhere, vacant) = Default::default();
         Self {
             question,
+            addresses,
             asked,
             answers,
             elsewhere,
@@ -59,7 +62,8 @@ impl Canvass {
         if answer.nonce != self.question.nonce || !self.asked.contains(&from) {
             return;
         }
-        if answer.vote.slot == self.question.slot {
+        // Otherwise a voter's original could complete one majority, and its clone another.
+        if answer.vote.slot == self.question.slot && answer.addresses == self.addresses {
             self.elsewhere.remove(&from);
             self.answers.insert(from, answer.clone());
         } else {

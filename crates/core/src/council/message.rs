@@ -77,6 +77,8 @@ pub struct Question {
 pub struct Answer {
     pub(super) nonce: u64,
     pub(super) run: u64,
+    /// Where the member takes the voters to run, as a digest.
+    pub(super) addresses: u64,
     /// False while the member may have lost votes. Such an answer counts towards no majority.
     pub(super) recovered: bool,
     pub(super) vote: Vote,

@@ -6,7 +6,8 @@
 //!
 //! Two things differ from the textbook, because a disk can be rolled back unseen. A voter that
 //! starts counts towards no majority until it has recovered its votes from other voters. And a
-//! proposer has its promises confirmed before it relies on them.
+//! proposer has its promises confirmed before it relies on them. A disk can also be cloned, so
+//! answers count together only if their authors know each voter at the same address.
 
 mod attempt;
 mod barrier;
@@ -127,7 +128,7 @@ impl Council {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (outputs, to_self) = Default::default();
         Self {
-            out: Outbox { me, run: rng.u64(..), after: 0, rng, outputs, to_self },
+            out: Outbox { me, run: rng.u64(..), after: 0, addresses: 0, rng, outputs, to_self },
             slot: ledger.decree_number() + 1,
             voter: Voter::new(saved),
             requests: VecDeque::new(),
@@ -304,11 +305,12 @@ impl Council {
     fn follow(&mut self, ledger: &Ledger) {
         let (decided, slot) = (self.slot, ledger.decree_number() + 1);
         self.voter.enter(slot);
-        self.out.after = ledger.latest_digest();
+        (self.out.after, self.out.addresses) = (ledger.latest_digest(), ledger.voters_digest());
+        self.attempt.take_if(|attempt| self.out.has_outgrown(&attempt.canvass));
         if slot == decided {
             return;
         }
-        (self.slot, self.attempt, self.finish_at, self.blocked) = (slot, None, None, false);
+        (self.slot, self.finish_at, self.blocked) = (slot, None, false);
         (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
         self.end_requests(|request| match ledger.was_decreed(decided, &request.decree) {
             _ if !std::mem::take(&mut request.offered) => None,

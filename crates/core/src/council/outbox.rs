@@ -14,6 +14,8 @@ pub(super) struct Outbox {
     pub run: u64,
     /// The digest of the decrees before the current slot.
     pub after: u64,
+    /// The digest of the voters' addresses.
+    pub addresses: u64,
     pub rng: fastrand::Rng,
     pub outputs: VecDeque<Output>,
     pub to_self: VecDeque<Message>,
@@ -49,8 +51,14 @@ impl Outbox {
         Canvass::new(
             now,
             Question { nonce: self.rng.u64(..), slot, after: self.after, ballot, value },
+            self.addresses,
             asked,
         )
+    }
+
+    /// Whether a canvass is about an earlier slot, or a voter has moved since it began.
+    pub fn has_outgrown(&self, canvass: &Canvass) -> bool {
+        (canvass.question.after, canvass.addresses) != (self.after, self.addresses)
     }
 
     /// A ballot above `other` that this run has never used.

@@ -72,7 +72,13 @@ impl Voter {
             Vote { slot: self.vote.slot, ..Vote::default() }
         };
         if self.held.len() < MAX_HELD {
-            let answer = Answer { nonce, run: out.run, recovered: self.recovered(), vote };
+            let answer = Answer {
+                nonce,
+                run: out.run,
+                addresses: out.addresses,
+                recovered: self.recovered(),
+                vote,
+            };
             self.held.push_back((self.saves_asked, from, answer));
         }
         self.release(out);
@@ -106,7 +112,8 @@ impl Voter {
     /// complete, and we learn its value, or can never be completed.
     ///
     /// If too few can answer because the others' disks were replaced, no better record of our votes
-    /// is left than our own disk and those answers.
+    /// is left than our own disk and those answers. That is not so if we have moved: this disk may
+    /// be an old clone, whose original has the votes and could go on voting.
     pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
@@ -120,12 +127,13 @@ impl Voter {
         };
         others.remove(&out.me);
         let needed = (voters.len() - majority(voters.len()) + 1).min(others.len());
-        let mut canvass = match self.recovery.take() {
+        let mut canvass = match self.recovery.take().filter(|it| !out.has_outgrown(it)) {
             // Members may have joined since.
             Some(canvass) => Canvass { asked: others.clone(), ..canvass },
             None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
         };
-        while canvass.answers.len() >= needed || canvass.is_complete() {
+        while canvass.answers.len() >= needed || canvass.is_complete() && !ledger.has_moved(out.me)
+        {
             if canvass.question.ballot != Ballot::default() {
                 let accepted = canvass.latest_accepted();
                 self.raise(canvass.highest_promise(), accepted.as_ref(), out);

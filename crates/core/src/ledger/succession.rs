@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use super::{Ledger, Origin};
-use crate::control::Control;
+use crate::control::{Control, digest};
 use crate::ids::{MemberId, OriginId, Stamp};
 use crate::txn::Txn;
 
@@ -88,6 +88,20 @@ impl Ledger {
         let left = elsewhere.max_by_key(|it| it.started)?;
         let arrived = own.iter().map(|it| it.started).filter(|at| *at > left.started).min()?;
         left.address.filter(|_| others.iter().all(|it| it.time <= arrived))
+    }
+
+    /// Whether a member has run at another address since the last seal. The disk that ran there
+    /// may be another copy, and still be running.
+    pub fn has_moved(&self, member: MemberId) -> bool {
+        let home = self.member(member).map(|it| it.card.address);
+        let mut own = self.origins.values().filter(|it| it.member == member);
+        own.any(|it| it.address.is_some() && it.address != home)
+    }
+
+    /// Names the addresses at which this node takes the voters to run.
+    pub fn voters_digest(&self) -> u64 {
+        let address = |voter: &MemberId| self.member(*voter).map(|it| it.card.address);
+        digest(&self.voters().iter().map(address).collect::<Vec<_>>())
     }
 
     /// The highest version held of each of a member's origins that is not closed.

@@ -99,8 +99,10 @@ impl World {
             _ => voters.to_vec(),
         };
         let overlap = voters.len() - majority(voters.len()) + 1;
-        let recovers = asked.iter().filter(|id| is_present(id)).count() > overlap
-            || asked.iter().all(|id| is_present(id) || is_vacant(id));
-        recovers && voters.iter().filter(|id| is_present(id)).count() >= majority(voters.len())
+        let is_overlapped =
+            asked.iter().filter(|id| is_present(id)).count() > overlap.min(asked.len() - 1);
+        let is_complete = asked.iter().all(|id| is_present(id) || is_vacant(id));
+        let recovers = |id: &MemberId| is_overlapped || is_complete && !ledger.has_moved(*id);
+        voters.iter().filter(|id| is_present(id) && recovers(id)).count() >= majority(voters.len())
     }
 }

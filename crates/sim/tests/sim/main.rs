@@ -2,6 +2,7 @@
 
 mod admission;
 mod clocks;
+mod cloned_voters;
 mod decoders;
 mod dependencies;
 mod doubles;

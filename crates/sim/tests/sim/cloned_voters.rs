@@ -1,0 +1,68 @@
+//! Two copies of one voter's disk, each in reach of a different part of the fleet.
+
+use meshrow_core::ids::SECOND;
+use meshrow_sim::network::Host;
+use meshrow_sim::world::{Restore, World};
+
+use crate::stage::{Outcome, Stage, play};
+
+fn passes_a_schema_change(world: &mut World, host: Host) -> Outcome<bool> {
+    let request = world.change_schema(host);
+    Ok(matches!(world.reply_to(request)?, Some(Ok(_))))
+}
+
+#[test]
+fn an_old_clone_of_a_voter_does_not_trust_its_disk_because_another_voter_was_wiped() {
+    play(3, |world| {
+        world.run(20 * SECOND)?;
+        world.crash(1);
+        let (image, clone) = (world.disk(2).clone(), world.add_host());
+        world.must_change_schema(0)?;
+        world.run(SECOND)?;
+        // The decree is now on the original alone, which is cut off.
+        world.isolate(&[2]);
+        world.wipe(0);
+        world.restore(clone, image, Restore::Undetected);
+        world.boot(0);
+        world.start(1)?;
+        world.start(clone)?;
+        world.run(5 * SECOND)?;
+        assert!(!passes_a_schema_change(world, 1)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_voter_that_moved_before_the_last_seal_rides_out_a_wiped_voter() {
+    play(3, |world| {
+        let (disk, moved) = (world.destroy(2).unwrap(), world.add_host());
+        let member = disk.member;
+        world.restore(moved, disk, Restore::Undetected);
+        world.start(moved)?;
+        world.until("sealed", |world| !world.disk(moved).ledger.has_moved(member))?;
+        world.wipe(0);
+        world.crash(moved);
+        world.heal();
+        world.start(0)?;
+        world.must_change_schema(moved)
+    });
+}
+
+#[test]
+fn a_voters_original_completes_no_majority_with_a_voter_that_knows_its_clone() {
+    play(5, |world| {
+        world.run(20 * SECOND)?;
+        let (image, clone) = (world.disk(4).clone(), world.add_host());
+        world.restore(clone, image, Restore::Undetected);
+        let apart = world.isolate(&[3, 4]);
+        world.start(clone)?;
+        world.run(5 * SECOND)?;
+        world.isolate(&[1, 2, clone]);
+        world.must_change_schema(1)?;
+        // n3 asks n0 and the original, before it has heard of the clone.
+        world.network.cut([0].into(), [4].into(), true);
+        world.network.heal(apart);
+        assert!(!passes_a_schema_change(world, 3)?);
+        Ok(())
+    });
+}

@@ -12,7 +12,7 @@ use crate::host::{Host, copy, crash_into};
 const ROWS: i64 = 100_000;
 
 /// The next transaction of an origin, which sets `v` in these rows.
-fn next(host: &Host, (origin, skip): (OriginId, u64), op: Op, keys: &[i64], v: &str) -> Txn {
+pub fn next(host: &Host, (origin, skip): (OriginId, u64), op: Op, keys: &[i64], v: &str) -> Txn {
     let (held, clock) = host.disk.with_ledger(|it| (it.version(origin), it.clock()));
     let effect = |key: &i64| Effect {
         knew: Knew::Nothing { pruned: 0 },

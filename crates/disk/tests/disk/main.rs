@@ -4,5 +4,6 @@ mod faults;
 mod host;
 mod identity;
 mod large;
+mod racing;
 mod released;
 mod writes;

@@ -66,8 +66,9 @@ pub enum Lane {
     Live,
     /// Catch-up traffic.
     Bulk,
-    /// Frames that may be lost or overtaken. They take the live lane if they exceed
-    /// [`MAX_DATAGRAM_FRAME`], or while the path is new, blocked or congested.
+    /// Frames that may be lost, overtaken or repeated. They take the live lane if they exceed
+    /// [`MAX_DATAGRAM_FRAME`], or while the path is new, blocked or congested, and both ways while
+    /// it is in doubt.
     Datagram,
 }
 

@@ -195,13 +195,13 @@ impl Sender<'_> {
                 return Ok(());
             }
             tokio::select! {
-                            biased;
-                            () = self.wake.notified() => {}
-                            () = &mut idle => match self.is_still_needed() {
-            true => keepalive = Some(Batch::default()),
-            false => return Ok(()),
-            },
-                        }
+                biased;
+                () = self.wake.notified() => {}
+                () = &mut idle => match self.is_still_needed() {
+                    true => keepalive = Some(Batch::default()),
+                    false => return Ok(()),
+                },
+            }
         }
     }
 

@@ -138,14 +138,15 @@ impl Datagrams {
         let id = free_id(&state.outgoing)?;
         let mut end = Sending::new(offer, id, peer_id, is_far, now);
         state.queue.push(to, end.probe(now), path.as_ref(), now, &self.tally);
-        state.probes_at = earlier(state.probes_at, end.window.probe_at());
+        state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
         state.outgoing.insert(id, Outgoing { to, end, path, was_used: false });
         state.by_address.insert(to, id);
         self.flush_in(state);
         Some(Session { datagrams: self, id, is_outgoing: true })
     }
 
-    /// Seals a frame for the next [`Self::flush`]. Returns false if it must go another way.
+    /// Seals a frame for the next [`Self::flush`]. Returns false if it must go by TCP, instead or
+    /// as well.
     pub fn send(&self, to: SocketAddr, frame: &[u8]) -> bool {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let session = state.by_address.get(&to).and_then(|id| state.outgoing.get_mut(id));
@@ -158,8 +159,8 @@ impl Datagrams {
         for packet in packets {
             state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
         }
-        state.probes_at = earlier(state.probes_at, session.end.window.probe_at());
-        true
+        state.probes_at = earlier(state.probes_at, Some(session.end.window.probe_at()));
+        !session.end.window.is_in_doubt()
     }
 
     pub fn flush(&self) {
@@ -229,10 +230,10 @@ impl Datagrams {
         }
         if state.probes_at.take_if(|at| *at <= now).is_some() {
             for Outgoing { to, end, path, .. } in state.outgoing.values_mut() {
-                if end.window.probe_at().is_some_and(|at| at <= now) {
+                if end.window.probe_at() <= now {
                     state.queue.push(*to, end.probe(now), path.as_ref(), now, &self.tally);
                 }
-                state.probes_at = earlier(state.probes_at, end.window.probe_at());
+                state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
             }
             state.probes_at = state.probes_at.map(|at| at.max(now + PROBE_GRAIN));
         }
@@ -284,7 +285,7 @@ impl State {
         if header.kind == Kind::Report {
             let end = &mut self.outgoing.get_mut(&header.session)?.end;
             end.on_report(header, packet, now)?;
-            self.probes_at = earlier(self.probes_at, end.window.probe_at());
+            self.probes_at = earlier(self.probes_at, Some(end.window.probe_at()));
             return Some(());
         }
         let Incoming { from, end, path } = self.incoming.get_mut(&header.session)?;

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::{
     packet::{Cipher, HEADER, Header, Kind, MAX_PACKET, Seen, TAG},
     parts::{PART, Parts, label},
-    window::{Report, Window},
+    window::Window,
 };
 
 /// A key is replaced after this many datagrams, well inside the limit of AES-GCM.
@@ -51,7 +51,7 @@ impl Sending {
         let body = rest.unwrap_or(frame);
         let count = body.len().div_ceil(PART).max(1);
         let bytes = body.len() + count * (IP_AND_UDP + HEADER + TAG);
-        let asks = self.window.book(self.next + count as u64 - 1, bytes, now)?;
+        let asks = self.window.book(self.next + count as u64 - 1, count, bytes, now)?;
         let packet = |index| {
             let kind = if asks && index + 1 == count { Kind::Ask } else { Kind::Frame };
             let part = &body[index * PART..body.len().min((index + 1) * PART)];
@@ -60,19 +60,17 @@ impl Sending {
         Some((0..count).map(packet).collect())
     }
 
-    /// A path that is not open must show that it takes the largest datagram.
+    /// A probe shows that the path takes the largest datagram.
     pub fn probe(&mut self, now: Instant) -> Vec<u8> {
         self.window.probe(self.next, now);
         let padding = [0; MAX_PACKET - HEADER - ASK - TAG];
-        self.packet(Kind::Probe, false, None, if self.window.is_open() { &[] } else { &padding })
+        self.packet(Kind::Probe, false, None, &padding)
     }
 
     pub fn on_report(&mut self, header: Header, packet: &mut [u8], now: Instant) -> Option<()> {
         let header = header.near(self.next);
-        let (highest, received) = self.cipher.open(header, packet)?.split_first_chunk()?;
-        let highest = u32::from_be_bytes(*highest);
-        let received = u32::from_be_bytes(*received.first_chunk()?);
-        self.window.on_report(header.number, Report { highest, received }, now);
+        let received = u32::from_be_bytes(*self.cipher.open(header, packet)?.first_chunk()?);
+        self.window.on_report(header.number, received, now);
         Some(())
     }
 
@@ -128,8 +126,8 @@ impl Receiving {
             let (session, rest) = text.split_first_chunk::<ASK>()?;
             let (kind, session) = (Kind::Report, u16::from_be_bytes(*session));
             let header = Header { patient: true, kind, session, ..header };
-            let counts = [self.seen.highest as u32, self.received].map(u32::to_be_bytes);
-            (report, text) = (Some(self.cipher.seal(header, &counts[0], &counts[1])), rest);
+            report = Some(self.cipher.seal(header, &[], &self.received.to_be_bytes()));
+            text = rest;
         }
         let prefix = if header.shortened { &self.prefix[..] } else { &[] };
         let whole = |body: &[u8]| [prefix, body].concat().into();

@@ -11,49 +11,54 @@ const MOST: u64 = 128 << 10;
 const LEAST: u64 = 8 << 10;
 /// What a report of a clear path adds.
 const GROWTH: u64 = 2 << 10;
-/// A thin stream asks for a report this seldom, since each is one more packet.
-const ASK_GAP: Duration = Duration::from_secs(3);
+/// Each report is one more packet, so a stream asks for one only this often, and a thin one more
+/// seldom still.
+const ASK_GAP: Duration = Duration::from_millis(500);
+const THIN_ASK_GAP: Duration = Duration::from_secs(3);
 /// A round trip that is this much over the usual one has met a queue.
 const QUEUEING: Duration = Duration::from_millis(100);
 /// Loss is judged over this many datagrams, and is congestion above one in eight. A lower rate is
 /// more often a bad link, where TCP would do far worse.
-const SAMPLE: u32 = 64;
-/// The path counts as blocked after this many waits for a report.
-const TRIES: u32 = 3;
-/// The gaps between the probes of a blocked path double from the first to the last.
+const SAMPLE: u64 = 64;
+/// The path counts as blocked after this many probes in a row go unanswered.
+const TRIES: u32 = 4;
+/// The gaps between the probes of a blocked path double from the first to the last. An open path
+/// is probed at the last too: firewalls forget an idle flow after 30 s or more.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(200);
-const LAST_PROBE_GAP: Duration = Duration::from_secs(30);
+const LAST_PROBE_GAP: Duration = Duration::from_secs(25);
 const MOST_ASKS: usize = 16;
-
-/// What a receiver has had so far. Both counts wrap.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Report {
-    pub highest: u32,
-    pub received: u32,
-}
 
 #[derive(Clone, Copy)]
 struct Ask {
     number: u64,
-    /// The bytes sent up to and with it.
+    /// The bytes and the datagrams sent up to and with it.
     sent: u64,
+    datagrams: u64,
     at: Instant,
+    is_probe: bool,
 }
 
 pub(super) struct Window {
-    /// Whether reports come. A new path is shut until its first one.
+    /// Whether probes get through. A new path is shut until its first one has.
     is_open: bool,
     size: u64,
     sent: u64,
+    datagrams: u64,
     /// Bytes that have arrived or been lost.
     settled: u64,
     asks: VecDeque<Ask>,
     last_ask: Ask,
     /// Since when a report has been awaited.
     silent_since: Option<Instant>,
+    is_overdue: bool,
+    probed_at: Instant,
+    unanswered_probes: u32,
     probe_gap: Duration,
     round_trip: Option<Duration>,
-    judged: Report,
+    /// The datagrams that were sent and received when loss was last judged.
+    judged: (u64, u32),
+    /// Whether that loss was heavy.
+    is_lossy: bool,
     /// Reports on bytes up to here say nothing about the present size.
     shrunk_at: u64,
 }
@@ -64,13 +69,18 @@ impl Window {
             is_open: false,
             size: MOST,
             sent: 0,
+            datagrams: 0,
             settled: 0,
             asks: VecDeque::new(),
-            last_ask: Ask { number: 0, sent: 0, at: now },
-            silent_since: Some(now),
+            last_ask: Ask { number: 0, sent: 0, datagrams: 0, at: now, is_probe: false },
+            silent_since: None,
+            is_overdue: false,
+            probed_at: now,
+            unanswered_probes: 0,
             probe_gap: Duration::ZERO,
             round_trip: None,
-            judged: Report::default(),
+            judged: (0, 0),
+            is_lossy: false,
             shrunk_at: 0,
         }
     }
@@ -79,72 +89,96 @@ impl Window {
         self.is_open
     }
 
+    /// Whether a frame should go by TCP as well. The path may be bad for every packet, and then
+    /// datagrams do better, or only for UDP.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_overdue || self.unanswered_probes > 1 || self.is_lossy
+    }
+
     /// Books a frame's datagrams if there is room. Returns whether the last, which has this number,
     /// must ask for a report.
-    pub fn book(&mut self, number: u64, bytes: usize, now: Instant) -> Option<bool> {
+    pub fn book(&mut self, number: u64, count: usize, bytes: usize, now: Instant) -> Option<bool> {
         let sent = self.sent + bytes as u64;
         if !self.is_open || sent - self.settled > self.size {
             return None;
         }
-        self.sent = sent;
-        let asks = sent - self.last_ask.sent >= self.size / 4 || now >= self.last_ask.at + ASK_GAP;
+        (self.sent, self.datagrams) = (sent, self.datagrams + count as u64);
+        let is_thin = self.datagrams - self.last_ask.datagrams < SAMPLE / 2;
+        let is_time = now >= self.last_ask.at + if is_thin { THIN_ASK_GAP } else { ASK_GAP };
+        let asks = is_time || sent - self.last_ask.sent >= self.size / 4;
         if asks {
-            self.ask(number, now);
+            self.ask(number, false, now);
         }
         Some(asks)
     }
 
-    /// When a probe is due, if a report is awaited.
-    pub fn probe_at(&self) -> Option<Instant> {
-        let gap = if self.is_open { self.patience() } else { self.probe_gap };
-        self.silent_since.map(|_| self.last_ask.at + gap)
+    /// When the next probe is due.
+    pub fn probe_at(&self) -> Instant {
+        match self.silent_since {
+            _ if !self.is_open => self.probed_at + self.probe_gap,
+            _ if self.unanswered_probes > 0 => self.probed_at + self.patience(),
+            Some(since) => (since + self.patience()).min(self.probed_at + LAST_PROBE_GAP),
+            None => self.probed_at + LAST_PROBE_GAP,
+        }
     }
 
     pub fn probe(&mut self, number: u64, now: Instant) {
         if !self.is_open {
             self.probe_gap = (2 * self.probe_gap).clamp(FIRST_PROBE_GAP, LAST_PROBE_GAP);
-        } else if self.silent_since.is_some_and(|since| now >= since + TRIES * self.patience()) {
+        } else if self.unanswered_probes >= TRIES {
             (self.is_open, self.probe_gap) = (false, FIRST_PROBE_GAP);
         }
-        self.ask(number, now);
+        self.is_overdue = self.silent_since.is_some_and(|since| now >= since + self.patience());
+        self.probed_at = now;
+        self.unanswered_probes += 1;
+        self.datagrams += 1;
+        self.ask(number, true, now);
     }
 
-    pub fn on_report(&mut self, number: u64, report: Report, now: Instant) {
+    /// Takes the answer to a request: how many datagrams have come so far, which wraps.
+    pub fn on_report(&mut self, number: u64, received: u32, now: Instant) {
         let Some(index) = self.asks.iter().position(|ask| ask.number == number) else { return };
         let ask = self.asks[index];
-        self.asks.drain(..=index);
-        self.silent_since = (!self.asks.is_empty()).then_some(now);
-        self.settled = ask.sent;
+        // A probe is kept, since the answer to a later and shorter datagram does not stand for it.
+        self.asks.retain(|it| it.number > number || it.is_probe && !ask.is_probe);
+        self.silent_since = self.asks.back().filter(|it| it.number > number).map(|_| now);
+        (self.settled, self.is_overdue) = (self.settled.max(ask.sent), false);
         let sample = now.saturating_duration_since(ask.at);
         let usual = self.round_trip.map_or(sample, |usual| usual.min(sample));
         // It creeps up, in case the route has become longer.
         self.round_trip = Some(usual + (sample - usual).min(QUEUEING) / 32);
-        if !std::mem::replace(&mut self.is_open, true) {
-            self.judged = report;
+        if ask.is_probe {
+            self.unanswered_probes = 0;
+        }
+        if !self.is_open {
+            (self.is_open, self.judged) = (ask.is_probe, (ask.datagrams, received));
             return;
         }
-        let is_congested = self.is_lossy(report) || sample > usual + QUEUEING;
+        let is_judged = self.judge(ask.datagrams, received);
         if ask.sent <= self.shrunk_at {
-            self.judged = report;
-        } else if is_congested {
+            return;
+        }
+        if is_judged && self.is_lossy || sample > usual + QUEUEING {
             (self.size, self.shrunk_at) = (LEAST.max(self.size / 2), self.sent);
-        } else if report.highest == self.judged.highest || self.size > 4 * LEAST {
+        } else if !self.is_lossy && (is_judged || self.size > 4 * LEAST) {
             self.size = MOST.min(self.size + GROWTH);
         }
     }
 
-    fn is_lossy(&mut self, report: Report) -> bool {
-        let sent = report.highest.wrapping_sub(self.judged.highest);
+    /// Returns false while too few datagrams have been sent since the last time.
+    fn judge(&mut self, datagrams: u64, received: u32) -> bool {
+        let sent = datagrams.saturating_sub(self.judged.0);
         if sent < SAMPLE {
             return false;
         }
-        let received = report.received.wrapping_sub(self.judged.received);
-        self.judged = report;
-        sent.saturating_sub(received) > sent / 8
+        let lost = sent.saturating_sub(received.wrapping_sub(self.judged.1).into());
+        (self.judged, self.is_lossy) = ((datagrams, received), lost > sent / 8);
+        true
     }
 
-    fn ask(&mut self, number: u64, now: Instant) {
-        self.last_ask = Ask { number, sent: self.sent, at: now };
+    fn ask(&mut self, number: u64, is_probe: bool, now: Instant) {
+        let (sent, datagrams) = (self.sent, self.datagrams);
+        self.last_ask = Ask { number, sent, datagrams, at: now, is_probe };
         if self.asks.len() == MOST_ASKS {
             self.asks.pop_front();
         }
@@ -167,23 +201,23 @@ mod tests {
     /// each one's wait in a queue, or loses it. Returns the datagrams sent in the last 10 s.
     fn sent_over(mut link: impl FnMut(Duration) -> Option<Duration>) -> u32 {
         let start = Instant::now();
-        let (mut window, mut report) = (Window::new(start), Report::default());
+        let (mut window, mut report) = (Window::new(start), 0);
         let (mut reports, mut number, mut sent) = (VecDeque::<(Instant, _, _)>::new(), 0, 0);
         for time in (0..20_000).map(|step| step * MILLI) {
             let now = start + time;
             while let Some((_, number, report)) = reports.pop_front_if(|(at, ..)| *at <= now) {
                 window.on_report(number, report, now);
             }
-            let asks = if window.probe_at().is_some_and(|at| at <= now) {
+            let asks = if window.probe_at() <= now {
                 window.probe(number, now);
                 true
             } else {
-                let Some(asks) = window.book(number, 1200, now) else { continue };
+                let Some(asks) = window.book(number, 1, 1200, now) else { continue };
                 sent += u32::from(time.as_secs() >= 10);
                 asks
             };
             if let Some(wait) = link(time) {
-                report = Report { highest: number as u32, received: report.received + 1 };
+                report += 1;
                 reports.extend(asks.then_some((now + wait + 50 * MILLI, number, report)));
             }
             number += 1;
@@ -222,5 +256,18 @@ mod tests {
             sent_over(|now: Duration| (!(from..to).contains(&now.as_secs())).then_some(MILLI))
         };
         assert_eq!([blocked(0, 20), blocked(9, 20), blocked(2, 5)], [0, 0, 10_000]);
+    }
+
+    #[test]
+    fn an_idle_path_is_probed_before_a_firewall_forgets_it() {
+        let mut now = Instant::now();
+        let mut window = Window::new(now);
+        for number in 0..10 {
+            window.probe(number, now);
+            window.on_report(number, number as u32 + 1, now + MILLI);
+            assert!(window.is_open() && !window.is_in_doubt());
+            assert!((20..30).contains(&(window.probe_at() - now).as_secs()));
+            now = window.probe_at();
+        }
     }
 }

@@ -44,6 +44,8 @@ pub enum Code {
     Unconfirmed,
     /// The node did not get the write named by `?after=` in time.
     TokenTimeout,
+    /// The token is so old that the fleet no longer knows whether it kept those writes.
+    TokenExpired,
     /// A subscription cannot go on from where the client is. Subscribe afresh.
     StartOver,
     /// The change may or may not take effect.
@@ -62,7 +64,7 @@ impl Code {
             Self::NotFound => 404,
             Self::Timeout => 408,
             Self::Constraint | Self::Conflict => 409,
-            Self::StartOver => 410,
+            Self::StartOver | Self::TokenExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
             Self::UnknownOutcome | Self::Internal => 500,

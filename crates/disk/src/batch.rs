@@ -167,7 +167,7 @@ impl Storage for Batch<'_> {
     }
 
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
-        self.shared.about_to_show(|ledger| txns.iter().for_each(|txn| _ = ledger.apply(txn)));
+        self.shared.shown.add(txns);
         match self.prepared.take() {
             Some(prepared) => self.replica.commit_prepared(prepared),
             None => self.replica.commit(),

@@ -17,6 +17,7 @@ use crate::audit::undo;
 use crate::queue::{Status, Terms, Work};
 use crate::replies::Key;
 use crate::shared::Shared;
+use crate::shown::Reading;
 use crate::stranded::Stranded;
 use crate::{
     Directory, Draft, Error, Notice, Options, Stats, Written, blind, migration, recovery,
@@ -144,10 +145,14 @@ impl Disk {
         }
     }
 
-    /// A token that covers all that any read which has ended may have seen. There is none while
-    /// the storage has failed.
-    pub fn read_token(&self) -> Option<Arc<str>> {
-        self.shared.read_token()
+    pub fn begin_reading(&self) -> Reading {
+        self.shared.shown.begin_reading()
+    }
+
+    /// A token that covers all that reads may have seen since then. There is none while the storage
+    /// has failed.
+    pub fn read_token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
+        self.shared.shown.token(since)
     }
 
     /// Looks at the ledger of what is committed. The writer waits meanwhile, so be brief.

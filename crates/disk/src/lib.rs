@@ -31,6 +31,7 @@ mod scrub;
 mod server;
 mod set_aside;
 mod shared;
+mod shown;
 mod snapshot;
 mod staging;
 mod stranded;
@@ -57,6 +58,7 @@ pub use handle::Disk;
 pub use migration::Draft;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
+pub use shown::Reading;
 pub use snapshot::CatchUp;
 
 #[derive(Clone)]

@@ -16,7 +16,6 @@ use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::stranded::is_kept_by;
 use crate::{Error, Written};
 
 /// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
@@ -108,9 +107,9 @@ impl Key {
         let results = serde_json::from_str(if is_cut { "[]" } else { &results });
         let results = results.map_err(io::Error::from)?;
         let (is_kept, found) = match found {
-            Found::Nothing => (is_kept_by(ledger, token), None),
-            Found::Cut => (is_kept_by(ledger, token), Some(ledger.position())),
-            Found::Position(found) if changed => (is_kept_by(ledger, token), Some(found)),
+            Found::Nothing => (ledger.has_record_of(token), None),
+            Found::Cut => (ledger.has_record_of(token), Some(ledger.position())),
+            Found::Position(found) if changed => (ledger.has_record_of(token), Some(found)),
             Found::Position(found) => (ledger.covers(&found.clone().into()), Some(found)),
         };
         let written = Written { results, txn, token, changed, found, repeated: true };

@@ -1,7 +1,6 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -10,12 +9,12 @@ use meshrow_core::engine::Event;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::timeline::Timeline;
-use meshrow_core::token::Token;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::directory::scratch_in;
 use crate::queue::{self, Queue, Status, Terms, Work, Write};
+use crate::shown::Shown;
 use crate::{Error, Notice, Options, Stats, Written};
 
 pub struct Shared {
@@ -26,9 +25,8 @@ pub struct Shared {
     /// Signalled when the queue changes.
     pub wake: Condvar,
     pub committed: Mutex<Committed>,
-    /// The ledger of all that readers may have seen, and its token once someone has asked for that.
     /// It is ahead of `committed` during a commit.
-    shown: Mutex<(Ledger, Option<Arc<str>>)>,
+    pub shown: Shown,
     pub stats: Mutex<Stats>,
     /// When the writer began its present work; `None` while it waits for some.
     pub busy_since: Mutex<Option<Instant>>,
@@ -66,7 +64,7 @@ impl Shared {
             queue: Mutex::default(),
             wake: Condvar::new(),
             committed: Mutex::default(),
-            shown: Mutex::default(),
+            shown: Shown::default(),
             stats: Mutex::default(),
             busy_since: Mutex::default(),
             timeline: Mutex::default(),
@@ -102,8 +100,7 @@ impl Shared {
     /// Tells the host that the engine with `origin`, or none, is to run from now on.
     pub fn announce(&self, origin: Option<OriginId>, notice: Notice) {
         if origin.is_none() {
-            // Recovery may show readers more than this run knew of.
-            self.about_to_show(|shown| *shown = Ledger::default());
+            self.shown.begin_recovery();
         }
         let mut host = self.host.lock();
         host.origin = origin;
@@ -130,19 +127,6 @@ impl Shared {
 
     pub fn is_stopping(&self) -> bool {
         matches!(self.queue.lock().status, Status::Stopping)
-    }
-
-    /// Call it with what is durable, before readers can see that.
-    pub fn about_to_show(&self, change: impl FnOnce(&mut Ledger)) {
-        let (ledger, token) = &mut *self.shown.lock();
-        change(ledger);
-        *token = None;
-    }
-
-    pub fn read_token(&self) -> Option<Arc<str>> {
-        let (ledger, token) = &mut *self.shown.lock();
-        let print = || Token::from(ledger.position()).to_string().into();
-        (!ledger.is_empty()).then(|| token.get_or_insert_with(print).clone())
     }
 
     /// Changes the committed ledger, and wakes those who waited for what it now holds.

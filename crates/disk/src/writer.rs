@@ -160,7 +160,7 @@ impl<'a> Writer<'a> {
 
     /// Shows other threads a state that did not come batch by batch.
     pub fn publish_state(&self) {
-        self.shared.about_to_show(|shown| shown.clone_from(&self.replica.ledger));
+        self.shared.shown.set(&self.replica.ledger);
         self.shared.advance(|committed| committed.clone_from(&self.replica.ledger));
         self.measure();
     }

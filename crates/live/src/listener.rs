@@ -21,8 +21,8 @@ const BEHIND: Duration = Duration::from_secs(1);
 /// Changes up to this size are sent in one piece with their boundary.
 const JOINED_BYTES: usize = 16 << 10;
 
-/// Gives a token that covers all that any read which has ended may have seen.
-pub type Tokens = Box<dyn Fn() -> Option<Arc<str>> + Send + Sync>;
+/// Gives a token that covers all that the listener may have seen, or fails if none ever will.
+pub type Tokens = Box<dyn Fn() -> Result<Option<Arc<str>>, ApiError> + Send + Sync>;
 
 /// Where a listener starts, and what it is sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,8 +130,12 @@ impl Listener {
             return self.ready.pop_front();
         }
         if let Some(time) = self.result_seconds.take() {
-            let (change_id, token) = (Some(self.last), self.token());
-            return Some(line(&QueryEvent::EndOfQuery { time, change_id, token }));
+            let change_id = Some(self.last);
+            return Some(self.with_token(|token| QueryEvent::EndOfQuery {
+                time,
+                change_id,
+                token,
+            }));
         }
         let began = Instant::now();
         loop {
@@ -142,12 +146,7 @@ impl Listener {
             let ended = ended.or_else(|| self.refusal(&self.log.borrow()));
             match (next, ended) {
                 (Ok(Some((lines, last))), _) => return Some(self.pass(lines, last)),
-                (Err(error), _) | (_, Some(error)) => {
-                    self.done = true;
-                    let error =
-                        if error.code == Code::StartOver { error } else { start_over(error) };
-                    return Some(line(&QueryEvent::Error(error.error)));
-                }
+                (Err(error), _) | (_, Some(error)) => return Some(self.end(error)),
                 (Ok(None), None) => {}
             }
             tokio::select! {
@@ -178,14 +177,24 @@ impl Listener {
     fn boundary(&mut self) -> Bytes {
         let behind = self.behind().map(|time| time.as_millis() as f64 / 1000.0);
         self.said_behind = behind.is_some();
-        line(&QueryEvent::Boundary { change_id: self.last, token: self.token(), behind })
+        let change_id = self.last;
+        self.with_token(|token| QueryEvent::Boundary { change_id, token, behind })
     }
 
     fn behind(&self) -> Option<Duration> {
         Some(self.log.borrow().current_at(self.last).elapsed()).filter(|age| *age >= BEHIND)
     }
 
-    fn token(&self) -> Option<String> {
-        self.tokens.as_ref()?().map(|token| (*token).to_owned())
+    fn with_token(&mut self, event: impl FnOnce(Option<String>) -> QueryEvent) -> Bytes {
+        match self.tokens.as_ref().map_or(Ok(None), |token| token()) {
+            Ok(token) => line(&event(token.as_deref().map(str::to_owned))),
+            Err(error) => self.end(error),
+        }
+    }
+
+    fn end(&mut self, error: ApiError) -> Bytes {
+        self.done = true;
+        let error = if error.code == Code::StartOver { error } else { start_over(error) };
+        line(&QueryEvent::Error(error.error))
     }
 }

@@ -169,6 +169,7 @@ impl From<ApiError> for Error {
             Code::TooLarge => state::TOO_LARGE,
             Code::Timeout => state::CANCELLED,
             Code::TokenTimeout => "55P03",
+            Code::TokenExpired => "72000",
             Code::Overloaded => "53000",
             Code::NotReady => state::NOT_READY,
             Code::NoMajority => "57000",

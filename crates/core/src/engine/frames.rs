@@ -69,11 +69,11 @@ impl Engine {
             }
             Message::Join(candidate) => self.on_join(steady, member, candidate),
             Message::AskPosition(question) => {
-                if let Some(answer) = self.position_for(steady, question) {
+                if let Some(answer) = self.position_for(now, question) {
                     self.out.send(from, answer);
                 }
             }
-            Message::Position(answer) => self.on_position(steady, member, answer),
+            Message::Position(answer) => self.on_position(now, member, answer),
             Message::Reach(message) => self.on_reach(steady, from, message),
             Message::AskFlooded(origin) => {
                 let is_flooded = self.is_ready() && self.inbox.is_flooded_by(origin);

@@ -292,6 +292,8 @@ pub struct Status {
     pub replaced: Vec<(MemberId, Micros)>,
     /// The voters that are down, if the rest have for a while been too few to pass a decree.
     pub missing_voters: Vec<MemberId>,
+    /// The former voters that keep this node stale after force, until each answers or is retired.
+    pub doubted_voters: Vec<MemberId>,
     pub relay: Option<Relay>,
     pub peers: Vec<Peer>,
 }

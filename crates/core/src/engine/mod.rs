@@ -218,6 +218,7 @@ impl Engine {
             holding_back: self.durable.holding_back(3 * report_period(&self.durable)),
             replaced: self.upkeep.graces(self.timers.chores_at).collect(),
             missing_voters: self.missing_voters(),
+            doubted_voters: self.doubted_voters(),
             relay: self.overlay.relay(),
             peers: self.overlay.peers(),
         }
@@ -321,7 +322,7 @@ impl Engine {
             self.tick_reach(steady);
         }
         if self.freshness.deadline() <= steady {
-            self.tick_freshness(steady);
+            self.tick_freshness(now);
         }
         if due(self.council_deadline()) {
             self.council.tick(steady, &self.durable);

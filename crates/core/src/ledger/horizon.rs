@@ -159,6 +159,7 @@ impl Ledger {
         decreed.prune_point = decreed.prune_point.max(seal.point);
         decreed.seal_number = decreed.number;
         decreed.admitted.clear();
+        decreed.unseated.clear();
         for end in &seal.ends {
             if let Some(held) = self.origins.remove(&end.origin) {
                 decreed.closed.insert(end.origin, End { version: held.version, time: held.time });

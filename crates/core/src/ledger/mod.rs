@@ -16,6 +16,7 @@ mod retirement;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod unseating;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -91,6 +92,8 @@ struct Decreed {
     /// Reports from before this decree do not count. A retirement or a readmission moves it.
     epoch: u64,
     voters: Vec<MemberId>,
+    /// See [`Ledger::unseated`].
+    unseated: BTreeMap<MemberId, u64>,
     /// The latest retirements, with their decrees' numbers.
     retired: BTreeMap<MemberId, u64>,
     admitted: BTreeMap<MemberId, Admitted>,
@@ -445,7 +448,7 @@ impl Ledger {
                 (decreed.schema_number, decreed.schema_stamp) = (number, stamp)
             }
             Decree::Migration(migration) => self.migrate(number, migration, stamp),
-            Decree::Voters(voters) => decreed.voters.clone_from(voters),
+            Decree::Voters(voters) => decreed.seat(voters),
             Decree::Retire { member, heir } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);

@@ -45,14 +45,12 @@ impl Awaited {
     }
 
     pub fn is_held_by(&mut self, ledger: &Ledger) -> bool {
-        if !self.token.write.is_none_or(|write| ledger.holds(write)) {
+        if !self.token.write.is_none_or(|write| ledger.has_record_of(write)) {
             return false;
         }
         let Some(found) = &self.token.found else { return true };
-        let is_reached = |entry: &&(u64, Micros)| {
-            entry.1 <= ledger.decreed.forgotten
-                || ledger.reaching(found.shift, **entry).next().is_some()
-        };
+        let is_reached =
+            |entry: &&(u64, Micros)| ledger.reaching(found.shift, **entry).next().is_some();
         self.reached += found.entries[self.reached..].iter().take_while(is_reached).count();
         self.reached == found.entries.len() && ledger.resolve(found).is_some()
     }
@@ -119,8 +117,26 @@ impl Ledger {
 
     /// Whether this node has applied all that the token covers.
     pub fn covers(&self, token: &Token) -> bool {
-        token.write.is_none_or(|write| self.holds(write))
+        token.write.is_none_or(|write| self.has_record_of(write))
             && token.found.as_ref().is_none_or(|found| self.resolve(found).is_some())
+    }
+
+    /// Whether the transaction is on record as applied. Unlike [`Ledger::holds`], this is false
+    /// for an origin that was closed too long ago to be remembered, whose last writes may be lost.
+    pub fn has_record_of(&self, stamp: Stamp) -> bool {
+        self.end_of(stamp.origin).is_some_and(|end| stamp.time <= end.time)
+    }
+
+    /// Whether the token names a write so old that nobody can tell any more if the fleet kept it.
+    pub fn has_forgotten(&self, token: &Token) -> bool {
+        let is_old = |time: Micros| time <= self.decreed.forgotten;
+        let has_entry = |found: &Position| {
+            found.entries.iter().any(|entry| is_old(entry.1))
+                && found.top <= self.prune_point()
+                && self.resolve(found).is_none()
+        };
+        token.write.is_some_and(|write| is_old(write.time) && self.end_of(write.origin).is_none())
+            || token.found.as_ref().is_some_and(has_entry)
     }
 
     /// What a write must depend on so that no node shows it before the token's write, or before
@@ -128,7 +144,7 @@ impl Ledger {
     /// out what is sealed, and what the write `follows` anyway.
     pub fn causes(&self, token: &Token, follows: impl Fn(Stamp) -> bool) -> Option<Vec<Stamp>> {
         match (token.write, &token.found) {
-            (Some(write), _) => self.holds(write).then(|| vec![write]),
+            (Some(write), _) => self.has_record_of(write).then(|| vec![write]),
             (None, Some(found)) => {
                 // A position's times are rounded, and a dependency must be a transaction's own.
                 let exact =
@@ -147,14 +163,13 @@ impl Ledger {
         if self.schema_number() < position.schema_number || !has_sealed_part {
             return None;
         }
-        let (mut stamps, mut check, mut forgot) = (Vec::new(), self.fleet.0, false);
+        let (mut stamps, mut check) = (Vec::new(), self.fleet.0);
         // Each reading has one origin for each entry that several origins fit.
         let mut readings = vec![Vec::new()];
         for &(id, time) in &position.entries {
             let fitting = || self.reaching(position.shift, (id, time));
             let mut fit = fitting();
             match (fit.next(), fit.next()) {
-                _ if time <= self.decreed.forgotten => forgot = true,
                 (None, _) => return None,
                 (Some(origin), None) => {
                     check ^= origin.0;
@@ -169,7 +184,7 @@ impl Ledger {
             }
         }
         let is_right = |reading: &Vec<Stamp>| {
-            forgot || reading.iter().fold(check, |check, it| check ^ it.origin.0) == position.check
+            reading.iter().fold(check, |check, it| check ^ it.origin.0) == position.check
         };
         stamps.extend(readings.into_iter().find(is_right)?);
         Some(stamps)

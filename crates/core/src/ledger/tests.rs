@@ -1,5 +1,6 @@
 mod members;
 mod migrations;
+mod tokens;
 
 use bytes::Bytes;
 

@@ -226,7 +226,7 @@ fn go_live(
         Ok(ledger) => ledger,
         Err(error) => return Ok(Err(error)),
     };
-    writer.shared.about_to_show(|shown| shown.clone_from(&ledger));
+    writer.shared.shown.set(&ledger);
     replica.install(&staged.db, ledger, recent)?;
     announce(writer)?;
     // Freeing a large file's pages takes a while, and the writer has better things to do.

@@ -140,12 +140,6 @@ fn keep(
     txn.commit().map_err(plain)
 }
 
-/// Whether the fleet surely has the transaction. `holds` alone also vouches for origins that
-/// were closed too long ago to be remembered.
-pub fn is_kept_by(fleet: &Ledger, stamp: Stamp) -> bool {
-    fleet.holds(stamp) && fleet.version(stamp.origin) > 0
-}
-
 /// Keeps what a node holds and `fleet` does not, before its state is replaced.
 pub fn keep_from_replica(
     dir: &Directory,
@@ -154,7 +148,7 @@ pub fn keep_from_replica(
 ) -> Result<(), Error> {
     let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
     // The log may still have transactions that were stranded, and dealt with, the time before.
-    let is_stranded = |txn: &Txn| own.contains(txn.id()) && !is_kept_by(fleet, txn.stamp());
+    let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &catalog, log, is_stranded)?;
     keep_from_file(dir, file, fleet)
 }
@@ -165,7 +159,7 @@ pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Res
         let add = |stamp, effect: &Effect| {
             add(stamp, effect).map_err(|error| meshrow_store::Error::Storage(error.to_string()))
         };
-        Ok(meshrow_store::for_each_remembered(file, |stamp| !is_kept_by(fleet, stamp), add)?)
+        Ok(meshrow_store::for_each_remembered(file, |stamp| !fleet.has_record_of(stamp), add)?)
     })
 }
 
@@ -176,7 +170,7 @@ pub fn keep_from_log(dir: &Directory, log: &Path, fleet: &Ledger) -> Result<bool
     };
     let live = meshrow_store::open_to_read(&dir.db_path())?;
     let catalog = Catalog::load(&live).unwrap_or_default();
-    let is_stranded = |txn: &Txn| !is_kept_by(fleet, txn.stamp());
+    let is_stranded = |txn: &Txn| !fleet.has_record_of(txn.stamp());
     Ok(keep_logged(dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
 }
 
@@ -249,7 +243,7 @@ impl<'a> Stranded<'a> {
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
         let fleet = shared.committed.lock().ledger.clone();
         let mut arrived = stamps(&stranded.conn, -1).map_err(plain)?;
-        arrived.retain(|stamp| is_kept_by(&fleet, *stamp));
+        arrived.retain(|stamp| fleet.has_record_of(*stamp));
         stranded.forget(&arrived).map_err(plain)?;
         Ok(Some(stranded))
     }

@@ -117,3 +117,24 @@ fn the_members_table_can_be_joined_and_followed_and_knows_nothing_on_a_stale_nod
     assert!(matches!(next(), Update::Changes(changes) if changes[0].kind == Insert));
     fleet.converge();
 }
+
+#[test]
+fn a_node_counts_a_suspend_and_does_not_trust_force_while_a_former_voter_may_run() {
+    let fleet = TestFleet::up(3, 1);
+    let stale = |index| fleet.n(index).status()["stale_seconds"].as_f64();
+    let is_fresh = |index| stale(index).is_some_and(|it| it < 3.0);
+    eventually("all are voters", || fleet.n(2).members().iter().all(|it| it["voter"] == true));
+    eventually("all are fresh", || (0..3).all(is_fresh));
+    fleet.partition("n2").unwrap();
+    // A process sees a suspend as a leap of the wall clock past the monotonic one.
+    fleet.skew("n2", 600_000).unwrap();
+    eventually("the suspend counts", || stale(2) > Some(600.0));
+
+    fleet.n(2).post("/v1/members/n0/retire?force=true", "").ok();
+    assert!(stale(2) > Some(600.0));
+    assert!(fleet.n(2).status()["warnings"].to_string().contains("member retire n1"));
+    eventually("the majority is fresh", || (0..2).all(is_fresh));
+    fleet.kill("n0,n1").unwrap();
+    fleet.n(2).post("/v1/members/n1/retire?force=true", "").ok();
+    eventually("the survivor is fresh", || is_fresh(2));
+}

@@ -174,3 +174,28 @@ async fn the_members_table_is_on_this_port_too() {
         "0"
     );
 }
+
+#[tokio::test]
+async fn a_session_that_read_rows_which_were_then_stranded_gets_no_read_token() {
+    let (cluster, client) = Cluster::start(3).await;
+    let session = cluster.connect("n2").await;
+    let voters = "SELECT count(*) FROM meshrow_members WHERE voter";
+    while text(&client, voters).await != "3" || text(&session, voters).await != "3" {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    cluster.fleet.partition("n2").unwrap();
+    cluster.connect("n2").await.batch_execute("DELETE FROM accounts").await.unwrap();
+    assert_eq!(text(&session, "SELECT count(*) FROM accounts").await, "0");
+    let http = |name| meshrow_client::Client::new(&cluster.fleet.node(name).unwrap().http).unwrap();
+    http("n0").retire("n2", true).await.unwrap();
+    cluster.fleet.heal().unwrap();
+    while http("n2").status().await.unwrap().stranded == 0 || http("n2").health().await.is_err() {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+
+    assert_eq!(state(session.batch_execute("SHOW meshrow.read_token").await), "57P03");
+    assert!(session.batch_execute("SELECT 1").await.is_err(), "a pool would keep it");
+    let fresh = cluster.connect("n2").await;
+    assert_eq!(text(&fresh, "SELECT count(*) FROM accounts").await, "2");
+    assert!(text(&fresh, "SHOW meshrow.read_token").await.starts_with("at."));
+}

@@ -71,7 +71,7 @@ pub(crate) struct Running {
 
 impl Running {
     pub fn staleness(&self) -> Option<Duration> {
-        self.engine.staleness(self.clock.now().steady).map(Duration::from_micros)
+        self.engine.staleness(self.clock.now()).map(Duration::from_micros)
     }
 
     pub fn clock_warnings(&self) -> Vec<String> {

@@ -73,6 +73,7 @@ async fn stream(
     listening: impl Future<Output = Result<Listener, ApiError>>,
 ) -> Reply {
     let wants_tokens = params.flag("token")?.unwrap_or(true);
+    let reading = app.node.begin_reading();
     let (mut listener, node) = match listening.await {
         // Each subscription comes with a connection, and refused ones must not use up the node's.
         Err(error) if error.code == Code::Overloaded => {
@@ -83,7 +84,7 @@ async fn stream(
         listener => (listener?, app.node.clone()),
     };
     if wants_tokens {
-        listener.send_tokens(Box::new(move || node.read_token()));
+        listener.send_tokens(Box::new(move || node.read_token(reading)));
     }
     let names = [
         (QUERY_ID_HEADER, listener.id().to_string()),

@@ -100,8 +100,9 @@ async fn query(State(app): State<App>, request: Request) -> Reply {
     let wants_token = params.flag("token")?.unwrap_or(true);
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
     app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
+    let reading = app.node.begin_reading();
     let lines = app.node.query(statement, &options, Lines::new).await?;
-    let token = wants_token.then(|| app.node.read_token()).flatten();
+    let token = if wants_token { app.node.read_token(reading)? } else { None };
     Ok(reply::with_type(reply::NDJSON, lines.finish(token.as_deref())?))
 }
 

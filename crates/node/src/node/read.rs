@@ -179,6 +179,7 @@ impl Node {
         for token in tokens.iter().filter(|token| !disk.with_ledger(|ledger| ledger.covers(token)))
         {
             self.readers()?;
+            self.check_age(token)?;
             let deadline = *deadline.get_or_insert_with(|| tokio::time::Instant::now() + wait);
             tokio::select! {
                 _ = disk.wait_for(token.clone()) => {}

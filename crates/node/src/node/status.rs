@@ -159,7 +159,15 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
             missing[0]
         )
     });
-    stuck.into_iter().chain(kept).chain(replaced).collect()
+    let doubted: Vec<_> = status.doubted_voters.iter().map(name).collect();
+    let doubted = (!doubted.is_empty()).then(|| {
+        format!(
+            "this node counts as stale, since voters that were unseated by force may still be running ({}); if they are gone for good, run `meshrow member retire {} --force`",
+            doubted.join(", "),
+            doubted.join(" ")
+        )
+    });
+    stuck.into_iter().chain(doubted).chain(kept).chain(replaced).collect()
 }
 
 fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {

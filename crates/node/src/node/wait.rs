@@ -8,6 +8,7 @@ use meshrow_api::words::count;
 use meshrow_api::{ApiError, Code, Health, Waited};
 use meshrow_core::engine::Goal;
 use meshrow_core::token::Token;
+use meshrow_disk::Reading;
 use tokio::sync::Semaphore;
 
 use super::status::by_name;
@@ -42,6 +43,7 @@ impl Node {
         let (started, WaitOptions { share, except, timeout }) = (Instant::now(), options);
         self.readers()?;
         self.check_except(&except)?;
+        self.check_age(&token)?;
         let _slot = self.0.waits.0.try_acquire().map_err(|_| {
             ApiError::new(Code::Overloaded, format!("{MAX_WAITS} waits are running already"))
         })?;
@@ -65,6 +67,15 @@ impl Node {
             ApiError::new(Code::TokenTimeout, message)
         });
         Ok(Waited { members, missing, time, error })
+    }
+
+    pub(super) fn check_age(&self, token: &Token) -> Result<(), ApiError> {
+        if !self.0.disk.with_ledger(|ledger| ledger.has_forgotten(token)) {
+            return Ok(());
+        }
+        let message = "the token is too old: nodes have restarted so often since that the fleet \
+                       no longer knows whether it kept those writes. Read without it";
+        Err(ApiError::new(Code::TokenExpired, message))
     }
 
     /// A misspelt name must not pass for a member that was left out.
@@ -93,8 +104,14 @@ impl Node {
         Err(ApiError::new(Code::NotReady, format!("this node may lack recent writes: {why}")))
     }
 
-    /// A token that covers all that any read which has ended on this node may have seen.
-    pub fn read_token(&self) -> Option<Arc<str>> {
-        self.0.disk.read_token()
+    /// Call it before a client reads, for [`read_token`](Self::read_token).
+    pub fn begin_reading(&self) -> Reading {
+        self.0.disk.begin_reading()
+    }
+
+    /// A token that covers all that reads on this node may have seen since then. There is none
+    /// while the node recovers from a storage error, and it fails if the node has lost some of that.
+    pub fn read_token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
+        self.0.disk.read_token(since)
     }
 }

@@ -111,6 +111,7 @@ impl Session {
             Command::DiscardAll => {
                 self.extended.deallocate(None)?;
                 self.token.clear();
+                self.reading = self.server.node.begin_reading();
                 self.reset_settings().map(|()| "DISCARD ALL")?
             }
             Command::Nothing(tag) => tag,
@@ -126,9 +127,11 @@ impl Session {
         if name.eq_ignore_ascii_case(TOKEN) {
             Ok(self.token.clone())
         } else if name.eq_ignore_ascii_case("meshrow.read_token") {
-            match self.server.node.read_token() {
-                Some(token) => Ok(token.to_string()),
-                None => {
+            match self.server.node.read_token(self.reading) {
+                Ok(Some(token)) => Ok(token.to_string()),
+                // It would fail for good, so a pool must not keep this connection.
+                Err(error) => Err(Error { fatal: true, ..error.into() }),
+                Ok(None) => {
                     fail!(NOT_READY, "this node has no read token while its storage has failed")
                 }
             }

@@ -17,7 +17,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use meshrow_node::Role;
+use meshrow_node::{Reading, Role};
 use meshrow_schema::lexer::{self, Token};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
@@ -48,6 +48,8 @@ pub(crate) struct Session {
     initial: Settings,
     /// Of the last write that this session committed.
     token: String,
+    /// From where `meshrow.read_token` counts.
+    reading: Reading,
     has_committed: Committed,
     /// The query string that is running also ends the transaction, so the client waits for all of it.
     commit_follows: bool,
@@ -156,6 +158,7 @@ impl Session {
     pub fn new(server: Arc<Server>, client: Admitted) -> Self {
         let Admitted { wire, settings, role, seat } = client;
         Self {
+            reading: server.node.begin_reading(),
             server,
             link: Link { wire, seat },
             role,

@@ -17,7 +17,7 @@ use super::transfer::Snapshots;
 use super::writer::{Job, Jobs};
 use super::{Happening, Step, World, address, host_at, trace};
 use crate::network::{Fate, Host};
-use crate::verdict::{Bug, Check};
+use crate::verdict::{Bug, Check, Violation};
 
 /// How long a message takes from the writer's thread to the engine's.
 const HANDOFF: Micros = 200;
@@ -152,6 +152,17 @@ impl World {
             Step::Prune => self.prune(host),
             Step::Snapshots(chore) => self.on_chore(host, chore),
         }
+    }
+
+    /// Stops a host's process and its steady clock, as a hypervisor does. The wall clock stops too,
+    /// unless it `keeps_time` as in a suspend.
+    pub fn freeze(&mut self, host: Host, time: Micros, keeps_time: bool) -> Result<(), Violation> {
+        self.pause(host);
+        self.run(time)?;
+        self.run_mut(host).started += time;
+        self.machines[host].skew -= if keeps_time { 0 } else { time as i64 };
+        self.resume(host);
+        Ok(())
     }
 
     pub(super) fn clocks(&mut self, host: Host) -> Now {

@@ -94,7 +94,7 @@ impl World {
         self.history.spread.samples.truncate(SAMPLES - 1);
         self.history.spread.samples.push_front(sample);
         let Some(stale) = self.staleness(host) else { return };
-        let (ledger, fresh_at) = (&self.disk(host).ledger, self.now() - stale);
+        let (ledger, fresh_at) = (&self.disk(host).ledger, self.now().saturating_sub(stale));
         let sample = self.history.spread.samples.iter().find(|sample| sample.at < fresh_at);
         // While the voters change, the claim may rest on either set.
         let agrees = |(other, _)| self.disk(other).ledger.voters() == ledger.voters();
@@ -123,6 +123,6 @@ impl World {
 
     pub fn staleness(&mut self, host: Host) -> Option<Micros> {
         let now = self.answers(host).then(|| self.clocks(host))?;
-        self.run_mut(host).engine.staleness(now.steady)
+        self.run_mut(host).engine.staleness(now)
     }
 }

@@ -1,7 +1,8 @@
 //! `wait` and `stale_seconds` say what is so, and say it soon.
 
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::Mode;
+use meshrow_sim::world::Statement::{Pad, Upsert};
 
 use crate::stage::{Stage, play};
 
@@ -49,6 +50,63 @@ fn only_the_side_without_a_majority_grows_stale() {
                 stale < 3 * SECOND
             });
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_suspend_counts_as_soon_as_the_machine_wakes() {
+    play(5, |world| {
+        world.isolate(&[4]);
+        world.freeze(4, 60 * SECOND, true)?;
+        assert!(world.staleness(4).unwrap() >= 60 * SECOND);
+        world.run(SECOND)?;
+        assert!(world.staleness(4).unwrap() >= 61 * SECOND);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_freeze_that_no_clock_of_the_machine_shows_counts_from_the_next_answer() {
+    for frozen in 0..3 {
+        play(3, |world| {
+            let cut = world.isolate(&[frozen]);
+            let writer = (frozen + 1) % 3;
+            for _ in 0..100 {
+                world.write(writer, vec![Upsert(1, 0), Pad(10_000)], Mode::Local);
+                world.run(MILLI)?;
+            }
+            world.run(SECOND)?;
+            let write = world.commit(writer, Upsert(1, 7))?;
+            world.freeze(frozen, 60 * SECOND, false)?;
+            // It hears its peers long before it has caught up.
+            world.network.narrow(frozen, 100_000);
+            world.network.heal(cut);
+            world.run(5 * SECOND)?;
+            assert!(!world.disk(frozen).ledger.holds(write));
+            assert!(world.staleness(frozen).unwrap() >= 60 * SECOND);
+            world.run(15 * SECOND)?;
+            assert!(world.staleness(frozen).unwrap() < 3 * SECOND);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_side_that_used_force_is_stale_until_each_unseated_voter_is_retired_or_agrees() {
+    play(5, |world| {
+        let members = [0, 1, 2].map(|host| world.disk(host).member);
+        world.isolate(&[3, 4]);
+        let request = world.force(3);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        for member in members {
+            world.run(6 * SECOND)?;
+            assert!((3..5).all(|host| world.staleness(host).unwrap() > 6 * SECOND));
+            assert!((0..3).all(|host| world.staleness(host).unwrap() < 3 * SECOND));
+            world.must_retire(3, member)?;
+        }
+        world.run(4 * SECOND)?;
+        assert!((3..5).all(|host| world.staleness(host).unwrap() < 3 * SECOND));
         Ok(())
     });
 }

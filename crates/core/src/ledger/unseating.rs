@@ -1,0 +1,25 @@
+//! The voters that lost their seats to force.
+
+use super::{Decreed, Ledger};
+use crate::council::majority;
+use crate::ids::MemberId;
+
+impl Decreed {
+    /// Seats new voters. Force always seats a single one, and then the others are noted if they are
+    /// enough to go on without it.
+    pub(super) fn seat(&mut self, voters: &[MemberId]) {
+        let others: Vec<_> = self.voters.iter().filter(|id| !voters.contains(id)).collect();
+        if voters.len() == 1 && others.len() >= majority(self.voters.len()) {
+            self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
+        }
+        self.voters = voters.to_vec();
+    }
+}
+
+impl Ledger {
+    /// The members that force may have unseated since the last seal, with those decrees' numbers.
+    pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));
+        unseated.filter(|(id, _)| !self.has_left(*id))
+    }
+}

@@ -1,0 +1,67 @@
+//! What readers may have seen, from which their tokens are made.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use meshrow_api::{ApiError, Code};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::token::Token;
+use meshrow_core::txn::Txn;
+use parking_lot::Mutex;
+
+/// Taken before a client reads, and given back for a token that covers all that it has read since.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading(u64);
+
+/// The writer tells it what is durable, before readers can see that.
+#[derive(Default)]
+pub struct Shown {
+    latest: Mutex<Latest>,
+    /// How often the ledger has given way to one that lacked some of it.
+    setbacks: AtomicU64,
+}
+
+#[derive(Default)]
+struct Latest {
+    ledger: Ledger,
+    /// Recovery may show readers more than the ledger has.
+    is_recovering: bool,
+    /// The ledger's token, once someone has asked for that.
+    token: Option<Arc<str>>,
+}
+
+impl Shown {
+    pub fn add(&self, txns: &[Txn]) {
+        let latest = &mut *self.latest.lock();
+        txns.iter().for_each(|txn| _ = latest.ledger.apply(txn));
+        latest.token = None;
+    }
+
+    pub fn set(&self, ledger: &Ledger) {
+        let latest = &mut *self.latest.lock();
+        if !latest.ledger.is_empty() && !ledger.covers(&latest.ledger.position().into()) {
+            self.setbacks.fetch_add(1, SeqCst);
+        }
+        *latest = Latest { ledger: ledger.clone(), ..Latest::default() };
+    }
+
+    /// There are no tokens until the next [`set`](Self::set).
+    pub fn begin_recovery(&self) {
+        self.latest.lock().is_recovering = true;
+    }
+
+    pub fn begin_reading(&self) -> Reading {
+        Reading(self.setbacks.load(SeqCst))
+    }
+
+    pub fn token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
+        let Latest { ledger, is_recovering, token } = &mut *self.latest.lock();
+        if since.0 != self.setbacks.load(SeqCst) {
+            let message = "this node has started again from a peer's copy, so no token covers \
+                           what was read before that: read again";
+            return Err(ApiError::new(Code::NotReady, message));
+        }
+        let print = || Token::from(ledger.position()).to_string().into();
+        Ok((!*is_recovering && !ledger.is_empty()).then(|| token.get_or_insert_with(print).clone()))
+    }
+}

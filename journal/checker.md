@@ -246,6 +246,7 @@ These ran in a debug build, at a load average of 40 to 230, and at normal priori
 | 96eb9f2 | 12 nodes with `--gap 40`, seed 88569482 | Failed `converges` and `local`, at a thirteenth to a thirtieth. Merges took 25 to 76 s. The two nodes that had served changes to the other side began their own fetches 90 and 133 s after the heal, which we have not explained |
 | a5e5b54 | 9 nodes with both staged histories; seed 88569482 again, at a load average near 40 | All kept, and identical within 10.2 s. Nothing was aimed at the failure above, so this does not clear it |
 | d85f4a1 | 12 nodes with `--gap 40` and both staged histories, seed 49199673 | **Failed `converges` at 35.2 s, which is open.** The machine gave a half to a fifth of its speed. Eight nodes had installed snapshots 8 s into the pause. Four more began fetches of 1 to 2 s only at 14, 18, 22 and 26 s, and one took none. A likely cause, read and not yet staged: `engine/serve.rs` chooses between the log and a snapshot by bytes alone, as it did at 83c2cea. It lets a serving node replay 16 MiB and a twelfth of the file, however slowly that node applies them. The choice should rest on the time that the replay is taking, without sending a snapshot over a thin link |
+| 84830e1 | Seed 401460135 at 50 nodes again, once, on 32 quiet cores (load average 9 to 21) | All kept, over 104,463 writes. The slowest write on a cut-off node took 0.45 s, and the slowest of 14 pauses 2.3 s. So its failure above seems to need a starved machine |
 | 83c2cea | 5 nodes with `--staged stale-peer` | Broke `whole`, `ordered`, `same-winner`, `stays-deleted`, `one-schema` and `no-stale-answers`, as its known faults should |
 
 ## What it does not see

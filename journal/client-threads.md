@@ -88,7 +88,7 @@ Two things did not help:
 | Short scheduler slices for client threads, so that they pre-empt the writer | No gain seen. With four threads on four cores, p99 was 10 to 13 ms with them and 3 to 13 without, at a slightly higher priority. They remain for machines of one core, where they were not measured. |
 | Spinning before SQLite's mutex around the WAL's locks | 2 to 3% of reads sleep on it on a busy machine, and as many did after: its holder had lost the core. |
 
-With that default, p99 was 0.8 to 1.0 ms at 6,000 rows/s; [the figures](../docs/performance.md) have the rest. What is left is flat. A read of the mix costs the node about 90 µs here, no function has a tenth of that, and the median is 0.4 ms,
+With that default, p99 was 0.8 to 1.0 ms at 6,000 rows/s; [the figures](past-runs.md) have the rest. What is left is flat. A read of the mix costs the node about 90 µs here, no function has a tenth of that, and the median is 0.4 ms,
 most of it three wake-ups.
 
 ## Reads when the disk fails

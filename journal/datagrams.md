@@ -10,7 +10,7 @@ batch that a node receives, 250 times a second.
 
 ## The choice, on real links
 
-[The runs](../docs/performance.md#real-links) had 33 machines, and the same [three planes](three-planes.md) over every transport, at
+[The runs](past-runs.md#real-links) had 33 machines, and the same [three planes](three-planes.md) over every transport, at
 commit 462ebc7. Excess is in ms and includes the driver's round trip of about 2. Each cell has three runs; † marks one with a bulk edit.
 
 | Transport | Clean p99 | 1% loss: p50 | p99 | p99.9 | Engine's wake-ups a second |

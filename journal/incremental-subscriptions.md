@@ -61,7 +61,7 @@ and 115,000 boundaries, found the one difference above. Eight faults were plante
 | A subscription that loses its turn forgets the changes | 0 |
 | Totals ignore the collation; a subquery's conditions are taken for the outer query's | missed, and now written out as a test |
 
-[Performance](../docs/performance.md#live-queries) has the figures. The changes were measured together, and not one by one. While the writer still
+[The record of past runs](past-runs.md#live-queries) has the figures. The changes were measured together, and not one by one. While the writer still
 committed in batches of about 150 rows, the keyed p99 was 2.9 to 4.3 ms, and a join's reached 61 ms in a run with bulk edits. With 250 commits a second, the
 same work comes in smaller pieces, and the keyed p99 halved. After the fix, 600 more seeds (36,000 queries, 146,000 boundaries) found no difference.
 

@@ -36,7 +36,7 @@ The writer had 48% and the client threads 43%, of which 17 points were the kerne
 - **`Versions::get`** was 0.4% before and after. **The budgets and the tokens** did not show. The read token is made once for each commit.
 - The rest is spread thinly over the session's code.
 
-On quiet cores [the result](../docs/performance.md#a-nodes-own-writes) is no better than 83c2cea's. These gains, which we saw only on a loaded machine,
+On quiet cores [the result](past-runs.md#a-nodes-own-writes) is no better than 83c2cea's. These gains, which we saw only on a loaded machine,
 at most paid for the checks added since. Extended and prepared writes are still 13% and 6% slower than they were.
 
 ## What to try next

@@ -49,7 +49,7 @@ The limits on a source's silence also grow with the time that a new start would 
 ## What a join costs now
 
 `experiments/snapshots/waves.sh`, alternating 0.1.0 and commit 23a0112 on one quiet 32-core machine. The second has all of this version's work until then, and not only the above.
-[Performance](../docs/performance.md#joining) has the totals.
+[The record of past runs](past-runs.md#joining) has the totals.
 
 | Phase, s | 0.1.0 | Now |
 |---|---|---|

@@ -9,7 +9,7 @@ Corrosion does our job in production: SQLite on every host, writes anywhere, gos
 whether to rebuild its design faster or to change it. Three of our promises decide that: no reader sees part of a
 transaction, each origin's writes apply in order, and a deleted row stays deleted after its marker is pruned. Its design
 gives none of the three, and each for a reason that tuning cannot reach. Its costs on our workload are in
-[baseline.md](baseline.md), and beside today's node in [the figures](../docs/performance.md).
+[baseline.md](baseline.md), and beside today's node in [the figures](past-runs.md).
 
 ## Taken
 

@@ -75,7 +75,7 @@ workspace and then applied. A long statement now gets time for its list: lag wen
 This still misses: 91, 79 and 83 s for three nodes on one quiet disk. It is no better than before, though the side table has gone.
 Random keys dirty a leaf of the table and one of an index for most rows, and a commit's pages far outgrow the processor's cache. A quarter of the
 writer's time is SQLite walking, summing and copying them cold, and a node writes about 6 KB for each row. One writer thread is the limit: it was running 85% of the time.
-A load in key order should be several times quicker ([other shapes](../docs/performance.md#the-store-alone)), and we left the driver's order alone.
+A load in key order should be several times quicker ([other shapes](past-runs.md#the-store-alone)), and we left the driver's order alone.
 
 ## Large values
 

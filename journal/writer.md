@@ -8,7 +8,7 @@ node for as long as it took. A capped disk took acknowledgements to 286 ms. And 
 The limits, from that probe: 13 µs a row and 100 a commit when paced, so 21 µs a row with a commit every 5 ms and 26 every 2 ms. Flat out it takes
 7.3 µs on the writer and 9.5 in all. A row misses the cache about three times, which is 1.7 µs.
 
-`experiments/writer/run` drives one data directory with 4M rows, with no network or engine. [The manual](../docs/performance.md#one-data-directory) has its figures. They come from a busy machine, and from
+`experiments/writer/run` drives one data directory with 4M rows, with no network or engine. [The record of past runs](past-runs.md#one-data-directory) has its figures. They come from a busy machine, and from
 a build that still had the dropped checkpoint passes below. Repeat them on quiet cores before anything else.
 
 ## How to measure on a noisy machine

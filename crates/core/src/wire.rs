@@ -208,8 +208,6 @@ pub struct Pull {
     /// Large transactions that are partly here, each with the pieces that it lacks.
     pub resume: Vec<(TxnId, Vec<Range<u32>>)>,
     pub budget_bytes: u32,
-    /// Whether the sender answers clients, whose writes a snapshot's install would hold up.
-    pub serving: bool,
 }
 
 /// One part of the answer to a pull. A long answer comes in many, so that its receiver can tell a
@@ -229,10 +227,16 @@ pub struct Pulled {
 pub enum Rest {
     /// The sender has nothing more of what was wanted.
     Nothing,
-    /// More, which is best pulled.
-    More,
-    /// So much that a snapshot is cheaper.
-    TooMuch,
+    More(Left),
     /// The sender holds what was wanted, but its log does not.
     Gone,
+}
+
+/// What the asker weighs, to choose between more pulls and a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Left {
+    /// About how much more of what was wanted the sender's log has.
+    pub log_bytes: u64,
+    /// About how large its SQLite file is.
+    pub file_bytes: u64,
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::inbox::Way;
-use super::{Action, Engine, Now, State};
+use super::{Action, Engine, Now, State, surroundings};
 use crate::ids::{FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
 use crate::txn::Piece;
@@ -63,7 +63,8 @@ impl Engine {
                         self.inbox.offer(steady, from, piece, way, &mut self.out);
                     }
                 }
-                if self.repair.on_pulled(steady, from, &part) {
+                let around = surroundings(&self.inbox, &self.nearest, self.state);
+                if self.repair.on_pulled(steady, from, &part, &around) {
                     self.look_for_donors(steady, from);
                 }
             }

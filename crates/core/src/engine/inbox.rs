@@ -18,7 +18,7 @@ mod waits;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use self::backlog::{Pace, is_old, is_paced};
+use self::backlog::{PACED_BYTES, Pace, is_old, is_paced};
 pub use self::missing::Needs;
 use self::queue::{Queue, weight};
 use self::shares::Shares;
@@ -64,6 +64,8 @@ pub struct Inbox {
     waiting_bytes: usize,
     /// The part of that which was pulled.
     pulled_bytes: usize,
+    /// The length of what waits, which `waiting_bytes` counts by the memory that it takes.
+    waiting_len: usize,
     /// How many queues hold a backlog.
     backlogs: usize,
     /// Each with its weight, and whether it is arrears.
@@ -87,6 +89,7 @@ impl Inbox {
             waits: Waits::default(),
             waiting_bytes: 0,
             pulled_bytes: 0,
+            waiting_len: 0,
             backlogs: 0,
             with_writer: VecDeque::new(),
             writer_bytes: 0,
@@ -117,6 +120,16 @@ impl Inbox {
     /// Bytes that wait for other transactions or for the writer.
     pub fn backlog_bytes(&self) -> usize {
         self.waiting_bytes + self.writer_bytes
+    }
+
+    /// The same by their encoded length.
+    pub fn unapplied_bytes(&self) -> u64 {
+        (self.waiting_len + self.shares.total()) as u64
+    }
+
+    /// Whether the writer has so much to do that its own speed is what counts.
+    pub fn is_writer_loaded(&self) -> bool {
+        self.writer_bytes >= PACED_BYTES
     }
 
     /// Whether the writer has all the work that it may be given.
@@ -183,6 +196,7 @@ impl Inbox {
             self.backlogs += 1;
         }
         self.waiting_bytes += weight(&txn);
+        self.waiting_len += txn.encoded_len();
         self.pulled_bytes += if way == Way::Pushed { 0 } else { weight(&txn) };
         queue.source = source;
         if queue.insert(txn, way) {
@@ -208,11 +222,13 @@ impl Inbox {
 
     fn forget(&mut self, txn: &Txn, way: Way) {
         self.waiting_bytes -= weight(txn);
+        self.waiting_len -= txn.encoded_len();
         self.pulled_bytes -= if way == Way::Pushed { 0 } else { weight(txn) };
     }
 
-    /// The writer committed these, and `durable` is its ledger after them.
-    pub fn on_committed(&mut self, txns: &[Txn], durable: &Ledger) {
+    /// The writer committed these, and `durable` is its ledger after them. Says whether it has
+    /// finished the oldest transaction that it was given.
+    pub fn on_committed(&mut self, txns: &[Txn], durable: &Ledger) -> bool {
         for txn in txns {
             if self.admitted.check(txn) == Verdict::Ready {
                 self.admit(txn);
@@ -220,6 +236,7 @@ impl Inbox {
             }
         }
         let over = |id: TxnId| durable.contains(id) || durable.is_closed(id.origin);
+        let has_oldest = self.with_writer.front().is_none_or(|(id, ..)| over(*id));
         while let Some((_, bytes, late)) = self.with_writer.pop_front_if(|(id, ..)| over(*id)) {
             self.arrears_bytes -= if late { bytes } else { 0 };
             self.writer_bytes -= bytes;
@@ -233,6 +250,7 @@ impl Inbox {
         }
         self.waits.note_change();
         self.free_shares(txns);
+        has_oldest
     }
 
     /// Starts again from the writer's ledger. The writer skips whatever it is given twice.

@@ -10,6 +10,7 @@ mod backpressure;
 mod clock;
 mod double;
 mod entry;
+mod forecast;
 mod frames;
 pub(crate) mod freshness;
 mod gate;
@@ -437,7 +438,9 @@ impl Engine {
         }
         self.timers.on_commit(now.steady);
         self.answer_reach(now.steady);
-        self.inbox.on_committed(txns, &self.durable);
+        let has_oldest = self.inbox.on_committed(txns, &self.durable);
+        let bytes = txns.iter().map(|txn| txn.encoded_len() as u64).sum();
+        self.repair.on_committed(now.steady, bytes, has_oldest);
         if members_changed || !admitted.is_empty() {
             self.on_members_changed();
             self.welcome(&admitted);
@@ -501,6 +504,9 @@ impl Engine {
         self.inbox.release(now, &mut self.out);
         if !self.inbox.is_empty() {
             self.repair.watch(now);
+        }
+        if let Some(ahead) = self.repair.review_replay(now, &self.inbox, self.is_ready()) {
+            self.look_for_donors(now, ahead);
         }
         while let Some(output) = self.council.poll() {
             match output {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::Want;
+use super::forecast::Speed;
 use super::inbox::OVERHEAD_BYTES;
 use super::serve::MAX_PULL_BYTES;
 use crate::ids::{MILLI, Micros, OriginId, SECOND};
@@ -47,6 +48,8 @@ struct Outstanding {
     /// It has the full budget. Only one at a time does, so that the answers fit in the inbox.
     is_main: bool,
     asked_at: Micros,
+    /// When the first part came, and the latest.
+    begun_at: Micros,
     heard_at: Micros,
     patience: Micros,
     /// The longest wait between two parts. It is `None` before the first.
@@ -106,6 +109,7 @@ impl Pulls {
             wants,
             is_main,
             asked_at: now,
+            begun_at: now,
             heard_at: now,
             patience: self.distant.get(&peer).copied().unwrap_or(FIRST_PATIENCE),
             longest_wait: None,
@@ -119,16 +123,17 @@ impl Pulls {
         if is_main { self.budget } else { self.budget.min(FIRST_BUDGET) }
     }
 
-    /// After the last part of an answer, returns what was asked for and what follows.
+    /// After the last part of an answer, returns what was asked for, what follows, and how fast it came.
     pub fn on_part(
         &mut self,
         now: Micros,
         from: SocketAddr,
         part: &Pulled,
-    ) -> Option<(Vec<Want>, Rest)> {
+    ) -> Option<(Vec<Want>, Rest, Speed)> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
         let wait = now - pull.heard_at;
         if pull.longest_wait.is_none() {
+            pull.begun_at = now;
             match (2 * wait).min(PATIENCE.1) {
                 patience if patience > FIRST_PATIENCE => self.distant.insert(from, patience),
                 _ => self.distant.remove(&from),
@@ -153,14 +158,14 @@ impl Pulls {
         };
         let pull = self.by_request.remove(&part.request)?;
         self.list_asked();
-        if matches!(rest, Rest::More | Rest::TooMuch) && pull.bytes > 0 {
+        if matches!(rest, Rest::More(_)) && pull.bytes > 0 {
             let in_time = pull.bytes * ANSWER_TIME / (now - pull.asked_at).max(1);
             let weight = pull.bytes + pull.pieces * OVERHEAD_BYTES as u64;
             let fitting = in_time.min(pull.bytes * ANSWER_WEIGHT / weight);
             let most = MAX_PULL_BYTES.min(4 * self.budget);
             self.budget = fitting.clamp(LEAST_BUDGET.into(), most.into()) as u32;
         }
-        Some((pull.wants, rest))
+        Some((pull.wants, rest, Speed { bytes: pull.bytes, time: now - pull.begun_at }))
     }
 
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
@@ -203,7 +208,7 @@ mod tests {
             for (index, wait) in waits.iter().enumerate() {
                 now += wait;
                 was_given_up |= !state.expire(now).is_empty();
-                let rest = (index + 1 == waits.len()).then_some(Rest::More);
+                let rest = (index + 1 == waits.len()).then_some(Rest::More(Default::default()));
                 state.on_part(
                     now,
                     peer,

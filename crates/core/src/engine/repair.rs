@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::Want;
+use super::forecast::{self, Forecast};
 use super::inbox::{Inbox, Needs};
 use super::outbox::Outbox;
 use super::pulls::Pulls;
@@ -53,6 +54,7 @@ pub struct Repair {
     /// Transactions that a strict write waits on, each with its origin's node.
     urgent: Vec<(TxnId, SocketAddr)>,
     pulls: Pulls,
+    forecast: Option<Forecast>,
     snapshot: Snapshot,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
@@ -100,6 +102,7 @@ impl Repair {
             gaps: BTreeMap::new(),
             urgent: Vec::new(),
             pulls: Pulls::default(),
+            forecast: None,
             snapshot: Snapshot::Unneeded(0),
             donors: None,
             trailing: None,
@@ -200,14 +203,27 @@ impl Repair {
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
-    pub fn on_pulled(&mut self, now: Micros, from: SocketAddr, part: &Pulled) -> bool {
-        let Some((wants, rest)) = self.pulls.on_part(now, from, part) else { return false };
+    pub fn on_pulled(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        part: &Pulled,
+        around: &Surroundings,
+    ) -> bool {
+        let Some((wants, rest, link)) = self.pulls.on_part(now, from, part) else { return false };
         self.scan_by(now);
-        self.views.entry(from).and_modify(|view| view.feeding = rest == Rest::More);
+        self.views.entry(from).and_modify(|view| view.feeding = matches!(rest, Rest::More(_)));
+        self.forecast.take_if(|forecast| forecast.is_over(now));
+        if part.is_long {
+            let here = around.inbox.unapplied_bytes();
+            self.forecast
+                .get_or_insert(Forecast::new(now, from))
+                .on_answer(now, from, link, rest, here);
+        }
         match rest {
             Rest::Nothing => false,
             Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, wants),
-            Rest::More | Rest::TooMuch => {
+            Rest::More(left) => {
                 if let Some(view) = self.views.get_mut(&from) {
                     (view.seen_at, view.pull_at) = (now, Some(now));
                 }
@@ -216,9 +232,24 @@ impl Repair {
                         .entry(want.origin)
                         .and_modify(|gap| *gap = Gap { next: None, pull_at: now, tries: 0 });
                 }
-                rest == Rest::TooMuch && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
+                forecast::is_too_much(left, around.ready)
+                    && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
             }
         }
+    }
+
+    /// The writer has committed `bytes`: see [`Forecast::on_committed`].
+    pub fn on_committed(&mut self, now: Micros, bytes: u64, has_oldest: bool) {
+        self.forecast.iter_mut().for_each(|it| it.on_committed(now, bytes, has_oldest));
+    }
+
+    /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.
+    pub fn review_replay(&mut self, now: Micros, inbox: &Inbox, ready: bool) -> Option<SocketAddr> {
+        self.forecast.take_if(|forecast| forecast.is_over(now));
+        let forecast = self.forecast.as_mut()?;
+        forecast.set_loaded(now, inbox.is_writer_loaded());
+        let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 })?;
+        self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()).then_some(donor)
     }
 
     /// Asks for this peer's snapshot, unless another is on its way.
@@ -233,7 +264,7 @@ impl Repair {
 
     pub fn on_snapshot_ended(&mut self, now: Micros) {
         self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
-        self.pulls = Pulls::default();
+        (self.pulls, self.forecast) = (Pulls::default(), None);
         self.gaps.clear();
         self.trailing = None;
         self.scan_by(now);
@@ -377,7 +408,7 @@ impl Repair {
         let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
         let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
-        let pull = Pull { request, wants, resume, budget_bytes, serving: around.ready };
+        let pull = Pull { request, wants, resume, budget_bytes };
         out.send(peer, Message::Pull(pull));
     }
 

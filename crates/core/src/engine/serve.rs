@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use super::{Action, Found, Lane, Want};
 use crate::ledger::Ledger;
 use crate::txn::{PIECE_BYTES, Piece, Txn};
-use crate::wire::{Message, Pull, Pulled, Rest};
+use crate::wire::{Left, Message, Pull, Pulled, Rest};
 
 /// The most that one answer carries.
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
@@ -17,13 +17,6 @@ pub const MAX_PULL_BYTES: u32 = 4 << 20;
 const PROMPT_BYTES: usize = 4 << 10;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
-/// How much dearer a byte of log is than a byte of snapshot.
-const REPLAY_SLOWDOWN: u64 = 20;
-/// A node that serves clients would rather replay for up to 30 s than hold up its writes. At 4M rows
-/// this allows 85 MB, and three hours of one region in sixty are about 65.
-const SERVING_SLOWDOWN: u64 = 12;
-/// What a node replays in the time that it takes to arrange any snapshot.
-const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub struct Server {
@@ -61,11 +54,8 @@ impl Server {
             bytes += piece.data.len();
             pieces.push(piece);
         }
-        let slowdown = if pull.serving { SERVING_SLOWDOWN } else { REPLAY_SLOWDOWN };
-        let rest = if remaining_bytes > SNAPSHOT_OVERHEAD_BYTES + snapshot_bytes / slowdown {
-            Rest::TooMuch
-        } else if remaining_bytes > 0 || all.next().is_some() {
-            Rest::More
+        let rest = if remaining_bytes > 0 || all.next().is_some() {
+            Rest::More(Left { log_bytes: remaining_bytes, file_bytes: snapshot_bytes })
         } else {
             Rest::Nothing
         };

@@ -89,6 +89,8 @@ pub struct Machine {
     run: Option<Run>,
     /// How far its wall clock is ahead.
     pub skew: i64,
+    /// The bytes of transactions that its writer gets through in a second, if it is a slow one.
+    pub writer_speed: Option<u64>,
     pub trip: Option<Trip>,
     /// What a crash goes back to, when a planted bug skips a sync.
     unsynced: Option<Disk>,
@@ -190,6 +192,7 @@ impl World {
             unmounted: None,
             run: None,
             skew: 0,
+            writer_speed: None,
             trip: None,
             unsynced: None,
         });

@@ -35,6 +35,8 @@ pub struct Jobs {
     votes: Vec<Vote>,
     /// The writer's clock never goes back, though its batches take none of the world's time.
     clock: Duration,
+    /// A slow writer begins no batch before this.
+    free_at: Micros,
 }
 
 impl Jobs {
@@ -207,7 +209,8 @@ impl World {
 
     fn sync_later(&mut self, host: Host) {
         let delay = self.rng.u64(MILLI / 10..=self.settings.sync);
-        self.later(host, delay, Step::Sync);
+        let busy = self.run_mut(host).jobs.free_at.saturating_sub(self.now());
+        self.later(host, busy + delay, Step::Sync);
     }
 
     fn stamp_time(&mut self, host: Host) -> Micros {
@@ -257,8 +260,11 @@ impl World {
             true => committed.iter().any(|txn| txn.id().origin != own),
             false => !writes.is_empty(),
         });
+        let bytes: u64 = committed.iter().map(|txn| txn.encoded_len() as u64).sum();
+        let took = self.machines[host].writer_speed.map_or(0, |speed| bytes * SECOND / speed);
+        let free_at = self.now() + took;
         let jobs = &mut self.run_mut(host).jobs;
-        jobs.clock = now;
+        (jobs.clock, jobs.free_at) = (now, free_at);
         if !jobs.is_idle() {
             if !jobs.schedule.has_next() {
                 jobs.schedule.idled(Duration::from_micros(MILLI));

@@ -1,11 +1,11 @@
 //! A node that is behind gains at the speed of its link, whatever the sizes of the transactions.
 
-use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::ids::{MILLI, SECOND, Stamp};
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, World};
 
-use crate::stage::{Stage, play};
+use crate::stage::{Outcome, Stage, play};
 
 const MISSED_BYTES: usize = 3_000_000;
 
@@ -50,4 +50,56 @@ fn a_node_that_returns_on_a_thin_link_uses_all_of_it_and_pulls_nothing_twice() {
             Ok(())
         });
     }
+}
+
+/// Cuts the fleet in two, and has each side write `bytes`, which is too little to call for a
+/// snapshot by its size. Gives each side's last write, once the cut has healed.
+fn write_apart(world: &mut World, bytes: usize, each: usize) -> Outcome<[Stamp; 2]> {
+    let cut = world.isolate(&[0, 1]);
+    for _ in 0..bytes / each {
+        for host in [0, 2] {
+            world.write(host, vec![Upsert(1, 0), Pad(each)], Mode::Local);
+        }
+        world.run(10 * MILLI)?;
+    }
+    let last = [world.commit(0, Upsert(1, 1))?, world.commit(2, Upsert(1, 2))?];
+    world.run(6 * SECOND)?;
+    world.network.heal(cut);
+    Ok(last)
+}
+
+fn holds_all(world: &World, writes: [Stamp; 2]) -> bool {
+    world.hosts().all(|host| writes.iter().all(|write| world.disk(host).ledger.holds(*write)))
+}
+
+fn snapshots(world: &World) -> u64 {
+    let installs = ["changes", "merged with own changes", "taken whole"];
+    installs.iter().filter_map(|it| world.counts.get(format!("snapshot: {it}").as_str())).sum()
+}
+
+#[test]
+fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
+    for (speed, each) in [(250_000, 20_000), (250_000, 600_000), (2_000_000, 20_000)] {
+        play(4, |world| {
+            let (last, before) = (write_apart(world, 12_000_000, each)?, snapshots(world));
+            world.machines.iter_mut().for_each(|machine| machine.writer_speed = Some(speed));
+            let healed = world.now();
+            world.until("caught up", |world| holds_all(world, last))?;
+            assert!(world.now() - healed < 30 * SECOND, "it took {} µs", world.now() - healed);
+            assert_eq!(snapshots(world) > before, speed < 1_000_000);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_thin_link_carries_a_small_snapshot_in_place_of_a_long_log() {
+    play(4, |world| {
+        let last = write_apart(world, 12_000_000, 20_000)?;
+        world.hosts().for_each(|host| world.network.narrow(host, 300_000));
+        let healed = world.now();
+        world.until("caught up", |world| holds_all(world, last))?;
+        assert!(world.now() - healed < 30 * SECOND, "it took {} µs", world.now() - healed);
+        Ok(())
+    });
 }

@@ -24,7 +24,7 @@ const CREDIT: Micros = SECOND;
 /// After this long without backlog the pace starts afresh, and without live writes none is kept.
 pub(super) const QUIET: Micros = 2 * SECOND;
 /// The writer is given this much of a backlog at a time, since it is in no hurry.
-const PACED_BYTES: usize = 24 << 10;
+pub(super) const PACED_BYTES: usize = 24 << 10;
 /// A backlog of more origins than this is no region's. This node is the one behind, and hurries.
 const FEW_ORIGINS: usize = 64;
 /// Counting stops here, so that it never takes long.
@@ -66,6 +66,11 @@ impl Pace {
 impl Inbox {
     pub fn is_backlog(&self, origin: OriginId) -> bool {
         self.queues.get(&origin).is_some_and(|queue| queue.is_backlog)
+    }
+
+    /// When the writer was last given a live transaction.
+    pub fn live_at(&self) -> Micros {
+        self.pace.live_until.saturating_sub(QUIET)
     }
 
     /// Whether the backlog's oldest transaction is due, or a live one waits for it.

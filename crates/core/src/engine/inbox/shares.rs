@@ -53,6 +53,10 @@ impl Shares {
         Stamp { time: self.by_origin.get(&origin).map_or(0, |share| *share as u64), origin }
     }
 
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
     pub fn has_room(&self) -> bool {
         self.total < HEAVY_BYTES
     }

@@ -78,9 +78,10 @@ pub enum Message {
     AskPosition(freshness::Question),
     Position(freshness::Answer),
     Reach(reach::Message),
-    /// Asks whether the transactions of the sender's origin pile up at the receiver.
-    AskFlooded(OriginId),
-    Flooded(bool),
+    /// Asks whether the receiver lacks this transaction of the sender's.
+    AskBehind(TxnId),
+    /// If it does, the last version of that origin which it holds.
+    Behind(Option<u64>),
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

@@ -286,7 +286,7 @@ impl<'a> Batch<'a> {
         };
         let results = local.results;
         let mut written =
-            Written { results, txn: None, token: stamp, changed, found, repeated: false };
+            Written { results, txn: None, token: stamp, changed, bytes: 0, found, repeated: false };
         if !changed && key.is_none() {
             let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
             let token = Stamp { time, origin: self.origin };
@@ -295,7 +295,7 @@ impl<'a> Batch<'a> {
         local.deps.extend(self.author.seal_for(ledger, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
         let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
-        written.txn = Some(txn.id());
+        (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
         replies::save(db, &note)?;
         self.replica.record(&txn, &note)?;

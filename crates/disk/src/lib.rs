@@ -141,6 +141,8 @@ pub struct Written {
     pub token: Stamp,
     /// Whether it changed any row.
     pub changed: bool,
+    /// The size of the transaction that this run of it made.
+    pub bytes: usize,
     /// What else this node had applied, unless the statements cannot have found any of it.
     pub found: Option<Position>,
     /// Whether this is the saved reply to an earlier request with the same key.

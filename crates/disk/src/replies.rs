@@ -112,7 +112,7 @@ impl Key {
             Found::Position(found) if changed => (ledger.has_record_of(token), Some(found)),
             Found::Position(found) => (ledger.covers(&found.clone().into()), Some(found)),
         };
-        let written = Written { results, txn, token, changed, found, repeated: true };
+        let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
             let replayed = Self::of_replay(token).ok().map(|key| key.earlier_reply(db, ledger));
             if let Some(Ok(replayed)) = replayed.transpose()?.flatten() {

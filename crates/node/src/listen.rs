@@ -66,11 +66,6 @@ impl Default for Lobby {
 }
 
 impl Lobby {
-    /// Closes the connections that have sent nothing yet.
-    pub fn clear(&self) {
-        self.crowded.send_replace(());
-    }
-
     pub async fn accept(&self, listener: &TcpListener) -> Arrival {
         let permit = self.refusals.clone().acquire_owned().await.expect("it is never closed");
         let stream = loop {
@@ -84,7 +79,7 @@ impl Lobby {
         if (stream.as_raw_fd() as usize) < ceiling {
             return Arrival { stream, ticket: Ticket::Admitted(self.crowded.subscribe()) };
         }
-        self.clear();
+        self.crowded.send_replace(());
         let message = format!(
             "too many connections: this node takes them only while under {ceiling} of its files \
              and sockets are open"
@@ -97,38 +92,48 @@ impl Lobby {
 }
 
 impl Ticket {
+    /// Serves the connection once its client has spoken, unless it must make room first.
     pub(crate) async fn serve<F: Future<Output = ()>>(
         self,
         stream: TcpStream,
+        stopping: impl Future<Output = ()>,
         serve: impl FnOnce(TcpStream, Option<ApiError>) -> F,
     ) {
-        let (refusal, permit, crowded) = match self {
-            Self::Admitted(crowded) => (None, None, Some(crowded)),
-            Self::Refused(refusal, permit) => (Some(refusal), Some(permit), None),
-        };
-        let must_leave = async {
-            sleep(SILENCE).await;
-            if let Some(mut crowded) = crowded {
-                let _ = crowded.changed().await;
-            } else if let Some(permit) = &permit {
-                let crowding = async {
-                    while permit.semaphore().available_permits() >= MAX_REFUSALS - FEW_REFUSALS {
-                        sleep(SILENCE).await;
-                    }
-                };
-                let _ = timeout(REFUSAL_TIME, crowding).await;
+        match self {
+            Self::Admitted(mut crowded) => {
+                if speaks(&stream, crowded.changed(), stopping).await {
+                    serve(stream, None).await;
+                }
             }
-        };
-        let mut first = [0];
+            Self::Refused(refusal, permit) => {
+                let crowded = timeout(REFUSAL_TIME, many_are_refused(permit.semaphore()));
+                if speaks(&stream, crowded, stopping).await {
+                    let _ = timeout(REFUSAL_TIME, serve(stream, Some(refusal))).await;
+                }
+            }
+        }
+    }
+}
+
+/// Whether the client sends something within [`SILENCE`], or else before either future resolves.
+async fn speaks(stream: &TcpStream, crowded: impl Future, stopping: impl Future) -> bool {
+    let must_leave = async {
+        sleep(SILENCE).await;
         tokio::select! {
-            biased;
-            _ = stream.peek(&mut first) => {}
-            () = must_leave => return,
+            _ = crowded => {}
+            _ = stopping => {}
         }
-        let served = serve(stream, refusal);
-        match permit {
-            Some(_permit) => drop(timeout(REFUSAL_TIME, served).await),
-            None => served.await,
-        }
+    };
+    let mut first = [0];
+    tokio::select! {
+        biased;
+        _ = stream.peek(&mut first) => true,
+        () = must_leave => false,
+    }
+}
+
+async fn many_are_refused(refusals: &Semaphore) {
+    while MAX_REFUSALS - refusals.available_permits() <= FEW_REFUSALS {
+        sleep(SILENCE).await;
     }
 }

@@ -34,13 +34,7 @@ impl Request {
     pub fn sql(&self) -> Box<dyn Iterator<Item = &str> + '_> {
         match self {
             Self::Statements(statements) => Box::new(statements.iter().map(|it| it.sql.as_str())),
-            Self::Script(script) => {
-                let lines = script.steps.iter().filter_map(|step| match step {
-                    Step::Line(line, _) => Some(line),
-                    Step::Mark | Step::Undo => None,
-                });
-                Box::new(lines.chain(&script.new).map(|line| line.statement.sql.as_str()))
-            }
+            Self::Script(script) => Box::new(script.lines().map(|it| it.statement.sql.as_str())),
         }
     }
 

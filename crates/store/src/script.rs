@@ -98,6 +98,17 @@ pub struct Script {
     pub locks: Vec<String>,
 }
 
+impl Script {
+    /// All its statements, in order.
+    pub fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
+        let rehearsed = self.steps.iter().filter_map(|step| match step {
+            Step::Line(line, _) => Some(line),
+            Step::Mark | Step::Undo => None,
+        });
+        rehearsed.chain(&self.new)
+    }
+}
+
 impl Step {
     /// About how much memory it takes.
     pub fn size(&self) -> usize {

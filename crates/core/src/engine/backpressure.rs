@@ -1,47 +1,63 @@
 //! Whether this node writes faster than the fleet applies.
 //!
-//! A node that has written much asks a few members whether its transactions pile up there, and
-//! slows down while most of them say so. One slow member therefore slows nobody, and neither does
-//! one that is silent.
+//! A node that has written much asks a few members whether they hold all but its latest writes, and
+//! slows its heavy clients while most of them do not. One slow member therefore slows nobody.
+//! Neither do members that are silent or that apply nothing, since waiting would not help them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
 use super::Engine;
 use super::outbox::Outbox;
-use crate::ids::{MILLI, Micros, OriginId, SECOND};
+use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::Message;
 
 const ASKED: usize = 7;
-/// It asks once for this much that it writes, and for as long as most complain.
-const ASK_BYTES: usize = 64 << 10;
+/// A member may lack this much. It keeps that member's writer busy until this node goes on.
+const BACKLOG_BYTES: u64 = 2 << 20;
+/// It asks once for this much that it writes, and for as long as most are behind.
+const ASK_BYTES: u64 = 64 << 10;
 const ASK_PERIOD: Micros = 25 * MILLI;
-const ANSWER_LIFE: Micros = SECOND;
-/// Most must have complained for this long, so that no client is refused for a short burst.
-const PATIENCE: Micros = SECOND;
+/// A member counts for this long after it last said that it had applied more of this node's writes.
+/// Questions queue behind those writes, so a slow member's answers can be seconds apart.
+const STALLED: Micros = 5 * SECOND;
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
-    /// Bytes written since it last asked.
-    written: usize,
-    written_ever: u64,
+    written_bytes: u64,
+    /// Versions of this origin, about [`ASK_BYTES`] apart, each with the bytes written up to it.
+    marks: VecDeque<(u64, u64)>,
+    /// The version that a member must hold, or it is behind.
+    due: u64,
+    has_news: bool,
     next_ask: Micros,
-    /// The members that it last asked, each with the time until which its complaint holds.
-    asked: BTreeMap<SocketAddr, Micros>,
-    /// Since when most of them have complained.
-    since: Option<Micros>,
+    asked: BTreeMap<SocketAddr, Option<Laggard>>,
     is_slowed: bool,
 }
 
+/// A member whose last answer was that it is behind.
+#[derive(Clone, Copy, Debug)]
+struct Laggard {
+    version: u64,
+    moved_at: Micros,
+}
+
 impl Backpressure {
-    pub fn on_written(&mut self, bytes: usize) {
-        self.written += bytes;
-        self.written_ever += bytes as u64;
+    pub fn on_written(&mut self, version: u64, bytes: usize) {
+        self.written_bytes += bytes as u64;
+        let written = self.written_bytes;
+        if self.marks.back().is_none_or(|(_, at)| written >= at + ASK_BYTES) {
+            self.marks.push_back((version, written));
+        }
+        while let Some((due, _)) = self.marks.pop_front_if(|(_, at)| written >= *at + BACKLOG_BYTES)
+        {
+            (self.due, self.has_news) = (due, true);
+        }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        (self.since.is_some() || self.written >= ASK_BYTES).then_some(self.next_ask)
+        (self.is_slowed || self.has_news).then_some(self.next_ask)
     }
 
     /// Each origin draws its own few of the live `members`, and keeps to them.
@@ -58,42 +74,47 @@ impl Backpressure {
             hasher.finish()
         });
         members.truncate(ASKED);
-        members.iter().for_each(|member| out.send(*member, Message::AskFlooded(origin)));
-        let complaint = |member| (member, self.asked.get(&member).copied().unwrap_or(0));
-        self.asked = members.into_iter().map(complaint).collect();
-        (self.written, self.next_ask) = (0, now + ASK_PERIOD);
+        let due = TxnId { origin, version: self.due };
+        members.iter().for_each(|member| out.send(*member, Message::AskBehind(due)));
+        let last_answer = |member| (member, self.asked.get(&member).copied().flatten());
+        self.asked = members.into_iter().map(last_answer).collect();
+        (self.has_news, self.next_ask) = (false, now + ASK_PERIOD);
         self.review(now);
     }
 
-    pub fn on_answer(&mut self, now: Micros, from: SocketAddr, is_flooded: bool) {
-        let until = if is_flooded { now + ANSWER_LIFE } else { 0 };
-        self.asked.entry(from).and_modify(|complaint| *complaint = until);
+    /// `behind_at` is the version that the member holds, if that is less than it was asked for.
+    pub fn on_answer(&mut self, now: Micros, from: SocketAddr, behind_at: Option<u64>) {
+        self.asked.entry(from).and_modify(|last| {
+            *last = behind_at.map(|version| {
+                let unmoved = last.filter(|last| last.version >= version);
+                unmoved.unwrap_or(Laggard { version, moved_at: now })
+            });
+        });
         self.review(now);
     }
 
     fn review(&mut self, now: Micros) {
-        let complaints = self.asked.values().filter(|until| now < **until).count();
-        let are_most = complaints > 1 && 2 * complaints > self.asked.len();
-        self.since = are_most.then(|| self.since.unwrap_or(now));
-        self.is_slowed = self.since.is_some_and(|since| now >= since + PATIENCE);
+        let behind = self.asked.values().flatten().filter(|it| now < it.moved_at + STALLED).count();
+        self.is_slowed = behind > 1 && 2 * behind > self.asked.len();
     }
 }
 
 impl Engine {
-    /// Whether this node's transactions pile up on most of its peers, so that it should refuse heavy writing.
+    /// Whether most peers are far behind this node's writes, so that it should slow its heavy clients.
     pub fn is_outrunning(&self) -> bool {
         self.backpressure.is_slowed
-    }
-
-    /// The bytes of all the transactions that this run has made.
-    pub fn written_bytes(&self) -> u64 {
-        self.backpressure.written_ever
     }
 
     pub(super) fn tick_backpressure(&mut self, now: Micros) {
         self.refresh_nearest(now);
         let members = self.circle.iter().map(|(member, _)| *member).collect();
         self.backpressure.ask(now, self.origin, members, &mut self.out);
+    }
+
+    /// A node that is still joining or starting is behind for reasons of its own.
+    pub(super) fn on_ask_behind(&mut self, from: SocketAddr, due: TxnId) {
+        let is_behind = self.is_ready() && !self.durable.contains(due);
+        self.out.send(from, Message::Behind(is_behind.then(|| self.durable.version(due.origin))));
     }
 }
 
@@ -115,35 +136,40 @@ mod tests {
             let asked = ask(&mut pressure, 0, members);
             assert_eq!(asked.len(), ASKED.min(members.into()));
             let slows = |member: &SocketAddr| {
-                pressure.on_answer(1, *member, true);
-                pressure.since.is_some()
+                pressure.on_answer(1, *member, Some(0));
+                pressure.is_slowed
             };
             assert_eq!(asked.iter().position(slows).map(|at| at + 1), needed);
         }
     }
 
     #[test]
-    fn a_slowed_node_asks_until_its_peers_have_caught_up_or_fall_silent() {
+    fn members_must_hold_all_but_the_last_two_megabytes_and_the_transaction_before_those() {
         let mut pressure = Backpressure::default();
-        pressure.on_written(ASK_BYTES - 1);
+        pressure.on_written(1, 100 << 20);
+        (2..=2048).for_each(|version| pressure.on_written(version, 1024));
         assert_eq!(pressure.deadline(), None);
-        pressure.on_written(1);
-        assert_eq!(pressure.deadline(), Some(0));
+        for version in 2049..10_000 {
+            pressure.on_written(version, 1024);
+            assert!((2048..2048 + 64).contains(&(version - pressure.due)), "{version}");
+            assert!(pressure.marks.len() <= 32 && pressure.deadline() == Some(0));
+        }
+    }
+
+    #[test]
+    fn a_slowed_node_asks_until_its_peers_have_caught_up_fall_silent_or_stall() {
+        let mut pressure = Backpressure::default();
         let asked = ask(&mut pressure, 0, 2);
-        let complain = |pressure: &mut Backpressure, from: Micros| {
-            for now in (from..=from + PATIENCE).step_by(ASK_PERIOD as usize) {
-                assert!(!pressure.is_slowed);
-                asked.iter().for_each(|member| pressure.on_answer(now, *member, true));
-                ask(pressure, now, 2);
-                assert_eq!(pressure.deadline(), Some(now + ASK_PERIOD));
-            }
-            assert!(pressure.is_slowed);
+        let mut answer = |now, behind_at: &[Option<u64>]| {
+            asked.iter().zip(behind_at).for_each(|(from, at)| pressure.on_answer(now, *from, *at));
+            ask(&mut pressure, now, 2);
+            assert_eq!(pressure.deadline(), pressure.is_slowed.then_some(now + ASK_PERIOD));
+            pressure.is_slowed
         };
-        complain(&mut pressure, 0);
-        pressure.on_answer(PATIENCE, asked[0], false);
-        assert_eq!((pressure.is_slowed, pressure.deadline()), (false, None));
-        complain(&mut pressure, PATIENCE);
-        ask(&mut pressure, 2 * PATIENCE + ANSWER_LIFE, 2);
-        assert_eq!((pressure.is_slowed, pressure.deadline()), (false, None));
+        assert!(answer(0, &[Some(1); 2]) && !answer(0, &[None]));
+        assert!(answer(0, &[Some(1); 2]) && answer(STALLED - 1, &[Some(1); 2]));
+        assert!(!answer(STALLED, &[Some(1); 2]));
+        assert!(answer(STALLED, &[Some(2); 2]) && answer(2 * STALLED - 1, &[]));
+        assert!(!answer(2 * STALLED, &[]));
     }
 }

@@ -76,11 +76,8 @@ impl Engine {
             }
             Message::Position(answer) => self.on_position(now, member, answer),
             Message::Reach(message) => self.on_reach(steady, from, message),
-            Message::AskFlooded(origin) => {
-                let is_flooded = self.is_ready() && self.inbox.is_flooded_by(origin);
-                self.out.send(from, Message::Flooded(is_flooded));
-            }
-            Message::Flooded(is_flooded) => self.backpressure.on_answer(steady, from, is_flooded),
+            Message::AskBehind(due) => self.on_ask_behind(from, due),
+            Message::Behind(version) => self.backpressure.on_answer(steady, from, version),
             Message::Hold(hold) => self.on_hold(steady, from, member, hold),
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.

@@ -425,7 +425,7 @@ impl Engine {
                 || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
             if own {
                 self.unshared.on_own(txn);
-                self.backpressure.on_written(txn.encoded_len());
+                self.backpressure.on_written(txn.id().version, txn.encoded_len());
             }
             if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.may_be_clone() {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));

@@ -355,6 +355,20 @@ fn runaway_sorts_results_and_subscriptions_leave_half_of_the_disk_free() {
 }
 
 #[test]
+fn a_refused_client_that_never_speaks_does_not_delay_a_shutdown() {
+    let mut node = Confined::start();
+    let select = || begin(&node, "/v1/queries", json!("SELECT 1"));
+    let pooled: Vec<_> = (0..600).map(|_| select()).collect();
+    assert!(pooled.iter().any(|(status, _)| *status == 429));
+    let _silent = [(); 3].map(|()| socket(&node.url));
+    // Connections are accepted in order, so the silent ones are in once this is answered.
+    assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
+    assert!(node.process.terminate().success());
+    let log = node.process.log.take().unwrap().join().unwrap();
+    assert!(!log.contains("still busy"), "{log}");
+}
+
+#[test]
 fn a_client_that_is_refused_while_it_still_sends_a_large_request_hears_why() {
     let node = Confined::start();
     let large = format!(r#"[["SELECT ?", ["{}"]]]"#, "x".repeat(50_000_000));

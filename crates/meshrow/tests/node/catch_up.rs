@@ -16,7 +16,7 @@ use crate::harness::{Http, TestFleet, eventually, numbers};
 pub fn write_much(node: &Http, first: u64, parts: u64) {
     let insert = format!("{} INSERT INTO items (id, value) SELECT", numbers(100));
     for first in (0..parts).map(|part| first + part * 100) {
-        node.load(&format!("{insert} {first} + i, randomblob(11000) FROM n"));
+        node.write(&format!("{insert} {first} + i, randomblob(11000) FROM n")).ok();
     }
 }
 

@@ -132,15 +132,6 @@ impl Http {
         self.write_with("", sql)
     }
 
-    /// Writes as a bulk loader does, which waits whenever the node asks it to.
-    #[track_caller]
-    pub fn load(&self, sql: &str) {
-        eventually("the node takes the write", || {
-            let reply = self.write(sql);
-            reply.status != 429 && reply.ok().is_object()
-        });
-    }
-
     pub fn write_with(&self, params: &str, sql: &str) -> Reply {
         self.post(&format!("/v1/transactions?{params}"), json!([sql]))
     }

@@ -9,7 +9,7 @@ fn received(node: &Http) -> u64 {
 }
 
 fn insert(node: &Http, id: u64, bytes: u64) {
-    node.load(&format!("INSERT INTO items VALUES ({id}, randomblob({bytes}))"));
+    node.write(&format!("INSERT INTO items VALUES ({id}, randomblob({bytes}))")).ok();
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod members;
 mod monitoring;
 mod moving_data;
 mod outside;
+mod overload;
 mod poison;
 mod process;
 mod proxy;

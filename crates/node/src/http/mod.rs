@@ -61,7 +61,6 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
         });
     }
     drop(listener);
-    node.clear_lobby();
     if timeout(DRAIN_TIME, connections.shutdown()).await.is_err() {
         tracing::warn!("closing client connections that are still busy");
     }

@@ -12,7 +12,6 @@ mod read;
 mod status;
 mod stranded;
 mod throttle;
-mod valve;
 mod verify;
 mod wait;
 mod write;
@@ -122,11 +121,6 @@ impl Node {
         self.0.lobby.accept(listener).await
     }
 
-    /// Closes the connections that have sent nothing yet.
-    pub(crate) fn clear_lobby(&self) {
-        self.0.lobby.clear();
-    }
-
     /// Serves a connection on one of the threads that are kept for that, once its client has
     /// spoken. If `serve` is given a refusal, it has a moment to tell that to the client.
     pub fn attend<F: Future<Output = ()> + Send>(
@@ -134,7 +128,9 @@ impl Node {
         Arrival { stream, ticket }: Arrival,
         serve: impl FnOnce(TcpStream, Option<ApiError>) -> F + Send + 'static,
     ) -> JoinHandle<()> {
-        self.0.threads.attend(stream, |stream| ticket.serve(stream, serve))
+        let node = self.clone();
+        let stopping = async move { node.stopping().await };
+        self.0.threads.attend(stream, |stream| ticket.serve(stream, stopping, serve))
     }
 
     /// The node's state, or the reason that it does not answer.
@@ -178,9 +174,7 @@ impl Node {
 
     /// Takes the engine's word on whether it has heard no peer, and who is falling behind.
     pub(crate) fn set_conditions(&self, engine: &meshrow_core::engine::Engine) {
-        self.0.writes.valve.set_behind(engine.is_overloaded());
-        self.0.writes.throttle.set_outrunning(engine.is_outrunning());
-        self.0.writes.throttle.set_written(engine.written_bytes());
+        self.0.writes.throttle.set(engine.is_overloaded() || engine.is_outrunning());
         let alone = engine.is_alone();
         if self.0.gate.borrow().is_alone() != alone {
             self.change_gate(|gate| gate.set_alone(alone));

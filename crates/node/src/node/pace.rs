@@ -27,17 +27,20 @@ pub(super) enum Known {
 
 impl Shape {
     pub fn of(sql: &str) -> Self {
-        let (mut hash, mut quoted, mut in_name) = (0xcbf2_9ce4_8422_2325_u64, false, false);
-        for byte in sql.bytes() {
-            quoted ^= byte == b'\'';
-            let in_number = byte.is_ascii_digit() && !in_name;
-            in_name = !in_number && (byte.is_ascii_alphanumeric() || byte == b'_');
-            if !quoted && !in_number {
-                hash = (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
-            }
-        }
-        Self(hash & !CREDIT)
+        let mix = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+        Self(without_literals(sql).fold(0xcbf2_9ce4_8422_2325, mix) & !CREDIT)
     }
+}
+
+/// The bytes of a statement that are not in a string or a number.
+pub(super) fn without_literals(sql: &str) -> impl Iterator<Item = u8> {
+    let (mut quoted, mut in_name) = (false, false);
+    sql.bytes().filter(move |&byte| {
+        quoted ^= byte == b'\'';
+        let in_number = byte.is_ascii_digit() && !in_name;
+        in_name = !in_number && (byte.is_ascii_alphanumeric() || byte == b'_');
+        !quoted && !in_number
+    })
 }
 
 impl Default for Pace {

@@ -10,8 +10,7 @@ use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::throttle::Throttle;
-use super::valve::Valve;
+use super::throttle::{Throttle, Turn};
 use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
 
@@ -36,17 +35,12 @@ pub struct WriteOptions {
 
 pub(super) struct Writes {
     unconfirmed: Semaphore,
-    pub valve: Valve,
     pub throttle: Throttle,
 }
 
 impl Default for Writes {
     fn default() -> Self {
-        Self {
-            unconfirmed: Semaphore::new(MAX_UNCONFIRMED),
-            valve: Valve::default(),
-            throttle: Throttle::default(),
-        }
+        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED), throttle: Throttle::default() }
     }
 }
 
@@ -62,12 +56,13 @@ impl Node {
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
+        let turn = self.0.writes.throttle.admit(&statements[0].sql, bytes, options.timeout).await?;
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
             })
         };
-        self.save(&options, bytes, submit).await
+        self.save(&options, turn, submit).await
     }
 
     /// Like [`write`](Self::write), for a script. It takes no idempotency key.
@@ -76,8 +71,10 @@ impl Node {
         script: Script,
         options: &WriteOptions,
     ) -> Result<WriteReply, ApiError> {
-        let bytes = script.new.iter().map(|line| line.statement.size()).sum();
-        self.save(options, bytes, |run_time| {
+        let bytes = script.lines().map(|line| line.statement.size()).sum();
+        let first = script.lines().next().map_or("", |line| &line.statement.sql);
+        let turn = self.0.writes.throttle.admit(first, bytes, options.timeout).await?;
+        self.save(options, turn, |run_time| {
             self.0.disk.run_script(script, run_time, options.after.clone())
         })
         .await
@@ -97,20 +94,18 @@ impl Node {
     async fn save<F: Future<Output = Result<Written, ApiError>>>(
         &self,
         options: &WriteOptions,
-        bytes: usize,
+        turn: Turn<'_>,
         submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         self.wait_for(&options.after, options.timeout).await?;
         self.admit(Gate::admits_writes)?;
-        self.0.writes.valve.admit(Instant::now(), bytes)?;
-        self.0.writes.throttle.admit(Instant::now(), bytes)?;
         let slot = self.strict_slot(options)?;
 
-        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await?;
-        let rows = written.results.iter().map(|result| result.rows_affected).sum();
-        self.0.writes.valve.count(Instant::now(), rows);
-        self.0.writes.throttle.count(Instant::now(), rows);
+        let running = turn.begin();
+        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await;
+        running.end(written.as_ref().map_or(0, |written| written.bytes));
+        let written = written?;
         let token = written.client_token();
         if slot.is_some() {
             Box::pin(self.confirm(written.txn.filter(|_| written.changed), &token, options))

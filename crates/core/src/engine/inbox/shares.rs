@@ -15,9 +15,6 @@ use crate::txn::Txn;
 pub(super) const SHARE_BYTES: usize = 16 << 10;
 /// A heavy origin's pushes wait while the writer has this much in all: 25 to 40 ms of work.
 pub(super) const HEAVY_BYTES: usize = 128 << 10;
-/// The origins that wait for the writer may have this much waiting between them before they are
-/// told to slow down. It keeps the writer busy until an origin hears that it may go on.
-pub(super) const FLOOD_BYTES: usize = 2 << 20;
 
 /// What the writer has been given and has not committed.
 #[derive(Debug, Default)]
@@ -81,19 +78,5 @@ impl Inbox {
             || self.waits.count_ready(Class::Heavy) > 0
                 && self.backlog_bytes() >= 2 * MAX_WRITER_BYTES
             || self.is_in_arrears() && self.is_full()
-    }
-
-    /// Whether `origin` sends faster than the writer takes its share. What was written during a
-    /// partition, or waits behind a gap, counts only once it has filled the inbox.
-    pub fn is_flooded_by(&self, origin: OriginId) -> bool {
-        let Some(queue) = self.queues.get(&origin) else { return false };
-        let sharers = match self.waits.class_of(origin) {
-            _ if self.is_full() => self.queues.len(),
-            Some(Class::Live | Class::Heavy) => {
-                self.waits.count_ready(Class::Live) + self.waits.count_ready(Class::Heavy)
-            }
-            _ => return false,
-        };
-        queue.bytes >= FLOOD_BYTES / sharers
     }
 }

@@ -1,5 +1,5 @@
 use super::backlog::{QUIET, ROWS_PER_SECOND};
-use super::shares::{FLOOD_BYTES, HEAVY_BYTES, SHARE_BYTES};
+use super::shares::{HEAVY_BYTES, SHARE_BYTES};
 use super::*;
 use crate::author::Author;
 use crate::control::Card;
@@ -233,7 +233,6 @@ fn a_flood_from_one_origin_waits_in_the_inbox_and_others_pass_it() {
     (2..1002).for_each(|version| node.give(padded(heavy, version, 4000), Way::Pushed));
     for version in 2..12 {
         node.give(padded(light, version, 100), Way::Pushed);
-        assert!(node.inbox.is_flooded_by(heavy) && !node.inbox.is_flooded_by(light));
         let given = node.given();
         assert_eq!(given.iter().filter(|txn| txn.id().origin == light).count(), 1);
         let bytes: usize = given.iter().map(Txn::encoded_len).sum();
@@ -241,7 +240,6 @@ fn a_flood_from_one_origin_waits_in_the_inbox_and_others_pass_it() {
         node.commit(&given);
     }
     while !node.inbox.is_empty() {
-        assert_eq!(node.inbox.is_flooded_by(heavy), node.inbox.waiting_bytes >= FLOOD_BYTES);
         let given = node.given();
         node.commit(&given);
     }

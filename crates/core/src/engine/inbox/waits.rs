@@ -116,14 +116,6 @@ impl Waits {
         self.ready[class as usize].len()
     }
 
-    /// The class of the head of `origin`, if it waits only for the writer.
-    pub fn class_of(&self, origin: OriginId) -> Option<Class> {
-        match self.filed.get(&origin)? {
-            Wait::Room(class, _) => Some(*class),
-            Wait::Early { .. } => None,
-        }
-    }
-
     /// The origins that wait for transactions of `origin`, each with the time that it needs.
     pub fn waiters(&self, origin: OriginId) -> impl Iterator<Item = (OriginId, Micros)> {
         let all = (origin, 0, OriginId(0))..=(origin, Micros::MAX, OriginId(u64::MAX));

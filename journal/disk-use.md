@@ -47,6 +47,12 @@ A large one is now rolled back whole, and the rest of the batch is done again.
 | Three other programs, with reads of about 0.8 s that overlap | The WAL had 1,037 MB after 22 s | The writer waited 0.5 s for a gap. At the WAL's limit it now waits 4 s. |
 | An idle node | The WAL grew by 40 MB a day | Each pass of the scrub adds a frame, and only batches ran checkpoints. |
 
+### A disk that fills before the checkpoint
+Cutting the log supplies the file's growth only if the log is as large, and its ledger is saved. With nine indexes, 2 MB of log grew the file by
+over 20 MB. The disk then filled, and the node stayed wedged beside a WAL that it could not empty. Saving the ledger sooner cannot help there.
+Each commit that lengthens the database now takes that room at once, with `fallocate`, 256 KiB ahead. That is one `fstat` for such a commit, and nothing for the others.
+A file system that copies on write cannot promise room, so there the log is all that the node can give.
+
 ## Shrinking
 | Option | Outcome |
 |---|---|

@@ -94,8 +94,35 @@ Options that lost on paper:
   read-ahead caches a file in large units, each counted dirty as a whole, so the kernel wrote back early. The scan now asks for small units.
 - **Our second figures were too good,** at 740 bytes: the machines' writeback was set to ten minutes.
 
+## A wipe under an open connection
+
+A program that kept `data.db` open across a wipe read the deleted file for ever. In WAL mode, once a connection has read, SQLite begins each read by
+looking at the header of its mapped index and taking a lock on that file's descriptor. It never uses a path again. So its answers are a function of three
+open files, and of the locks on them. Ending a lock never makes a read fail, so nothing that a node's death or a removal does by itself can reach it.
+Someone must write to one of those files, and needs a descriptor or a name for that.
+
+| Who has one | When | What we do |
+|---|---|---|
+| The old node | It runs at the wipe | It looks at the path every second and as it stops, and spoils the index's header. This reaches every user's programs. |
+| The next node, through `/proc/PID/fd` | It may trace the program: the same user, or root | It does the same at each start, before it shows anything. It also marks the deleted file unreadable, for a connection that has yet to read. |
+| Nobody | The node was down, and the program is another user's or in another PID namespace | Impossible. The manual gives the inode check, and a test follows it. |
+
+The last row could be closed only at a cost to every ordinary stop, or outside the directory:
+
+| Option | Why not |
+|---|---|
+| Spoil the index at each stop | A kill skips it. A program that opens the stopped file again is exposed as before, and hiding that file breaks reads beside a stopped node. |
+| A hard link to the index outside the directory | It must be on the same file system, and the directory is often a mount point, or in a parent that the node cannot write to. |
+| The index as a symbolic link | SQLite opens it with `O_NOFOLLOW`. |
+| A process that outlives the node | A service manager ends it with the node. |
+
+A directory that was moved while the node was down is still a member's, and its readers are right to go on.
+
+SQLite's `.backup` copies 100 pages at a time, each lot in a new read, and starts again whenever the index's header has changed. A commit is visible only
+through that header, so the node could let it finish only by showing no commit meanwhile. Inside one read it sees no change and ends, which a test checks under writes.
+
 ## What remains
 
 - After a kill, a connection from before it can still checkpoint. If it has set `synchronous = OFF`, and the power fails before the node restarts or the kernel
   has written those pages, the file is torn beyond the journal. The seal shows it, and the node treats it as damage.
-- A connection cannot be made to fail when an operator deletes the directory. The manual says how to notice.
+- Another user's connection cannot be made to fail when the directory is deleted while the node is down: see above.

@@ -196,6 +196,8 @@ pub struct Counters {
     pub disk_write_bytes: u64,
     pub rows_applied: u64,
     pub db_bytes: u64,
+    /// Of transactions that came in several pieces, counted again each time that one is fetched.
+    pub piece_bytes_in: u64,
     pub snapshots_made: u64,
     pub snapshots_installed: u64,
     pub snapshot_bytes_out: u64,

@@ -8,6 +8,7 @@ use crate::identity::Identity;
 use crate::{Error, recovery, set_aside};
 
 pub(crate) const DB: &str = "data.db";
+const LOCK: &str = "lock";
 const SCRATCH: &str = "tmp";
 pub(crate) const LOG: &str = "log";
 /// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
@@ -37,7 +38,7 @@ impl Directory {
         let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
         fs::create_dir_all(&path).map_err(unusable)?;
         let path = fs::canonicalize(&path).map_err(unusable)?;
-        let lock = File::create(path.join("lock")).map_err(unusable)?;
+        let lock = File::create(path.join(LOCK)).map_err(unusable)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
@@ -47,7 +48,18 @@ impl Directory {
         Identity::load(&dir)?;
         make_empty(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);
+        meshrow_store::disconnect_orphans(&dir.db_path());
         Ok(dir)
+    }
+
+    /// Fails if the directory at the path is no longer the one that was locked.
+    pub(crate) fn check_in_place(&self) -> Result<(), Error> {
+        let why = "the data directory was removed, moved or replaced while the node ran, so start the \
+                   node again";
+        match meshrow_store::has_lost_name(&self.lock, &self.path.join(LOCK)) {
+            true => Err(Error::Storage(why.into())),
+            false => Ok(()),
+        }
     }
 
     pub fn path(&self) -> &Path {

@@ -178,6 +178,8 @@ pub struct Stats {
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.
     pub snapshot_error: Option<String>,
+    /// Of transactions that came in several pieces, counted again each time that one is fetched.
+    pub piece_bytes_in: u64,
     pub snapshots_made: u64,
     pub snapshots_installed: u64,
     pub snapshot_bytes_out: u64,

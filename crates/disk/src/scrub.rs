@@ -1,11 +1,13 @@
 //! Reads all of the SQLite file in the background, so that damage is found before anyone needs the
 //! page, and where only other programs read. `journal/damage.md` has the costs.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_store::Alarm;
 
+use crate::directory::if_there;
 use crate::snapshot::Moment;
 use crate::{Error, Run};
 
@@ -35,8 +37,15 @@ pub fn run(run: &Run) {
     let (mut alarm, began) = (Alarm::listen(), Instant::now());
     // Nodes that start together do not check together, and one that restarts often still checks.
     let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
+    // The open file keeps its number from being used again.
+    let inode = || if_there(run.shared.db_path.metadata()).map(|it| it.map(|it| it.ino())).ok();
+    let opened = inode().flatten();
     while run.is_current() {
         let is_alarmed = alarm.wait(LOOK_EVERY);
+        if inode().is_some_and(|now| now.is_none() || now != opened) {
+            let why = "data.db was removed or replaced while the node ran";
+            return run.shared.fail(run.origin, Error::Damaged(why.into()));
+        }
         let gib = run.shared.stats.lock().db_bytes as f64 / f64::from(1 << 30);
         for (pass, since, share) in &mut passes {
             let rest = pass.rest_per_gib.mul_f64(gib).max(pass.least_rest).mul_f64(*share);

@@ -46,7 +46,10 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
                 let found = serve(shared, log, &wants, budget_bytes).unwrap_or(Found::Gone);
                 shared.emit(origin, Event::Served { request, found });
             }
-            Errand::Stage(piece) => staging.stage(&piece),
+            Errand::Stage(piece) => {
+                shared.stats.lock().piece_bytes_in += piece.data.len() as u64;
+                staging.stage(&piece);
+            }
             Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
             Errand::Assemble(id) => {
                 shared.emit(origin, Event::Assembled { id, txn: staging.assemble(id) });

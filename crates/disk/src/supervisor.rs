@@ -29,7 +29,7 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
     let (mut failure, mut retry) = (None, FIRST_RETRY);
     let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
     loop {
-        if !matches!(failure, Some(Error::Damaged(_))) {
+        if !matches!(failure, Some(Error::Damaged(_))) && dir.check_in_place().is_ok() {
             full::reclaim(dir, shared);
         }
         if !has_opened {
@@ -80,6 +80,7 @@ fn open(
     failure: Option<&Error>,
     readers: &mut Readers,
 ) -> Result<Recovered, Error> {
+    dir.check_in_place()?;
     let options = &shared.options.log;
     let in_place = match failure {
         Some(Error::Damaged(reason)) => rebuild::recheck(dir, options, reason),

@@ -152,6 +152,11 @@ impl Checksums {
         Some(self.page_size.load(Relaxed)).filter(|size| *size > 0)
     }
 
+    /// The database's length at the last commit.
+    pub fn committed_bytes(&self) -> u64 {
+        u64::from(self.commits.lock().len) * self.page_size.load(Relaxed) as u64
+    }
+
     pub fn staged_page_size(&self) -> Option<usize> {
         Some(self.staged_page_size.load(Relaxed)).filter(|size| *size > 0)
     }

@@ -220,6 +220,7 @@ impl Database {
         self.replica.versions.flush().map_err(Error::blame_storage)?;
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
+        self.checkpointer.iter_mut().for_each(Checkpointer::reserve_growth);
         self.replica.versions.committed();
         if let Some(preparation) = &self.preparation {
             preparation.on_commit(batch);

@@ -48,6 +48,7 @@ pub(crate) fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Res
     // A crash may have left the folder. SQLite would take an old log for the new file's.
     if_there(fs::remove_dir_all(&folder))?;
     if_there(fs::remove_file(durable::beside(path, "-wal")))?;
+    durable::disconnect_readers(path)?;
     fs::create_dir(&folder).and_then(|()| fs::write(&draft, ""))?;
     fill(&draft)?;
     match fs::hard_link(&draft, path) {

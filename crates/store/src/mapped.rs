@@ -83,6 +83,10 @@ impl Mapped {
         &self.0.file
     }
 
+    pub fn overwrites_in_place(&self) -> bool {
+        self.0.overwrites_in_place
+    }
+
     pub fn checksums(&self) -> &Checksums {
         &self.0.checksums
     }

@@ -55,6 +55,11 @@ pub(crate) fn is_hidden(header: &[u8]) -> bool {
     header[READ_VERSION] == UNKNOWN_VERSION
 }
 
+/// Makes SQLite refuse the file. The seal no longer matches.
+pub(crate) fn hide(header: &mut [u8]) {
+    header[READ_VERSION] = UNKNOWN_VERSION;
+}
+
 /// Whether the seal is that of a database whose other pages have this total.
 pub(crate) fn matches(first: &[u8], total: u64) -> bool {
     number(first, DIGEST) == digest(first, total)

@@ -203,6 +203,38 @@ fn a_disk_that_is_full_of_the_nodes_wal_and_log_recovers_by_itself() {
     }
 }
 
+/// The log is small, or its ledger is not saved yet, so cutting it gives the file no room to grow.
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_disk_that_fills_just_after_the_file_has_grown_recovers_by_itself() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(600));
+    let origin = start(dir.path(), &[]);
+    origin.http.migrate(ITEMS).ok();
+    // Each row takes ten times as much in the file as in the log.
+    (0..9).for_each(|n| {
+        drop(origin.http.migrate(&format!("CREATE INDEX i{n} ON items (value)")).ok())
+    });
+    let secret = format!("--secret-file={}", dir.path().join("secret").display());
+    let args = ["--name=small", "--seed", &origin.peer, &secret];
+    let mut node = disk.start(&args);
+    for (round, is_own) in [(1, true), (2, false)] {
+        let rows = format!(
+            "{} INSERT INTO items SELECT {round}e6 + i, randomblob(200) FROM n",
+            numbers(10_000)
+        );
+        let token = if is_own { &node.http } else { &origin.http }.write(&rows).token();
+        node.http.rows_after(&token, "SELECT 1");
+        drop(node);
+        disk.leave(0);
+        node = disk.spawn(&args);
+        eventually("it takes writes", || {
+            node.http.write("REPLACE INTO items VALUES (0, 0)").status == 200
+        });
+        assert_eq!(node.http.count(), round * 10_000 + 1);
+        disk.clear();
+    }
+}
+
 #[test]
 #[ignore = "mounts a small disk"]
 fn a_transaction_that_would_fill_the_disk_is_refused_or_waits_without_being_fetched_again() {
@@ -219,11 +251,13 @@ fn a_transaction_that_would_fill_the_disk_is_refused_or_waits_without_being_fetc
 
     let token = origin.http.write(large).token();
     eventually("health fails", || http.get("/v1/health").body.contains("waits until the disk has"));
-    let received = || http.status()["counters"]["peer_bytes_in"].as_u64().unwrap();
-    let before = received();
+    let received = |counter: &str| http.status()["counters"][counter].as_u64().unwrap();
+    let before = ["piece_bytes_in", "peer_bytes_in"].map(received);
+    assert!(before[0] > 40_000_000, "the first fetch is counted");
     thread::sleep(Duration::from_secs(5));
-    // The audit sends about 1 MB every 2 s while rows differ. The transaction has 40 MB.
-    assert!(received() - before < 20 * MIB);
+    assert!(received("piece_bytes_in") - before[0] < MIB);
+    // Nor does it come as a snapshot. The audit sends about 1 MB every 2 s while rows differ.
+    assert!(received("peer_bytes_in") - before[1] < 20 * MIB);
 
     disk.clear();
     assert_eq!(http.rows_after(&token, "SELECT min(length(pad)) FROM items"), json!([[800]]));

@@ -58,6 +58,7 @@ impl Node {
                 tcp_only_peers: links.tcp_only_peers,
                 rows_applied: disk.rows_applied,
                 db_bytes: disk.db_bytes,
+                piece_bytes_in: disk.piece_bytes_in,
                 snapshots_made: disk.snapshots_made,
                 snapshots_installed: disk.snapshots_installed,
                 snapshot_bytes_out: disk.snapshot_bytes_out,

@@ -10,7 +10,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -33,6 +33,7 @@ const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
 pub(crate) struct Fence {
     main: Mapped,
     index: Option<Arc<File>>,
+    path: PathBuf,
     dir: PathBuf,
     admits: bool,
 }
@@ -44,7 +45,8 @@ impl Fence {
         if main.locks().claimed.swap(true, SeqCst) {
             return Err(Error::Storage(format!("{} is open already", path.display())));
         }
-        let mut fence = Self { main, index: None, dir: beside(path, "-journal"), admits: false };
+        let dir = beside(path, "-journal");
+        let mut fence = Self { main, index: None, path: path.to_owned(), dir, admits: false };
         // The last connection to close would checkpoint, and delete the log and its index.
         wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
         let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
@@ -88,6 +90,19 @@ impl Fence {
         self.index.iter().try_for_each(|file| overwrite_header(file, [0; index::HEADER_BYTES]))
     }
 
+    /// Whether the file was removed, moved or replaced while it was open.
+    pub fn has_lost_its_name(&self) -> bool {
+        has_lost_name(self.main.file(), &self.path)
+    }
+
+    /// Makes every read fail on the connections that have this file open, wherever it is now.
+    pub fn disconnect_readers(&self) -> io::Result<()> {
+        match &self.index {
+            Some(index) if has_lost_name(index, &beside(&self.path, "-shm")) => spoil_index(index),
+            _ => disconnect_readers(&self.path),
+        }
+    }
+
     fn sync_parent(&self) -> io::Result<()> {
         let parent = self.dir.parent().filter(|dir| *dir != Path::new(""));
         File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
@@ -116,8 +131,22 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
 pub fn disconnect_readers(path: &Path) -> io::Result<()> {
     let path = beside(path, "-shm");
     let Some(file) = if_there(File::options().write(true).open(&path))? else { return Ok(()) };
-    overwrite_header(&file, index::unusable_header())?;
+    spoil_index(&file)?;
     fs::remove_file(path)
+}
+
+pub(super) fn spoil_index(file: &File) -> io::Result<()> {
+    overwrite_header(file, index::unusable_header())
+}
+
+/// Whether `path` surely does not lead to `file`. A disk that fails to say is no such proof.
+pub fn has_lost_name(file: &File, path: &Path) -> bool {
+    match (file.metadata(), if_there(path.metadata())) {
+        (Ok(own), Ok(found)) => {
+            found.is_none_or(|it| (it.dev(), it.ino()) != (own.dev(), own.ino()))
+        }
+        _ => false,
+    }
 }
 
 /// An index that is shorter than its header is in use by nobody.

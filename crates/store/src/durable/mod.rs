@@ -16,10 +16,12 @@ mod fence;
 mod flush;
 mod gaps;
 mod graft;
+mod growth;
 mod hold;
 mod index;
 mod journal;
 mod keeper;
+mod orphans;
 mod patch;
 mod remnants;
 mod repair;
@@ -39,12 +41,14 @@ use rusqlite::Connection;
 
 pub(crate) use self::commit::{Pages, patch, replace};
 pub(crate) use self::fence::Fence;
-pub use self::fence::disconnect_readers;
+pub use self::fence::{disconnect_readers, has_lost_name};
 use self::gaps::Gaps;
 pub use self::graft::Graft;
+use self::growth::Growth;
 pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::keeper::{Keeper, Outcome};
+pub use self::orphans::disconnect_orphans;
 pub use self::remnants::Blanked;
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::repair::{consolidate, repair, unseal};
@@ -75,7 +79,7 @@ pub struct Usage {
     pub wal_file: u64,
     /// The part of that which is in use.
     pub wal: u64,
-    /// What checkpoints have yet to add to the file.
+    /// The room that checkpoints have yet to take for the file.
     pub growth: u64,
 }
 
@@ -89,6 +93,7 @@ pub(crate) struct Checkpointer {
     frames: Arc<AtomicU32>,
     frame_bytes: u64,
     gaps: Gaps,
+    growth: Growth,
     start_at: u32,
     passes: u32,
     least_passes: u32,
@@ -133,6 +138,7 @@ impl Checkpointer {
             frames,
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
             gaps: Gaps::new(Drain::of(path)),
+            growth: Growth::default(),
             start_at: START_FRAMES,
             passes: 0,
             least_passes: 0,
@@ -166,9 +172,15 @@ impl Checkpointer {
         if was_hidden == is_hidden { Ok(()) } else { commit_nothing(writer) }
     }
 
+    /// Call it after each commit, before anyone is told of that.
+    pub fn reserve_growth(&mut self) {
+        self.growth.reserve(&self.main);
+    }
+
     /// The log has this many frames, after a commit that SQLite did not make.
     pub fn on_raw_commit(&mut self, frames: u32) {
         (self.passes, self.least_passes, self.last_copied) = (0, PASSES_AFTER_SNAPSHOT, None);
+        self.reserve_growth();
         self.frames.store(frames, Ordering::Relaxed);
     }
 
@@ -178,6 +190,7 @@ impl Checkpointer {
         if self.least_passes == 0 {
             self.least_passes = self.passes + 2;
         }
+        self.reserve_growth();
         self.frames.store(frames, Ordering::Relaxed);
     }
 
@@ -251,7 +264,7 @@ impl Checkpointer {
         let pages: u32 =
             writer.prepare_cached("PRAGMA page_count")?.query_row([], |row| row.get(0))?;
         let bytes = u64::from(pages) * (self.frame_bytes - FRAME_HEADER as u64);
-        let growth = bytes.saturating_sub(self.main.file().metadata()?.len());
+        let growth = bytes.saturating_sub(growth::allocated(&self.main)?);
         Ok(Usage { wal_file: self.wal.file().metadata()?.len(), wal: self.wal_bytes(), growth })
     }
 
@@ -284,6 +297,10 @@ impl Checkpointer {
     pub fn close(mut self, writer: &Connection) -> Result<()> {
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
+        if self.fence.has_lost_its_name() {
+            // What is at the path now is not this file's to touch.
+            return Ok(self.fence.disconnect_readers()?);
+        }
         self.keeper.lock().close()?;
         // Its reads would be in the way.
         drop(self.keeper);

@@ -219,6 +219,31 @@ fn the_manuals_way_to_copy_the_file_ends_under_writes_and_can_found_a_fleet() {
     assert_whole(copy.path(), &start(copy.path()), "49999|49999|0.0");
 }
 
+/// SQLite's `.backup` starts again after each commit that it sees, and in a read it sees none.
+#[test]
+fn sqlites_own_backup_ends_under_writes_inside_a_read_and_is_whole() {
+    let (dir, copy, stop) = (tempdir().unwrap(), tempdir().unwrap(), AtomicBool::new(false));
+    let node = filled(dir.path());
+    let write =
+        || node.http.write("UPDATE items SET value = value + id - 25000 WHERE id IN (1, 49999)");
+    std::thread::scope(|scope| {
+        let _stopper = StopOnDrop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Relaxed) {
+                write().ok();
+            }
+        });
+        let mut program = Program::open_in_mode(dir.path(), "ro");
+        let before = program.ask("BEGIN; SELECT value FROM items WHERE id = 1");
+        write().ok();
+        let backup = format!(".backup '{}/data.db'\nCOMMIT", copy.path().display());
+        assert_eq!(program.ask(&backup), "");
+        assert_eq!(Program::open(copy.path()).ask("SELECT value FROM items WHERE id = 1"), before);
+    });
+    run(&mut meshrow("init", copy.path(), &["--from-existing"]));
+    assert_whole(copy.path(), &start(copy.path()), "50000|50000|0.0");
+}
+
 #[test]
 fn a_connection_fails_once_its_file_is_set_aside_and_the_inode_shows_a_wipe() {
     let fleet = TestFleet::up(3, 1);

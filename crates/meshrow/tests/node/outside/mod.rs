@@ -5,6 +5,7 @@ mod identity;
 mod random;
 mod rebuilds;
 mod volume;
+mod wipes;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, Write};
 use std::path::Path;

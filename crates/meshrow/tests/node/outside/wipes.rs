@@ -1,0 +1,139 @@
+//! A program that keeps the file open while the node's directory is wiped.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::tempdir;
+
+use super::Program;
+use crate::harness::{BINARY, ITEMS, eventually};
+use crate::process::{Process, meshrow};
+
+const VALUE: &str = "SELECT value FROM items";
+
+fn with_value(node: Process, value: &str) -> Process {
+    node.http.await_health();
+    node.http.migrate(&ITEMS.replace("TABLE", "TABLE IF NOT EXISTS")).ok();
+    node.http.write(&format!("REPLACE INTO items VALUES (1, '{value}')")).ok();
+    node
+}
+
+fn start_with(dir: &Path, value: &str) -> Process {
+    with_value(Process::start(dir, &[]), value)
+}
+
+fn is_error(answer: &str) -> bool {
+    ["unable to open", "not a database", "disk I/O error"].iter().any(|it| answer.contains(it))
+}
+
+fn wipe(dir: &Path) {
+    // A running node may add a file meanwhile.
+    eventually("it is gone", || fs::remove_dir_all(dir).is_ok());
+}
+
+#[test]
+fn after_a_wipe_old_connections_fail_before_the_new_node_shows_anything() {
+    for is_killed in [false, true] {
+        let temp = tempdir().unwrap();
+        let dir = &temp.path().join("node");
+        let mut node = start_with(dir, "old");
+        let mut programs = ["rw", "ro", "rw"].map(|mode| Program::open_in_mode(dir, mode));
+        // The last has opened the file, and has yet to read it.
+        assert_eq!(programs[2].ask(".filectrl has_moved\nSELECT 1"), "0\n1");
+        programs[..2].iter_mut().for_each(|program| assert_eq!(program.ask(VALUE), "old"));
+        assert!(is_killed || node.terminate().success());
+        drop(node);
+        wipe(dir);
+
+        let mut node = start_with(dir, "new");
+        for is_running in [true, false] {
+            assert!(is_running || node.terminate().success());
+            for program in &mut programs {
+                let answer = program.ask(VALUE);
+                assert!(is_error(&answer), "{answer}");
+            }
+        }
+        programs.into_iter().for_each(Program::close);
+        assert_eq!(Program::open(dir).ask(VALUE), "new");
+    }
+}
+
+#[test]
+fn a_connection_fails_if_only_the_file_is_removed_or_replaced() {
+    for is_replaced in [false, true] {
+        let temp = tempdir().unwrap();
+        let (dir, file) = (temp.path(), temp.path().join("data.db"));
+        let (mut node, mut program) = (start_with(dir, "old"), Program::open(dir));
+        assert_eq!(program.ask(VALUE), "old");
+        assert!(node.terminate().success());
+        fs::copy(&file, dir.join("copy")).and_then(|_| fs::remove_file(&file)).unwrap();
+        if is_replaced {
+            fs::rename(dir.join("copy"), &file).unwrap();
+        }
+        let _node = start_with(dir, "new");
+        let answer = program.ask(VALUE);
+        assert!(is_error(&answer), "{answer}");
+        assert_eq!(Program::open(dir).ask(VALUE), "new");
+    }
+}
+
+#[test]
+fn a_node_whose_directory_is_wiped_under_it_disconnects_programs_and_takes_no_writes() {
+    let temp = tempdir().unwrap();
+    let dir = &temp.path().join("node");
+    let (node, mut program) = (start_with(dir, "old"), Program::open(dir));
+    assert_eq!(program.ask(VALUE), "old");
+    wipe(dir);
+    eventually("the program gets an error", || is_error(&program.ask(VALUE)));
+    eventually("health says why", || {
+        node.http.get("/v1/health").body.contains("directory was removed")
+    });
+    node.http.write("DELETE FROM items").refused(503, "not_ready", "removed");
+}
+
+#[test]
+fn a_node_whose_file_is_removed_under_it_builds_it_again() {
+    let temp = tempdir().unwrap();
+    let (node, mut program) = (start_with(temp.path(), "old"), Program::open(temp.path()));
+    assert_eq!(program.ask(VALUE), "old");
+    fs::remove_file(temp.path().join("data.db")).unwrap();
+    eventually("the program gets an error", || is_error(&program.ask(VALUE)));
+    eventually("it takes writes", || {
+        node.http.write("UPDATE items SET value = 'new'").status == 200
+    });
+    assert_eq!(Program::open(temp.path()).ask(VALUE), "new");
+}
+
+/// No process of the node's user can reach such a connection once the node has stopped.
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+fn another_users_program_notices_a_wipe_as_the_manual_says() {
+    const NOBODY: u32 = 65534;
+    let temp = tempdir().unwrap();
+    fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o777)).unwrap();
+    let (dir, binary) = (&temp.path().join("node"), temp.path().join("meshrow"));
+    // Through another process, since a file that any child of this one has open for writing cannot run.
+    super::volume::run(Command::new("install").arg(BINARY).arg(&binary));
+    let start = |value| {
+        let mut command = Command::new(&binary);
+        command.args(meshrow("node", dir, &[]).get_args()).uid(NOBODY).gid(NOBODY);
+        with_value(Process::of(command), value)
+    };
+    let inode = || dir.join("data.db").metadata().unwrap().ino();
+    let node = start("old");
+    let (opened, mut program) = (inode(), Program::open_in_mode(dir, "ro"));
+    let mut look = || (program.ask(&format!(".filectrl has_moved\n{VALUE}")), inode() != opened);
+    assert_eq!(look(), ("0\nold".into(), false));
+    drop(node);
+    let node = start("restarted");
+    assert_eq!(look(), ("0\nrestarted".into(), false));
+    drop(node);
+    wipe(dir);
+    let _node = start("new");
+    let (answer, has_other_inode) = look();
+    assert!(answer.starts_with("1\n") && has_other_inode, "{answer}");
+    assert_eq!(Program::open_in_mode(dir, "ro").ask(VALUE), "new");
+}

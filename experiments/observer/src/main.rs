@@ -1,0 +1,201 @@
+//! Measures excess with no driver's round trip in it. A copy runs on each node's own machine.
+//!
+//! All copies draw one schedule of marks. Each writes its node's marks when they are due, and some
+//! also ask their node for the others' marks. `../machines/lag` runs them beside the load.
+
+mod clock;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use meshrow_workload::{Dataset, Host};
+use serde::{Deserialize, Serialize};
+
+const MARKS_A_SECOND: f64 = 125.0;
+/// Microseconds between queries, or a fiftieth of the time that a mark is overdue.
+const POLL: i64 = 200;
+/// A mark that has not come this many microseconds after the last was due never has.
+const PATIENCE: i64 = 3_000_000;
+
+#[derive(Parser)]
+enum Command {
+    /// Serves the time, from a machine that no delay separates from the others
+    Clock { address: String },
+    /// Writes one node's marks, and prints what it saw as JSON
+    Run(Run),
+    /// Prints the figures of one run, from what every copy printed
+    Summary {
+        /// Nodes that a fault hit. Marks then count from `--from` on
+        #[arg(long, value_delimiter = ',')]
+        without: Vec<usize>,
+        /// Seconds into the run
+        #[arg(long, default_value_t = 0)]
+        from: i64,
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Run {
+    #[arg(long)]
+    clock: String,
+    #[arg(long)]
+    url: String,
+    /// This node's number, from 1
+    #[arg(long)]
+    me: usize,
+    /// Each node's region
+    #[arg(long, value_delimiter = ',')]
+    regions: Vec<String>,
+    /// The seed of the loaded data, which says which nodes make half of the writes
+    #[arg(long)]
+    seed: u64,
+    /// In Unix seconds
+    #[arg(long)]
+    start: i64,
+    #[arg(long)]
+    secs: i64,
+    /// Also ask for the other nodes' marks
+    #[arg(long)]
+    watch: bool,
+}
+
+/// Times are microseconds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Mark {
+    /// Its Unix time, which is also its id.
+    due: i64,
+    origin: usize,
+    floor: i64,
+    /// Until it was acknowledged here, or first read here.
+    took: Option<i64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    node: usize,
+    start: i64,
+    marks: Vec<Mark>,
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Clock { address } => clock::serve(&address),
+        Command::Run(run) => Ok(println!("{}", serde_json::to_string(&run.play()?)?)),
+        Command::Summary { without, from, files } => summarise(&without, from, &files),
+    }
+}
+
+impl Run {
+    fn play(&self) -> Result<Record> {
+        clock::follow(&self.clock)?;
+        let (own, others): (Vec<_>, _) =
+            self.draw()?.into_iter().partition(|it| it.origin == self.me);
+        let agent = ureq::Agent::config_builder().max_idle_connections_per_host(10).build().into();
+        self.post(&agent, "queries", r#""SELECT 1""#)?;
+        let marks = std::thread::scope(|scope| {
+            let watcher = scope.spawn(|| if self.watch { self.watch(others) } else { Vec::new() });
+            let start = |mark: Mark| {
+                // Starting a thread takes time, so each is started early.
+                clock::sleep_until(mark.due - 20_000);
+                let agent = &agent;
+                scope.spawn(move || self.write(agent, mark))
+            };
+            let writers: Vec<_> = own.into_iter().map(start).collect();
+            let written = writers.into_iter().filter_map(|writer| writer.join().ok());
+            written.chain(watcher.join().expect("the watcher does not panic")).collect()
+        });
+        Ok(Record { node: self.me, start: self.start * 1_000_000, marks })
+    }
+
+    fn draw(&self) -> Result<Vec<Mark>> {
+        let host = |region: &String| Host { name: String::new(), region: region.clone() };
+        let data = Dataset::new(self.seed, 40, self.regions.iter().map(host).collect());
+        let (mut rng, mut marks) = (fastrand::Rng::with_seed(self.start as u64), Vec::new());
+        let mut due = self.start * 1_000_000;
+        while due < (self.start + self.secs) * 1_000_000 {
+            let busy = rng.choice(data.busy_nodes()).copied().filter(|_| rng.bool());
+            let node = busy.unwrap_or_else(|| rng.usize(..self.regions.len()));
+            let floor = meshrow_geo::delay(&self.regions[node], &self.regions[self.me - 1]);
+            let floor = floor.context("no such region")?.as_micros() as i64;
+            marks.push(Mark { due, origin: node + 1, floor, took: None });
+            due += 1 + (-(1.0 - rng.f64()).ln() * 1e6 / MARKS_A_SECOND) as i64;
+        }
+        Ok(marks)
+    }
+
+    fn post(&self, agent: &ureq::Agent, route: &str, body: &str) -> Result<String> {
+        let request =
+            agent.post(format!("{}/v1/{route}", self.url)).content_type("application/json");
+        Ok(request.send(body)?.body_mut().read_to_string()?)
+    }
+
+    fn write(&self, agent: &ureq::Agent, mark: Mark) -> Mark {
+        let body = format!(r#"[["INSERT INTO observed VALUES (?)", [{}]]]"#, mark.due);
+        clock::sleep_until(mark.due);
+        let reply = self.post(agent, "transactions", &body);
+        Mark { took: reply.ok().map(|_| clock::now() - mark.due), ..mark }
+    }
+
+    fn watch(&self, mut marks: Vec<Mark>) -> Vec<Mark> {
+        const FIND: &str =
+            "SELECT o.id FROM json_each(?) j CROSS JOIN observed o ON o.id = j.value";
+        let (agent, mut asked) = (ureq::agent(), 0);
+        let give_up = (self.start + self.secs) * 1_000_000 + PATIENCE;
+        loop {
+            let next_ask = |mark: &Mark| match asked - (mark.due + mark.floor) {
+                ..0 => mark.due + mark.floor,
+                overdue => asked + POLL.max(overdue / 50),
+            };
+            let next = marks.iter().filter(|mark| mark.took.is_none()).map(next_ask).min();
+            let Some(next) = next.filter(|next| *next < give_up) else { return marks };
+            clock::sleep_until(next);
+            asked = clock::now();
+            let is_owed = |mark: &&mut Mark| mark.took.is_none() && mark.due + mark.floor <= asked;
+            let owed: Vec<_> = marks.iter_mut().filter(is_owed).collect();
+            let ids: Vec<_> = owed.iter().map(|mark| mark.due).collect();
+            let reply = self.post(&agent, "queries", &format!(r#"["{FIND}", ["{ids:?}"]]"#));
+            let (reply, answered) = (reply.unwrap_or_default(), clock::now());
+            for mark in owed.into_iter().filter(|mark| reply.contains(&format!("[{}]", mark.due))) {
+                mark.took = Some(answered - mark.due);
+            }
+        }
+    }
+}
+
+fn summarise(without: &[usize], from: i64, files: &[PathBuf]) -> Result<()> {
+    let mut times = BTreeMap::<&str, Vec<f64>>::new();
+    for file in files {
+        let record = serde_json::from_slice(&std::fs::read(file)?);
+        let Record { node, start, marks } = record.with_context(|| file.display().to_string())?;
+        let counts = |mark: &&Mark| {
+            ![node, mark.origin].iter().any(|it| without.contains(it))
+                && mark.due >= start + from * 1_000_000
+        };
+        for mark in marks.iter().filter(counts) {
+            let took = mark.took.map_or(f64::INFINITY, |took| took as f64 / 1e3);
+            let (floor, mut add) =
+                (mark.floor as f64 / 1e3, |name, time| times.entry(name).or_default().push(time));
+            if mark.origin == node {
+                add("write", took);
+            } else {
+                add("excess", took - floor);
+                add("lag", took);
+                (floor < 1.0).then(|| add("near", took));
+            }
+        }
+    }
+    ensure!(times.contains_key("excess"), "no node watched");
+    for (name, mut times) in times {
+        times.sort_by(f64::total_cmp);
+        let at = |share: f64| times[(times.len() as f64 * share).ceil() as usize - 1];
+        match name {
+            "excess" => print!("excess {:.1} {:.1} {:.1} ", at(0.5), at(0.99), at(0.999)),
+            "lag" => print!("longest {:.0} ", at(1.0)),
+            _ => print!("{name} {:.1} {:.1} ", at(0.5), at(0.99)),
+        }
+    }
+    Ok(())
+}

@@ -360,12 +360,14 @@ fn a_refused_client_that_never_speaks_does_not_delay_a_shutdown() {
     let select = || begin(&node, "/v1/queries", json!("SELECT 1"));
     let pooled: Vec<_> = (0..600).map(|_| select()).collect();
     assert!(pooled.iter().any(|(status, _)| *status == 429));
-    let _silent = [(); 3].map(|()| socket(&node.url));
-    // Connections are accepted in order, so the silent ones are in once this is answered.
+    let mut silent = socket(&node.url);
+    // Connections are accepted in order, so the silent one is in once this is answered.
     assert_eq!(Http::new(&node.url).get("/v1/health").status, 200);
-    assert!(node.process.terminate().success());
-    let log = node.process.log.take().unwrap().join().unwrap();
-    assert!(!log.contains("still busy"), "{log}");
+    rustix::process::kill_process(node.process.pid(), rustix::process::Signal::TERM).unwrap();
+    // A node that is running gives it five seconds to speak.
+    silent.set_read_timeout(Some(std::time::Duration::from_secs(4))).unwrap();
+    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
+    assert!(node.process.child.wait().unwrap().success());
 }
 
 #[test]

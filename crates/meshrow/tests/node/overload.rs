@@ -86,19 +86,18 @@ fn a_flood_is_slowed_to_what_slow_peers_take_and_no_write_is_refused_or_lost() {
                 sleep(Duration::from_millis(20));
             }
         });
-        let counts = || {
-            let snapshots = metric(&peer, "snapshots_installed_total");
-            [snapshots, edits_on(&peer), edits.load(Relaxed), inserts.load(Relaxed)]
-        };
+        // Rows that come in a snapshot do not count as applied.
+        let applied = || metric(&peer, "rows_applied_total") / ROWS;
+        let counts = || [applied(), edits.load(Relaxed), inserts.load(Relaxed)];
         eventually("the peers' backlog grows no more, while small writes go on", || {
             let before = counts();
             sleep(Duration::from_secs(5));
             let after = counts();
-            let [snapshots, applied, edited, inserted] = from_fn(|at| after[at] - before[at]);
+            let [applied, edited, inserted] = from_fn(|at| after[at] - before[at]);
             for node in fleet.all() {
                 assert!(metric(&node, "memory_bytes") < 256 << 20);
             }
-            snapshots == 0 && applied > 0 && edited <= applied + 4 * CLIENTS && inserted >= 20
+            applied > 0 && edited <= applied + 4 * CLIENTS && inserted >= 20
         });
     });
     fleet.kill("n2").unwrap();

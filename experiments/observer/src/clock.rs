@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 
 /// Of this many readings, the one with the shortest round trip is believed.
 const READINGS: usize = 50;
-const READING_GAP: Duration = Duration::from_millis(20);
+pub const READING_GAP: Duration = Duration::from_millis(20);
 
 static OFFSET: AtomicI64 = AtomicI64::new(0);
 
@@ -31,17 +31,17 @@ pub fn serve(address: &str) -> Result<()> {
     let (socket, mut asked) = (UdpSocket::bind(address)?, [0; 8]);
     loop {
         let (_, from) = socket.recv_from(&mut asked)?;
-        socket.send_to(&[asked, own().to_le_bytes()].concat(), from)?;
+        socket.send_to(&[asked, now().to_le_bytes()].concat(), from)?;
     }
 }
 
 /// Sets the clock, and keeps it set until the process ends.
-pub fn follow(server: &str) -> Result<()> {
+pub fn follow(server: &str, gap: Duration) -> Result<()> {
     let socket = UdpSocket::bind("0.0.0.0:0")?;
     socket.connect(server)?;
-    socket.set_read_timeout(Some(READING_GAP))?;
+    socket.set_read_timeout(Some(gap))?;
     let set = move || {
-        let (_, offset) = (0..READINGS).filter_map(|_| read(&socket)).min()?;
+        let (_, offset) = (0..READINGS).filter_map(|_| read(&socket, gap)).min()?;
         OFFSET.store(offset, Relaxed);
         Some(())
     };
@@ -55,8 +55,8 @@ pub fn follow(server: &str) -> Result<()> {
 }
 
 /// A round trip, and the offset that it shows.
-fn read(socket: &UdpSocket) -> Option<(i64, i64)> {
-    sleep(READING_GAP);
+fn read(socket: &UdpSocket, gap: Duration) -> Option<(i64, i64)> {
+    sleep(gap);
     let (sent, mut answer) = (own(), [0; 16]);
     socket.send(&sent.to_le_bytes()).ok()?;
     while answer[..8] != sent.to_le_bytes() {

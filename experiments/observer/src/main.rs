@@ -6,6 +6,7 @@
 mod clock;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -18,11 +19,18 @@ const MARKS_A_SECOND: f64 = 125.0;
 const POLL: i64 = 200;
 /// A mark that has not come this many microseconds after the last was due never has.
 const PATIENCE: i64 = 3_000_000;
+/// How many marks that are not yet owed a watcher looks at.
+const LOOKAHEAD: usize = 200;
 
 #[derive(Parser)]
 enum Command {
     /// Serves the time, from a machine that no delay separates from the others
-    Clock { address: String },
+    Clock {
+        address: String,
+        /// Pass on this server's time, so that a machine's many copies need not all ask it
+        #[arg(long)]
+        follow: Option<String>,
+    },
     /// Writes one node's marks, and prints what it saw as JSON
     Run(Run),
     /// Prints the figures of one run, from what every copy printed
@@ -33,6 +41,11 @@ enum Command {
         /// Seconds into the run
         #[arg(long, default_value_t = 0)]
         from: i64,
+        #[arg(long, default_value_t = 86_400)]
+        until: i64,
+        /// Also give the lag's p99, its floor's, the worst node's, and the longest write
+        #[arg(long)]
+        long: bool,
         files: Vec<PathBuf>,
     },
 }
@@ -60,6 +73,9 @@ struct Run {
     /// Also ask for the other nodes' marks
     #[arg(long)]
     watch: bool,
+    /// Nodes that make no marks, because a fault will hit them
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<usize>,
 }
 
 /// Times are microseconds.
@@ -82,15 +98,20 @@ struct Record {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Clock { address } => clock::serve(&address),
+        Command::Clock { address, follow } => {
+            follow.map(|server| clock::follow(&server, 5 * clock::READING_GAP)).transpose()?;
+            clock::serve(&address)
+        }
         Command::Run(run) => Ok(println!("{}", serde_json::to_string(&run.play()?)?)),
-        Command::Summary { without, from, files } => summarise(&without, from, &files),
+        Command::Summary { without, from, until, long, files } => {
+            summarise(&without, from..until, long, &files)
+        }
     }
 }
 
 impl Run {
     fn play(&self) -> Result<Record> {
-        clock::follow(&self.clock)?;
+        clock::follow(&self.clock, clock::READING_GAP)?;
         let (own, others): (Vec<_>, _) =
             self.draw()?.into_iter().partition(|it| it.origin == self.me);
         let agent = ureq::Agent::config_builder().max_idle_connections_per_host(10).build().into();
@@ -123,6 +144,7 @@ impl Run {
             marks.push(Mark { due, origin: node + 1, floor, took: None });
             due += 1 + (-(1.0 - rng.f64()).ln() * 1e6 / MARKS_A_SECOND) as i64;
         }
+        marks.retain(|mark| !self.without.contains(&mark.origin));
         Ok(marks)
     }
 
@@ -139,18 +161,24 @@ impl Run {
         Mark { took: reply.ok().map(|_| clock::now() - mark.due), ..mark }
     }
 
-    fn watch(&self, mut marks: Vec<Mark>) -> Vec<Mark> {
+    fn watch(&self, mut all: Vec<Mark>) -> Vec<Mark> {
         const FIND: &str =
             "SELECT o.id FROM json_each(?) j CROSS JOIN observed o ON o.id = j.value";
-        let (agent, mut asked) = (ureq::agent(), 0);
+        let (agent, mut asked, mut seen) = (ureq::agent(), 0, 0);
         let give_up = (self.start + self.secs) * 1_000_000 + PATIENCE;
+        all.sort_by_key(|mark| mark.due + mark.floor);
         loop {
+            seen += all[seen..].iter().take_while(|mark| mark.took.is_some()).count();
+            // Only these can be owed before the next query is over.
+            let soon = all.partition_point(|mark| mark.due + mark.floor <= asked) + LOOKAHEAD;
+            let soon = soon.min(all.len());
+            let marks = &mut all[seen..soon];
             let next_ask = |mark: &Mark| match asked - (mark.due + mark.floor) {
                 ..0 => mark.due + mark.floor,
                 overdue => asked + POLL.max(overdue / 50),
             };
             let next = marks.iter().filter(|mark| mark.took.is_none()).map(next_ask).min();
-            let Some(next) = next.filter(|next| *next < give_up) else { return marks };
+            let Some(next) = next.filter(|next| *next < give_up) else { return all };
             clock::sleep_until(next);
             asked = clock::now();
             let is_owed = |mark: &&mut Mark| mark.took.is_none() && mark.due + mark.floor <= asked;
@@ -165,15 +193,17 @@ impl Run {
     }
 }
 
-fn summarise(without: &[usize], from: i64, files: &[PathBuf]) -> Result<()> {
+fn summarise(without: &[usize], during: Range<i64>, long: bool, files: &[PathBuf]) -> Result<()> {
+    let (mut worst_node, mut floors) = (0.0, Vec::new());
     let mut times = BTreeMap::<&str, Vec<f64>>::new();
     for file in files {
         let record = serde_json::from_slice(&std::fs::read(file)?);
         let Record { node, start, marks } = record.with_context(|| file.display().to_string())?;
         let counts = |mark: &&Mark| {
             ![node, mark.origin].iter().any(|it| without.contains(it))
-                && mark.due >= start + from * 1_000_000
+                && during.contains(&((mark.due - start) / 1_000_000))
         };
+        let earlier = times.get("lag").map_or(0, Vec::len);
         for mark in marks.iter().filter(counts) {
             let took = mark.took.map_or(f64::INFINITY, |took| took as f64 / 1e3);
             let (floor, mut add) =
@@ -183,19 +213,35 @@ fn summarise(without: &[usize], from: i64, files: &[PathBuf]) -> Result<()> {
             } else {
                 add("excess", took - floor);
                 add("lag", took);
+                floors.push(floor);
                 (floor < 1.0).then(|| add("near", took));
             }
+        }
+        if let Some(own) = times.get_mut("lag").filter(|lags| lags.len() > earlier) {
+            worst_node = percentile(&mut own[earlier..], 0.99).max(worst_node);
         }
     }
     ensure!(times.contains_key("excess"), "no node watched");
     for (name, mut times) in times {
-        times.sort_by(f64::total_cmp);
-        let at = |share: f64| times[(times.len() as f64 * share).ceil() as usize - 1];
+        let mut at = |share| percentile(&mut times, share);
         match name {
+            "lag" if long => print!(
+                "lag {:.0} {:.0} {:.0} floor {:.0} worst-node {worst_node:.0} ",
+                at(0.5),
+                at(0.99),
+                at(1.0),
+                percentile(&mut floors, 0.99)
+            ),
+            "write" if long => print!("write {:.1} {:.1} {:.0} ", at(0.5), at(0.99), at(1.0)),
             "excess" => print!("excess {:.1} {:.1} {:.1} ", at(0.5), at(0.99), at(0.999)),
             "lag" => print!("longest {:.0} ", at(1.0)),
             _ => print!("{name} {:.1} {:.1} ", at(0.5), at(0.99)),
         }
     }
     Ok(())
+}
+
+fn percentile(times: &mut [f64], share: f64) -> f64 {
+    times.sort_by(f64::total_cmp);
+    times[(times.len() as f64 * share).ceil() as usize - 1]
 }

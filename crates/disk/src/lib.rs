@@ -18,6 +18,7 @@ mod founding;
 mod full;
 mod handle;
 mod identity;
+mod ledger_tail;
 mod migration;
 mod queue;
 mod rebuild;

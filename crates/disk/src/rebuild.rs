@@ -7,6 +7,7 @@ use meshrow_store::Database;
 
 use crate::directory::remove_if_there;
 use crate::identity::Identity;
+use crate::ledger_tail::LedgerTail;
 use crate::recovery::{IF_ALONE, Recovered, recover_in_place};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
@@ -25,6 +26,12 @@ pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
 
 /// Opens a directory that failed with [`Error::Damaged`].
 pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
+    if holds(save_ledger_from_its_tail(dir, options))? {
+        match recover_in_place(dir, options) {
+            Err(Error::Damaged(_)) => {}
+            other => return other,
+        }
+    }
     let mut files = if holds(log_has_everything(dir, options))? {
         Files::Tables
     } else if holds(tables_stand_alone(dir, options))? {
@@ -58,6 +65,20 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
         ),
     };
     Ok(Recovered { warning: Some(format!("{reason}; {outcome}")), ..recovered })
+}
+
+/// Makes the tables do without the log that they have applied. Says whether that changed anything.
+fn save_ledger_from_its_tail(dir: &Directory, options: &Options) -> Result<bool, Error> {
+    let Some((log, _)) = Log::open(&dir.log_path(), options.clone())? else { return Ok(false) };
+    let mut db = Database::open(&dir.db_path())?;
+    let is_behind = |it: &Bookmarks| it.saved.log_id == log.id() && it.saved.position < it.applied;
+    let Some(bookmarks) = Bookmarks::read(&db)?.filter(is_behind) else { return Ok(false) };
+    let applied = bookmarks.applied;
+    let Some(ledger) = LedgerTail::beside(db.path()).read(bookmarks) else { return Ok(false) };
+    db.begin()?;
+    Bookmarks::write_at(&mut db, &log, applied, &ledger)?;
+    db.commit()?;
+    Ok(db.make_durable().map(|()| true)?)
 }
 
 /// Takes damage for a no.

@@ -10,6 +10,7 @@ use meshrow_log::{Log, Position};
 use meshrow_store::{Database, Graft, PreparedRows};
 use rusqlite::Connection;
 
+use crate::ledger_tail::LedgerTail;
 use crate::saved_ledger::SavedLedger;
 use crate::{Error, replies};
 
@@ -47,7 +48,7 @@ impl Bookmarks {
         Self::write_at(db, log, log.end(), ledger)
     }
 
-    fn write_at(
+    pub fn write_at(
         db: &mut Database,
         log: &Log,
         position: Position,
@@ -77,13 +78,16 @@ pub struct Replica {
     saved: Position,
     /// Whether the next commit saves the ledger.
     save: bool,
+    tail: LedgerTail,
 }
 
 impl Replica {
     /// `bookmarks` are the SQLite file's.
     pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Self {
         let Bookmarks { applied, saved } = bookmarks;
-        Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save: false }
+        // The tail starts anew, and so must start at a saved ledger.
+        let (save, tail) = (saved.position != log.end(), LedgerTail::beside(db.path()));
+        Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save, tail }
     }
 
     /// Joins a SQLite file that holds exactly `ledger` to a new log.
@@ -91,7 +95,8 @@ impl Replica {
         db.begin()?;
         Bookmarks::write(&mut db, &log, &ledger)?;
         db.commit()?;
-        Ok(Self { applied: log.end(), saved: log.end(), db, log, ledger, save: false })
+        let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
+        Ok(Self::new(db, log, Bookmarks { applied: saved.position, saved }))
     }
 
     pub fn applied(&self) -> Position {
@@ -128,6 +133,7 @@ impl Replica {
         let id = txn.id();
         assert_eq!(id.version - 1, self.ledger.version(id.origin), "an origin's order has no gaps");
         self.log.append(id, &txn.encoded(), note)?;
+        self.tail.add(txn);
         // With this, the saved ledger always has the file's own schema and prune point.
         self.save |= self.ledger.apply(txn).is_some();
         Ok(())
@@ -156,6 +162,7 @@ impl Replica {
         Bookmarks::write_at(&mut self.db, &self.log, position, &self.ledger)?;
         self.db.commit()?;
         (self.applied, self.saved, self.save) = (position, position, false);
+        self.tail.clear();
         Ok(())
     }
 
@@ -163,6 +170,7 @@ impl Replica {
     fn commit_through(&mut self, position: Position) -> Result<(), Error> {
         assert!(position >= self.applied, "the tables never go back");
         if position != self.applied {
+            self.tail.write(self.log.id(), self.applied, position);
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;
         }
         self.db.commit()?;
@@ -175,6 +183,7 @@ impl Replica {
         let position = self.log.end();
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
         let applied = postcard::to_stdvec(&position)?;
+        self.tail.write(self.log.id(), self.applied, position);
         self.db.commit_prepared(prepared, |fork| fork.put_meta(APPLIED, &applied))?;
         self.applied = position;
         Ok(())
@@ -228,6 +237,7 @@ impl Replica {
 
     fn carry_on(&mut self, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
         (self.ledger, self.applied, self.saved) = (ledger, self.log.end(), self.log.end());
+        self.tail.clear();
         for txn in recent.iter().filter(|txn| self.ledger.contains(txn.id())) {
             if self.log.reader().last_version(txn.id().origin) < Some(txn.id().version) {
                 self.log.append(txn.id(), &txn.encoded(), &[])?;

@@ -27,7 +27,8 @@ struct Stage {
     /// `None` once anything has gone wrong.
     place: Option<Place>,
     total: u32,
-    present: Vec<bool>,
+    /// The length and the checksum of each piece that has come.
+    present: Vec<Option<(usize, u32)>>,
 }
 
 pub struct Staging {
@@ -44,7 +45,7 @@ impl Staging {
         let mut stage = self.stages.remove(&piece.id).unwrap_or_else(|| Stage {
             place: self.place(piece.total as usize).ok(),
             total: piece.total,
-            present: vec![false; piece.count() as usize],
+            present: vec![None; piece.count() as usize],
         });
         if let Err(error) = stage.put(piece) {
             tracing::debug!("cannot stage a piece of {:?}: {error}", piece.id);
@@ -78,13 +79,23 @@ impl Staging {
         Some(lost.total.into()).filter(|total| !self.has_room_for(*total))
     }
 
-    /// Gives the whole transaction, if every piece was kept and they decode as `id`.
+    /// Gives the whole transaction, if every piece was kept unharmed and they decode as `id`.
     pub fn assemble(&mut self, id: TxnId) -> Option<Txn> {
-        let stage = self.stages.remove(&id).filter(|stage| !stage.present.contains(&false))?;
+        let stage = self.stages.remove(&id)?;
         let bytes = match stage.place? {
             Place::Memory(bytes) => Bytes::from(bytes),
             Place::File(file) => meshrow_log::map(&file, 0, stage.total as usize).ok()?,
         };
+        let mut rest = &bytes[..];
+        for piece in stage.present {
+            let (len, crc) = piece?;
+            if crc32fast::hash(rest.split_off(..len)?) != crc {
+                tracing::error!(
+                    "a peer's transaction was damaged on this disk, and is fetched again"
+                );
+                return None;
+            }
+        }
         Txn::decode(bytes).ok().filter(|txn| txn.id() == id)
     }
 
@@ -103,7 +114,7 @@ impl Stage {
                     Place::Memory(bytes) => bytes[range].copy_from_slice(&piece.data),
                     Place::File(file) => file.write_all_at(&piece.data, range.start as u64)?,
                 }
-                *present = true;
+                *present = Some((piece.data.len(), crc32fast::hash(&piece.data)));
                 Ok(())
             }
             _ => Err(io::Error::other("it does not fit with those before it")),
@@ -135,6 +146,17 @@ mod tests {
             assert!(staging.assemble(txn.id()) == Some(txn));
         }
         assert!(staging.stages.is_empty());
+    }
+
+    #[test]
+    fn a_bit_that_flips_in_the_file_gives_no_transaction() {
+        let ((txn, pieces), dir) = (pieces_of(3 * IN_MEMORY), tempfile::tempdir().unwrap());
+        let mut staging = Staging::new(dir.path().to_owned());
+        pieces.iter().for_each(|piece| staging.stage(piece));
+        let Some(Place::File(file)) = &staging.stages[&txn.id()].place else { panic!() };
+        // No byte of the transaction has this value.
+        file.write_all_at(&[255], 2 * IN_MEMORY as u64).unwrap();
+        assert!(staging.assemble(txn.id()).is_none());
     }
 
     #[test]

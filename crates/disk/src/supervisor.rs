@@ -40,7 +40,9 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
         }
         let began = Instant::now();
         let opened = open(dir, shared, failure.as_ref(), &mut readers);
-        has_opened |= opened.is_ok();
+        if opened.is_ok() && !std::mem::replace(&mut has_opened, true) {
+            meshrow_store::allow_restart(true);
+        }
         let Err(error) = opened.and_then(|it| serve(dir, shared, it, readers.renewed())) else {
             failure = None;
             continue;

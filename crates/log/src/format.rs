@@ -8,6 +8,8 @@ use crate::{Error, Position};
 const MAGIC: &[u8; 8] = b"MESHLOG\n";
 const VERSION: u32 = 1;
 
+/// What a file system writes, or loses, together.
+pub const BLOCK: usize = 4096;
 pub const SEGMENT_HEADER: u64 = 32;
 pub const RECORD_HEADER: usize = 36;
 /// The most bytes that a record's payload and note may have together.

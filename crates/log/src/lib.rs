@@ -9,6 +9,7 @@ mod files;
 mod format;
 mod index;
 mod mark;
+mod parity;
 mod reader;
 mod scan;
 mod segment;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use crate::format::{self, RECORD_HEADER, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
 use crate::mark::Mark;
+use crate::parity::Parity;
 use crate::segment::{self, Segment};
 use crate::{Error, Position};
 
@@ -87,17 +88,21 @@ fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Resul
 }
 
 /// The disk may have saved any subset of the last batch's blocks. So a gap is a torn write unless
-/// a later record or the mark says that the file had been synced past it, or one bit explains it.
+/// the parity fills it, a later record or the mark says that the file had been synced past it, or one
+/// bit explains it.
 fn scan_newest(segment: Segment, marked: u64, findings: &mut Findings) -> io::Result<(Part, u64)> {
-    let segment = Arc::new(segment);
+    let (parity, segment) = (Parity::mend(&segment)?, Arc::new(segment));
     let mut walk = Walk::new(&segment, true)?;
+    if let Some(parity) = &parity {
+        walk.ignore = parity.place();
+    }
     let mut records = Vec::new();
     while let Some(record) = walk.next()? {
         records.push(record);
     }
     let last_batch = records.last().map_or(SEGMENT_HEADER, |(_, header)| header.synced.into());
     let (mut part, mut records) = (Part::new(segment.clone()), records.into_iter().peekable());
-    let mut synced = last_batch.max(marked);
+    let mut synced = last_batch.max(marked).max(parity.map_or(0, |parity| parity.start));
     loop {
         while let Some((offset, header)) = records.next_if(|(at, _)| *at <= part.len.max(synced)) {
             admit(&mut part, offset, &header, findings);
@@ -133,13 +138,24 @@ struct Walk<'a> {
     window_at: u64,
     /// The end of the last byte seen that is not padding.
     written_to: u64,
+    /// The parity's place, which counts as padding.
+    ignore: Range<u64>,
 }
 
 impl<'a> Walk<'a> {
     fn new(segment: &'a Segment, check_bodies: bool) -> io::Result<Self> {
         let file_len = segment.file.metadata()?.len().min(u32::MAX.into());
         let (offset, window) = (SEGMENT_HEADER, Vec::new());
-        Ok(Self { segment, check_bodies, file_len, offset, window, window_at: 0, written_to: 0 })
+        Ok(Self {
+            segment,
+            check_bodies,
+            file_len,
+            offset,
+            window,
+            window_at: 0,
+            written_to: 0,
+            ignore: 0..0,
+        })
     }
 
     fn next(&mut self) -> io::Result<Option<(u64, RecordHeader)>> {
@@ -148,7 +164,7 @@ impl<'a> Walk<'a> {
             let offset = self.offset;
             let front = self.bytes(offset, RECORD_HEADER)?;
             let Some(header) = RecordHeader::decode(front, log_id, start + offset) else {
-                if front.first().is_some_and(|&byte| byte != 0) {
+                if front.first().is_some_and(|&byte| byte != 0) && !self.ignore.contains(&offset) {
                     self.written_to = offset + 1;
                 }
                 self.offset += 1;

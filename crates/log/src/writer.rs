@@ -7,9 +7,10 @@ use std::{fs, io, mem};
 
 use meshrow_core::ids::TxnId;
 
-use crate::format::{self, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
+use crate::format::{self, BLOCK, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
 use crate::mark::Mark;
+use crate::parity::Parity;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
 use crate::{Error, Faults, Position, Reader, files};
@@ -19,8 +20,6 @@ const BUFFER: usize = 256 << 10;
 /// Zeros are written this far ahead, so that most syncs only overwrite blocks. Such a sync needs no
 /// change to the file system's own records, and so does not wait for its journal.
 const PADDING: u64 = 512 << 10;
-/// After a larger write the kernel would cache the file in units that each batch dirties whole.
-const BLOCK: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -49,6 +48,8 @@ pub struct Log {
     written: u64,
     padded: u64,
     buffer: Vec<u8>,
+    /// Of the batch.
+    parity: Parity,
     /// The id, offset and payload length of each record that awaits a sync.
     batch: Vec<(TxnId, u32, u32)>,
     abandoned: bool,
@@ -80,7 +81,7 @@ impl Log {
         Ok(Some((log, scanned.findings)))
     }
 
-    /// The id and the end of the log that `open` would find. This writes nothing.
+    /// The id and the end of the log that `open` would find. This takes no room on the disk.
     pub fn peek(dir: &Path) -> Result<Option<(u64, Position)>, Error> {
         let newest = scan::scan(dir)?.and_then(|mut scanned| scanned.parts.pop());
         Ok(newest.map(|part| (part.segment.log_id, part.end())))
@@ -99,6 +100,7 @@ impl Log {
             written: len,
             padded: len,
             buffer: Vec::new(),
+            parity: Parity::new(len),
             batch: Vec::new(),
             abandoned: false,
         })
@@ -138,6 +140,9 @@ impl Log {
         if self.batch.is_empty() && self.synced >= self.options.segment_bytes {
             self.roll()?;
         }
+        if self.batch.is_empty() {
+            self.parity = Parity::new(self.synced);
+        }
         let body = || payload.iter().copied().chain([note]);
         let (at, len) = (self.end(), body().map(<[u8]>::len).sum::<usize>());
         let offset = at - self.active.start;
@@ -160,6 +165,7 @@ impl Log {
     }
 
     fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.parity.add(bytes);
         if self.buffer.len() + bytes.len() > BUFFER {
             self.flush()?;
         }
@@ -196,8 +202,11 @@ impl Log {
         if self.batch.is_empty() {
             return Ok(());
         }
+        self.parity.encode(&self.active, &mut self.buffer);
         self.flush()?;
         self.pad();
+        // The next batch takes the parity's place.
+        self.written = self.parity.end;
         self.sync_file()?;
         self.synced = self.written;
         self.write_mark();
@@ -221,6 +230,7 @@ impl Log {
         }
         self.padded = self.options.segment_bytes.min(self.written + PADDING);
         let mut at = self.written;
+        // After a larger write the kernel would cache the file in units that each batch dirties whole.
         while at < self.padded {
             let len = (BLOCK as u64 - at % BLOCK as u64).min(self.padded - at);
             if self.active.file.write_all_at(&[0; BLOCK][..len as usize], at).is_err() {

@@ -50,6 +50,11 @@ fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
 }
 
+/// With it, a last batch that has lost only one block would be mended.
+fn lose_parity(path: &Path, end: u64) {
+    overwrite(path, end, &[0; 3 * 4096]);
+}
+
 fn reopen(dir: &Path) -> (Log, Findings) {
     Log::open(dir, Options::default()).unwrap().unwrap()
 }
@@ -167,6 +172,7 @@ fn a_last_batch_torn_anywhere_is_cut_back_to_whole_records() {
         fs::write(dir.path().join("synced"), mark).unwrap();
         let (path, mut rng) = (&segments(dir.path())[0], fastrand::Rng::with_seed(seed));
         let tear = rng.u64(last[0]..log.end() - 40);
+        lose_parity(path, log.end());
         match seed % 2 {
             0 => OpenOptions::new().write(true).open(path).unwrap().set_len(tear).unwrap(),
             _ => overwrite(path, tear, &[0; 40]),
@@ -216,6 +222,7 @@ fn a_last_batch_that_was_synced_and_then_zeroed_or_cut_off_is_damage() {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
         let (last, end) = two_batches(dir.path());
         let path = &segments(dir.path())[0];
+        lose_parity(path, end);
         match seed % 2 {
             0 => {
                 OpenOptions::new().write(true).open(path).unwrap().set_len(rng.u64(..end)).unwrap()
@@ -317,6 +324,41 @@ fn mangled_files_never_panic_and_never_yield_a_record_that_was_not_written() {
             if let Some(pulled) = log.reader().pull(&[want(1, version - 1, version)], 1) {
                 assert_eq!(ids_of(&pulled.records), [id(1, version)]);
             }
+        }
+    }
+}
+
+#[test]
+fn any_block_that_the_last_batch_loses_after_a_power_cut_is_made_again() {
+    for seed in 0..40 {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let mut log = Log::create(dir.path(), 7, Options::default()).unwrap();
+        let (before, count) = (rng.u64(1..60), rng.u64(1..[3, 30, 200, 1500][seed as usize % 4]));
+        write_batch(&mut log, (1..=before).map(|version| id(1, version)));
+        let start = write_batch(&mut log, (1..=count).map(|version| id(2, version)))[0];
+        let (path, end) = (&segments(dir.path())[0], log.end());
+        let sound = fs::read(path).unwrap();
+        // The last of these has the parity.
+        let blocks = start / 4096..=end.div_ceil(4096);
+        for block in
+            blocks.clone().take(2).chain([rng.u64(blocks.clone())]).chain(blocks.rev().take(2))
+        {
+            let mut lost = [0; 4096];
+            if seed % 3 == 0 {
+                rng.fill(&mut lost);
+            }
+            fs::write(path, &sound)
+                .and_then(|()| fs::write(dir.path().join("synced"), ""))
+                .unwrap();
+            // Without the segment's header and the mark, nothing says whose log it is.
+            let at = (block * 4096).max(32);
+            overwrite(path, at, &lost[at as usize % 4096..]);
+            let (log, findings) = reopen(dir.path());
+            assert_eq!(log.end(), end, "seed {seed}, block {block}");
+            let pulled = log.reader().pull(&[want(2, 0, count)], u64::MAX).unwrap();
+            assert_eq!(ids_of(&pulled.records).len() as u64, count);
+            // The block may also have held the end of the batch before.
+            assert_eq!(findings.damage.is_empty(), at >= start, "seed {seed}, block {block}");
         }
     }
 }

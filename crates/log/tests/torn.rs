@@ -24,6 +24,8 @@ fn tear(log_id: u64, start: usize, body: &[u8], lost: Range<usize>) -> Option<(F
     log.sync().unwrap();
 
     let mut bytes = fs::read(&segment).unwrap();
+    // The parity is lost too, or it would finish the write.
+    bytes.truncate(log.end() as usize);
     let bits: u32 = bytes[lost].iter_mut().map(|byte| std::mem::take(byte).count_ones()).sum();
     fs::write(segment, bytes).and_then(|()| fs::write(mark, before)).unwrap();
     let (log, findings) = Log::open(dir.path(), options).unwrap().unwrap();

@@ -55,6 +55,7 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
     crate::budget::set(config.memory);
+    meshrow_store::prepare_restart()?;
     let clients = Arc::new(ClientThreads::start(config.client_threads)?);
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
     // Other nodes wait for what this thread forwards.
@@ -117,6 +118,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));
     let shutdown = async {
         interrupted.await;
+        meshrow_store::allow_restart(false);
         node.change_gate(Gate::stop);
         serving.await?;
         if let Some(pg) = pg {

@@ -100,13 +100,10 @@ impl Spool {
     }
 
     /// Everything written. If it is large, it is mapped from the file and takes no heap.
-    #[allow(unsafe_code)]
     pub fn finish(mut self) -> io::Result<Bytes> {
         let Some(mut file) = self.file.take() else { return Ok(self.buffer.into()) };
         file.write_all_at(&self.buffer, self.spilled as u64)?;
-        let (file, claim) = file.into_parts();
-        // SAFETY: the file has no name and this was its only writer, so it never changes again.
-        let map = unsafe { memmap2::Mmap::map(&file) }?;
+        let (map, claim) = file.into_map()?;
         Ok(Bytes::from_owner(Finished { map, _claim: claim }))
     }
 }

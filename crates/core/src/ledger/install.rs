@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::{Base, DIGESTS, Decreed, Ledger, Origin};
-use crate::ids::{MemberId, OriginId, TxnId};
+use crate::ids::{MemberId, OriginId, Stamp, TxnId};
 
 /// How to install a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,11 +110,21 @@ impl Ledger {
             .then_some("the donor's ledger contradicts a seal that both have applied")
     }
 
-    /// Whether nothing but the donor's ledger says that this node's state must go, and some other
-    /// member could say otherwise.
-    pub fn needs_second_opinion(&self, me: MemberId) -> bool {
+    /// Whether nothing but the donor's ledger says that this node's state must go, and that cannot be
+    /// right or some other member could say otherwise.
+    pub fn needs_second_opinion(&self, donor: &Self, me: MemberId) -> bool {
         let is_decreed = self.is_retired(me) || self.closed_out;
-        !is_decreed && self.members().filter(|(id, _)| *id != me).nth(1).is_some()
+        let has_others = self.members().filter(|(id, _)| *id != me).nth(1).is_some();
+        !is_decreed && (has_others || self.is_member_for(donor, me))
+    }
+
+    /// Whether the donor counts `me` as a member, and this disk has all that it knows of that member's last run.
+    /// Seals wait for such a member's reports, so none can have left out anything that it holds.
+    pub fn is_member_for(&self, donor: &Self, me: MemberId) -> bool {
+        let latest = donor.member(me).and_then(|member| member.started);
+        latest.is_some_and(|Stamp { origin, .. }| {
+            self.origins.contains_key(&origin) && self.version(origin) >= donor.version(origin)
+        })
     }
 
     /// Whether this node holds any transaction that the other lacks.

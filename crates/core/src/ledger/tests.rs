@@ -249,6 +249,34 @@ fn merging_two_halves_gives_the_ledger_of_applying_both() {
 }
 
 #[test]
+fn no_flipped_bit_in_a_lone_donors_ledger_evicts_a_member_that_has_missed_a_seal() {
+    let mut nodes = fleet::<2>();
+    nodes[0].restart(101);
+    nodes[1].write(&[]);
+    share(&mut nodes);
+    seal(&mut nodes);
+    nodes[1].restart(201);
+    share(&mut nodes);
+    let mut sound = nodes[1].clone();
+    seal(&mut nodes);
+    let is_seal = |txn: &&Txn| matches!(txn.control(), Some(Control::Decree { .. }));
+    let reports: Vec<_> = nodes[1].log.iter().filter(|txn| !is_seal(txn)).cloned().collect();
+    sound.learn(&reports);
+    let (donor, mut accused) = (postcard::to_stdvec(&nodes[0].ledger).unwrap(), 0);
+    for bit in 0..donor.len() * 8 {
+        let mut bytes = donor.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let Ok(damaged) = postcard::from_bytes::<Ledger>(&bytes) else { continue };
+        if sound.ledger.plan_install(&damaged, sound.id, false) == Install::Replace {
+            assert!(sound.ledger.needs_second_opinion(&damaged, sound.id), "bit {bit}");
+            assert!(sound.ledger.is_member_for(&damaged, sound.id), "bit {bit}");
+            accused += 1;
+        }
+    }
+    assert!(accused > 50, "{accused}");
+}
+
+#[test]
 fn no_flipped_bit_in_a_donors_ledger_evicts_a_node_that_is_in_step() {
     let mut nodes = fleet::<3>();
     nodes[2].restart(301);

@@ -7,6 +7,7 @@ use crate::ids::{MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 
 /// A donor may be the only member left, so its word counts once no other has answered for this long.
+/// That is never so against a node that the donor's own ledger shows to be a sound member.
 const PATIENCE: Micros = 10 * SECOND;
 
 /// A donor's offer has said that decrees which this node lacks retire it, or leave out something
@@ -30,7 +31,7 @@ impl Accusation {
         now: Micros,
         by: SocketAddr,
         offer: &Manifest,
-        held: &Ledger,
+        (held, me): (&Ledger, MemberId),
     ) -> bool {
         let (prune_point, image) = (held.prune_point(), offer.id);
         first.take_if(|first| first.prune_point != prune_point);
@@ -39,7 +40,8 @@ impl Accusation {
         let members = offer.ledger.members().map(|(id, _)| id);
         first.witnesses = members.filter(|id| *id != offer.owner).collect();
         // One image may come through several relays.
-        first.by != by && first.image != image || now >= first.at + PATIENCE
+        first.by != by && first.image != image
+            || now >= first.at + PATIENCE && !held.is_member_for(&offer.ledger, me)
     }
 
     /// `member` has offered an image by which this node keeps its state.
@@ -64,20 +66,24 @@ mod tests {
             Card { name: "a".into(), region: "".into(), address: address(1), http: "".into() };
         let (witness, mut ledger) = (MemberId(1), Ledger::default());
         ledger.apply(&Author::new(OriginId(1)).found(1, FleetId(1), witness, card));
-        let upheld = |dissenter, offers: &[(Micros, u16, ImageId)]| {
+        let upheld = |(me, dissenter), offers: &[(Micros, u16, ImageId)]| {
             let mut first = None;
             let offer = |&(now, port, image)| {
                 let offer = Manifest::of_pages(image, ledger.clone(), 1, 1);
-                let upheld = Accusation::is_upheld(&mut first, now, address(port), &offer, &ledger);
+                let upheld =
+                    Accusation::is_upheld(&mut first, now, address(port), &offer, (&ledger, me));
                 first.iter_mut().for_each(|it| it.on_dissent(now, dissenter));
                 upheld
             };
             offers.iter().map(offer).collect::<Vec<_>>()
         };
+        let outsider = MemberId(9);
         let relayed = [(0, 1, 7), (SECOND, 1, 8), (SECOND, 2, 7), (SECOND, 2, 9)];
-        assert_eq!(upheld(witness, &relayed), [false, false, false, true]);
+        assert_eq!(upheld((outsider, witness), &relayed), [false, false, false, true]);
         let repeated = [0, 1, 2].map(|step| (step * PATIENCE / 2, 1, 7));
-        assert_eq!(upheld(MemberId(9), &repeated), [false, false, true]);
-        assert_eq!(upheld(witness, &repeated), [false; 3]);
+        assert_eq!(upheld((outsider, outsider), &repeated), [false, false, true]);
+        assert_eq!(upheld((outsider, witness), &repeated), [false; 3]);
+        // Silence counts for nothing against a member in good standing.
+        assert_eq!(upheld((witness, outsider), &repeated), [false; 3]);
     }
 }

@@ -312,8 +312,14 @@ impl Transfer {
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
             Install::Replace
                 if !fetch.outcast
-                    && held.needs_second_opinion(self.me)
-                    && !Accusation::is_upheld(&mut self.accusation, now, from, &offer, held) =>
+                    && held.needs_second_opinion(&offer.ledger, self.me)
+                    && !Accusation::is_upheld(
+                        &mut self.accusation,
+                        now,
+                        from,
+                        &offer,
+                        (held, self.me),
+                    ) =>
             {
                 let others = offer.ledger.members().filter(|(id, _)| *id != self.me);
                 fetch.ask_also(from, others.map(|(_, it)| it.card.address), &mut self.rng);

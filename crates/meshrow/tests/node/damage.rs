@@ -28,6 +28,11 @@ fn last_segment(dir: &Path) -> PathBuf {
     paths.filter(|path| path.extension().is_some_and(|it| it == "log")).max().unwrap()
 }
 
+/// Removes what would make up for the end of the log. [`flip_in`] has harmed its parity already.
+fn lose_ledger_tail(dir: &Path) {
+    fs::remove_file(dir.join("ledger-tail")).unwrap();
+}
+
 /// Leaves the row with id 0, and a log that cannot rebuild the tables.
 fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
     for _ in 0..11 {
@@ -111,6 +116,7 @@ fn the_only_voter_needs_no_operator_when_the_end_of_its_log_is_damaged() {
     fleet.n(1).rows_after(&token, "SELECT 1");
     fleet.kill("n0").unwrap();
     flip_in(&last_segment(&dir_of(&fleet, "n0")), b"the last record", 3, 1);
+    lose_ledger_tail(&dir_of(&fleet, "n0"));
     fleet.start("n0").unwrap();
     node.await_health();
     assert_eq!(node.rows("SELECT value FROM items"), json!([["the last record"]]));
@@ -146,6 +152,27 @@ fn a_flipped_bit_in_the_last_log_record_costs_a_stopped_node_nothing() {
 }
 
 #[test]
+fn a_killed_node_whose_log_has_lost_its_end_keeps_its_file_and_spreads_its_unsent_writes() {
+    let fleet = fleet_with_rows();
+    let (node, old, dir) = (fleet.n(2), member(&fleet.n(2)), dir_of(&fleet, "n2"));
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (-1, 'the first unsent')").ok();
+    node.write("DELETE FROM items WHERE id > 0").ok();
+    fleet.kill("n2").unwrap();
+    let log = fs::read(last_segment(&dir)).unwrap();
+    let at = log.windows(16).position(|it| it == b"the first unsent").unwrap();
+    File::options().write(true).open(last_segment(&dir)).unwrap().set_len(at as u64).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    let rows = json!([[-1, "the first unsent"]]);
+    assert_eq!((node.rows("SELECT * FROM items"), member(&node)), (rows.clone(), old));
+    assert!(!dir.join("set-aside").exists());
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows("SELECT * FROM items"), rows);
+}
+
+#[test]
 fn an_unsent_write_whose_log_record_is_damaged_is_stranded_and_can_be_discarded() {
     let fleet = TestFleet::up(3, 1);
     let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
@@ -154,6 +181,7 @@ fn an_unsent_write_whose_log_record_is_damaged_is_stranded_and_can_be_discarded(
     let token = node.write("INSERT INTO items VALUES (1, 'the last record')").token();
     fleet.kill("n2").unwrap();
     flip_in(&last_segment(&dir), b"the last record", 3, 1);
+    lose_ledger_tail(&dir);
     fleet.heal().unwrap();
     fleet.start("n2").unwrap();
     node.await_health();

@@ -40,9 +40,6 @@ struct Sweep {
     written: u64,
     shown: u64,
     unsent: u64,
-    /// Whether the only copy of an unsent write's record may be gone, so that it can be stranded.
-    may_strand: bool,
-    exits: u32,
 }
 
 fn files_in(dir: &Path, found: &mut Vec<PathBuf>) {
@@ -102,16 +99,7 @@ impl Sweep {
         node.write("DELETE FROM items WHERE id = 0").ok();
         fleet.converge();
         let peer = fleet.n(2);
-        Self {
-            fleet,
-            peer,
-            roles: [0, 1],
-            written: 0,
-            shown: 0,
-            unsent: 0,
-            may_strand: false,
-            exits: 0,
-        }
+        Self { fleet, peer, roles: [0, 1], written: 0, shown: 0, unsent: 0 }
     }
 
     /// Gives the status of a write of one more pair. Writing it again changes nothing.
@@ -137,33 +125,25 @@ impl Sweep {
         let (pairs, unsent) = (row[4].as_u64().unwrap(), row[6].as_u64().unwrap());
         assert_eq!(row, json!([ROWS, ROWS, 2 * pairs, 0.0, pairs, 2 * pairs, unsent]));
         assert!((self.shown..=self.written).contains(&pairs), "{pairs} after {}", self.shown);
-        assert!(unsent == self.unsent || self.may_strand && unsent + 1 == self.unsent, "{row}");
+        assert_eq!(unsent, self.unsent, "{row}");
         self.shown = pairs;
         true
     }
 
-    /// Writes on a peer and reads on the damaged node until `done`. If that node's process ends, it
-    /// is started again, as its service manager would.
+    /// Writes on a peer and reads on the damaged node until `done`. Its process must not end.
     #[track_caller]
     fn under_load(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> bool) {
         let (victim, name) = (self.fleet.n(self.roles[0]), format!("n{}", self.roles[0]));
         eventually(what, || {
             let peer = self.peer.clone();
             assert_eq!(self.write_pair(&peer, ""), 200);
-            if self.fleet.node(&name).unwrap().state == NodeState::Stopped {
-                self.exits += 1;
-                self.start(&name);
-            }
+            assert_ne!(self.fleet.node(&name).unwrap().state, NodeState::Stopped);
             self.read(&victim) && done(self)
         });
     }
 
     fn start(&self, name: &str) {
-        // A running node whose mapped file was cut short may be ending at this very moment.
-        if let Err(error) = self.fleet.run(Verb::Start { names: name.into(), wait: Duration::ZERO })
-        {
-            assert!(error.to_string().contains("exit status: 74"), "{error}");
-        }
+        self.fleet.run(Verb::Start { names: name.into(), wait: Duration::ZERO }).unwrap();
     }
 
     fn run(&mut self, seed: u64) {
@@ -172,7 +152,7 @@ impl Sweep {
         let [name, joiner_name] = self.roles.map(|index| format!("n{index}"));
         let (dir, member) =
             (self.fleet.node(&name).unwrap().dir, victim.status()["member"].clone());
-        (self.shown, self.may_strand, self.exits) = (0, false, 0);
+        self.shown = 0;
         let others = [self.standing("n2"), self.standing(&joiner_name)];
         for _ in 0..rng.u8(1..6) {
             assert_eq!(self.write_pair(&victim, "strict=true&timeout=60"), 200);
@@ -193,9 +173,10 @@ impl Sweep {
         }
         let (file, how) = damage(&dir, rng);
         println!("seed {seed}: {name} is {state:?}, unsent: {has_unsent}, {file} {how}");
-        self.may_strand = has_unsent && file.ends_with(".log");
         self.fleet.heal().unwrap();
-        self.start(&name);
+        if state != State::Running {
+            self.start(&name);
+        }
 
         let takes_writes = |this: &mut Self| {
             this.write_pair(&victim, "strict=true&timeout=5") == 200
@@ -220,20 +201,16 @@ impl Sweep {
             self.start(&name);
             self.under_load("it takes writes after a restart", takes_writes);
         }
-        let mut stranded = 0;
         self.under_load("the unsent write is everywhere", |this| {
-            if victim.get("/v1/status").body.contains(r#""stranded":1"#) {
-                assert!(this.may_strand);
-                stranded += u32::from(victim.post("/v1/stranded/replay", "").status == 200);
-            }
             this.peer.rows("SELECT count(*) FROM unsent") == json!([[this.unsent]])
         });
         self.check_the_fleet();
         assert_eq!(self.standing("n2"), others[0]);
-        let is_same = victim.status()["member"] == member;
-        let (exits, took) = (self.exits, began.elapsed());
+        let (status, took) = (victim.status(), began.elapsed());
+        assert_eq!(status["stranded"], 0);
         println!(
-            "passed {seed} {state:?} {file} {how} same={is_same} exits={exits} stranded={stranded} {took:.1?}"
+            "passed {seed} {state:?} {file} {how} same={} {took:.1?}",
+            status["member"] == member
         );
         self.roles.reverse();
     }

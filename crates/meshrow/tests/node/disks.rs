@@ -82,17 +82,21 @@ fn a_large_sort_overflows_into_the_data_directory() {
 }
 
 #[test]
-fn a_page_that_cannot_be_read_ends_the_node_with_the_files_name() {
-    let dir = tempfile::tempdir().unwrap();
-    run_until(dir.path(), Signal::TERM);
-    let mut node = Process::start(dir.path(), &[]);
-    node.http.await_health();
+fn a_node_that_cannot_read_a_page_names_the_file_and_repairs_itself() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, sql) = (fleet.n(1), "SELECT total(length(value)) FROM items");
+    let whole = node.rows_after(&fleet.n(0).write(&fill()).token(), sql);
+    fleet.stop("n1").and_then(|_| fleet.start("n1")).unwrap();
+    node.await_health();
+    let (before, place) = (node.status(), fleet.node("n1").unwrap());
     // A mapped page past the file's end faults just as one on a bad sector does.
-    let file = File::options().write(true).open(dir.path().join("data.db")).unwrap();
+    let file = File::options().write(true).open(place.dir.join("data.db")).unwrap();
     file.set_len(1 << 20).unwrap();
-    assert_eq!(node.http.query("", "SELECT total(length(value)) FROM items").status, 0);
-    assert_eq!(node.child.wait().unwrap().code(), Some(74));
-    let log = node.log.take().unwrap().join().unwrap();
+    assert_ne!(node.query("", sql).status, 200);
+    eventually("it answers again", || node.query("", sql).status == 200);
+    assert_eq!(node.rows(sql), whole);
+    assert!(["pid", "member"].iter().all(|key| node.status()[key] == before[key]));
+    let log = fs::read_to_string(place.log).unwrap();
     assert!(log.contains("cannot read") && log.contains("data.db at byte"), "{log}");
 }
 

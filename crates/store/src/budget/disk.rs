@@ -12,6 +12,7 @@ use rustix::fs::StatVfs;
 
 use super::descriptors;
 use super::statement::{Refusal, is_confined, refuse};
+use crate::sums::Sums;
 
 const MAX_BYTES: u64 = 16 << 30;
 /// Room is claimed in steps of this size. That also bounds how many replies are mapped at once.
@@ -132,11 +133,12 @@ pub(super) fn shortage(is_crowded: bool) -> ApiError {
     ApiError::new(code, message)
 }
 
-/// A nameless file for a client's data. A write past the room fails with
+/// A nameless file for a client's data, whose every read is checked. A write past the room fails with
 /// [`QuotaExceeded`](io::ErrorKind::QuotaExceeded), around an [`ApiError`].
 #[derive(Debug)]
 pub struct ScratchFile {
     file: File,
+    sums: Sums,
     claim: Claim,
     /// Whether the write in hand is a client's. The node's own are never refused.
     is_clients: fn() -> bool,
@@ -160,23 +162,32 @@ impl ScratchFile {
         if is_clients() && !descriptors::may_open() {
             return Err(refuse(Refusal::Files).into());
         }
-        Ok(Self { file: tempfile::tempfile_in(dir)?, claim: Claim::default(), is_clients })
+        Ok(Self {
+            file: tempfile::tempfile_in(dir)?,
+            sums: Sums::default(),
+            claim: Claim::default(),
+            is_clients,
+        })
     }
 
     pub fn write_all_at(&mut self, bytes: &[u8], at: u64) -> io::Result<()> {
         if (self.is_clients)() {
             self.claim.cover(at + bytes.len() as u64, || rustix::fs::fstatvfs(&self.file))?;
         }
-        self.file.write_all_at(bytes, at)
+        let read = |out: &mut [u8], at| self.file.read_exact_at(out, at);
+        self.sums.write((bytes, at), read, || self.file.write_all_at(bytes, at))
     }
 
     pub fn read_exact_at(&self, out: &mut [u8], at: u64) -> io::Result<()> {
-        self.file.read_exact_at(out, at)
+        self.sums.read(out, at, |out: &mut [u8], at| self.file.read_exact_at(out, at))
     }
 
-    /// Keep the claim for as long as the file or a map of it.
-    pub(crate) fn into_parts(self) -> (File, Claim) {
-        (self.file, self.claim)
+    /// Maps the file and checks it. Keep the claim for as long as the map.
+    #[allow(unsafe_code)]
+    pub(crate) fn into_map(self) -> io::Result<(memmap2::Mmap, Claim)> {
+        // SAFETY: the file has no name and this was its only writer, so it never changes again.
+        let map = unsafe { memmap2::Mmap::map(&self.file) }?;
+        self.sums.check(&map).map(|()| (map, self.claim))
     }
 }
 
@@ -186,6 +197,17 @@ mod tests {
 
     use super::*;
     use crate::spool::Spool;
+
+    #[test]
+    fn a_flipped_bit_in_a_scratch_file_is_neither_read_nor_mapped() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut scratch = ScratchFile::unlimited(dir.path()).unwrap();
+        scratch.write_all_at(&[6; 9000], 0).unwrap();
+        scratch.file.write_all_at(&[7], 8500).unwrap();
+        assert!(scratch.read_exact_at(&mut [0; 100], 0).is_ok());
+        assert!(scratch.read_exact_at(&mut [0; 100], 8450).is_err());
+        assert!(scratch.into_map().is_err());
+    }
 
     #[test]
     fn a_reply_holds_its_room_until_its_bytes_are_dropped() {

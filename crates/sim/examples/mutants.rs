@@ -55,6 +55,11 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("wait-for-wiped-voters", "council/voter.rs", "canvass.is_complete()", "false"),
     ("moved-voter-trusts-itself", "council/voter.rs", "ledger.has_moved(out.me)", "false"),
     ("count-original-and-clone", "council/canvass.rs", "answer.addresses == self.addresses", "true"),
+    ("hand-over-to-anyone", "council/attempt.rs", "self.awaits_successors()", "false"),
+    ("grace-ignores-a-return", "engine/upkeep.rs", "ledger.last_heard(ledger.member(id)?)", "0"),
+    ("pass-for-a-twin", "engine/double.rs", "self.was_new && held.has_started(self.me)", "false"),
+    ("outcast-keeps-its-side", "ledger/install.rs", "outcast && !self.closed_out", "false"),
+    ("one-report-a-period", "engine/upkeep.rs", "self.owed == 0", "true"),
     ("refuse-what-may-pass", "council/mod.rs", "expired.then_some(Err(Refusal::Undecided))", "expired.then_some(Err(Refusal::Busy))"),
 ];
 

@@ -20,7 +20,7 @@ impl World {
     pub fn settle(&mut self) -> Result<Micros, Violation> {
         let took = self.converge()?;
         self.retire_the_absent()?;
-        self.insist("a schema change", Self::change_schema)?;
+        self.insist("a schema change", Self::change_schema, |_| false)?;
         // Newcomers that waited for force join now, and may leave members of their own behind.
         self.await_that(Check::Converges, CONVERGE_WITHIN, Self::divergence)?;
         self.retire_the_absent()?;
@@ -67,7 +67,8 @@ impl World {
 
     pub fn retire_the_absent(&mut self) -> Result<(), Violation> {
         while let Some(member) = self.absent_member() {
-            self.insist("a retirement", |world, host| world.retire(host, member))?;
+            let is_done = |world: &Self| world.history.retired.contains(&member);
+            self.insist("a retirement", |world, host| world.retire(host, member), is_done)?;
             let known = |world: &Self| {
                 let late = world
                     .living()
@@ -80,11 +81,12 @@ impl World {
         Ok(())
     }
 
-    /// Repeats a request until it passes. Force is used only where the manual says so.
+    /// Repeats a request until it passes, or is stale because `is_done`. Force is used only where the manual says so.
     fn insist(
         &mut self,
         what: &str,
         ask: impl Fn(&mut Self, Host) -> Option<u64>,
+        is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), Violation> {
         let mut last = None;
         for _ in 0..SPARE_TRIES {
@@ -93,7 +95,7 @@ impl World {
             last = self.reply_to(request)?;
             match &last {
                 Some(Ok(_)) => return Ok(()),
-                Some(Err(Refusal::Stale)) if what == "a retirement" => return Ok(()),
+                Some(Err(Refusal::Stale)) if is_done(self) => return Ok(()),
                 Some(Err(refusal)) if self.calls_for_force(refusal) => {
                     let request = self.force(host);
                     if let Some(Ok(_)) = self.reply_to(request)? {
@@ -111,8 +113,7 @@ impl World {
         let Refusal::NoMajority { silent, .. } = refusal else {
             return *refusal == Refusal::Blocked;
         };
-        // A lost voter's seat may have gone to a newcomer that still needs a majority to start.
-        (self.absent_member().is_some() || !self.can_decide())
+        !self.can_decide()
             && self.answering().into_iter().all(|host| !silent.contains(&self.disk(host).member))
     }
 

@@ -57,11 +57,10 @@ impl Attempt {
         slot: u64,
         above: Ballot,
         voters: BTreeSet<MemberId>,
-        own: Option<&Decree>,
+        successors: BTreeSet<MemberId>,
         out: &mut Outbox,
     ) -> Self {
         let ballot = out.ballot_above(above);
-        let successors = seated_by(own);
         let canvass = out.canvass(now, slot, ballot, None, &voters | &successors);
         let quorum = majority(voters.len());
         Self {
@@ -98,9 +97,9 @@ impl Attempt {
         self.forced
     }
 
-    /// Whether it has been waiting for other successors than `own` would seat.
-    pub fn is_outdated(&self, own: Option<&Decree>) -> bool {
-        !self.forced && !matches!(self.phase, Phase::Accept) && self.successors != seated_by(own)
+    /// Whether it has been waiting for other successors than these.
+    pub fn is_outdated(&self, successors: &BTreeSet<MemberId>) -> bool {
+        !self.forced && !matches!(self.phase, Phase::Accept) && self.successors != *successors
     }
 
     /// Moves on if the answers allow. `own` is the value to offer if the slot is free.
@@ -176,7 +175,7 @@ impl Attempt {
             return Progress::Chosen(value.clone());
         }
         if matches!(self.phase, Phase::Prepare) {
-            if !self.successors_answer() {
+            if self.awaits_successors() {
                 return Progress::Waiting;
             }
             self.canvass = out.canvass(now, slot, ballot, None, ayes.keys().copied().collect());
@@ -192,10 +191,13 @@ impl Attempt {
         Progress::Offered(value)
     }
 
-    /// Failure detection lags, and a council that hands over to dead members needs force.
-    fn successors_answer(&self) -> bool {
+    /// Failure detection lags, and a council that hands over to members that are dead or yet to
+    /// start needs force.
+    pub fn awaits_successors(&self) -> bool {
         let answered = self.successors.iter().filter(|id| self.canvass.answers.contains_key(id));
-        self.successors.is_empty() || answered.count() >= majority(self.successors.len())
+        matches!(self.phase, Phase::Prepare)
+            && !self.successors.is_empty()
+            && answered.count() < majority(self.successors.len())
     }
 
     fn without_quorum(&self, now: Micros) -> Progress {
@@ -231,9 +233,8 @@ impl Attempt {
     }
 }
 
-fn seated_by(decree: Option<&Decree>) -> BTreeSet<MemberId> {
-    match decree {
-        Some(Decree::Voters(seated)) => seated.iter().copied().collect(),
-        _ => BTreeSet::new(),
-    }
+/// The voters that a decree would leave, if it changes them.
+pub(super) fn seated_by(decree: &Decree, ledger: &Ledger) -> BTreeSet<MemberId> {
+    let seated = ledger.voters_after(decree);
+    seated.iter().copied().filter(|_| seated != ledger.voters()).collect()
 }

@@ -15,6 +15,7 @@ mod canvass;
 mod choose;
 mod message;
 mod outbox;
+mod refusal;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -23,11 +24,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
 pub use message::{Message, Vote};
+pub use refusal::Refusal;
 
 use crate::control::Decree;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
-use attempt::{Attempt, Progress};
+use attempt::{Attempt, Progress, seated_by};
 use barrier::Barrier;
 use message::{Answer, Ballot};
 use outbox::Outbox;
@@ -59,29 +61,6 @@ pub enum Output {
         request: u64,
         result: Result<u64, Refusal>,
     },
-}
-
-/// Why a request did not succeed. Only after `Undecided` can it still take effect.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error(
-        "nothing changed: no majority of the voters answered (silent: {silent:?}; restarted and waiting for other voters: {recovering:?})"
-    )]
-    NoMajority { silent: Vec<MemberId>, recovering: Vec<MemberId> },
-    #[error(
-        "nothing changed: other decrees kept the voters busy, or this node is behind; try again"
-    )]
-    Busy,
-    #[error("nothing changed: another decree came first, and this one no longer applies")]
-    Stale,
-    #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
-    MajorityAnswers,
-    #[error(
-        "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
-    )]
-    Blocked,
-    #[error("the voters were asked but no decision arrived in time; it may still take effect")]
-    Undecided,
 }
 
 #[derive(Debug)]
@@ -325,16 +304,21 @@ impl Council {
             return;
         }
         let (heard, blocked) = (self.heard.clone(), self.blocked);
+        let lacks_successors = self.attempt.as_ref().is_some_and(Attempt::awaits_successors);
         // An answer from before the request says nothing of why it failed.
-        let timed_out = |since: Micros| {
+        let timed_out = |Request { began: since, decree, .. }: &Request| {
             let which = |state| -> Vec<_> {
-                let said = |id: &MemberId| heard.get(id).filter(|it| it.0 >= since).map(|it| it.1);
+                let said = |id: &MemberId| heard.get(id).filter(|it| it.0 >= *since).map(|it| it.1);
                 voters.iter().copied().filter(|id| said(id) == state).collect()
             };
-            if which(Some(true)).len() >= majority(voters.len()) {
-                if blocked { Refusal::Blocked } else { Refusal::Busy }
-            } else {
+            if which(Some(true)).len() < majority(voters.len()) {
                 Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
+            } else if blocked {
+                Refusal::Blocked
+            } else if lacks_successors && matches!(decree, Decree::Retire { .. }) {
+                Refusal::TooFewLeft
+            } else {
+                Refusal::Busy
             }
         };
         self.end_requests(|request| {
@@ -346,7 +330,7 @@ impl Council {
             {
                 Some(Err(Refusal::Stale))
             } else {
-                expired.then(|| Err(timed_out(request.began)))
+                expired.then(|| Err(timed_out(request)))
             }
         });
     }
@@ -400,9 +384,10 @@ impl Council {
         }
         let forcing = self.requests.front().is_some_and(|request| request.forced);
         let wanted = holds_value || !self.requests.is_empty();
-        let own = self.requests.front().map(|request| &request.decree);
+        let own = self.requests.front();
+        let successors = own.map(|it| seated_by(&it.decree, ledger)).unwrap_or_default();
         self.attempt.take_if(|attempt| {
-            !wanted || (attempt.is_forced() && !forcing) || attempt.is_outdated(own)
+            !wanted || (attempt.is_forced() && !forcing) || attempt.is_outdated(&successors)
         });
         if self.attempt.is_some() || self.next_attempt().is_none_or(|at| now < at) {
             return;
@@ -415,7 +400,7 @@ impl Council {
             Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
         } else {
             let above = self.highest.max(vote.promised);
-            Attempt::new(now, self.slot, above, voters.clone(), own, &mut self.out)
+            Attempt::new(now, self.slot, above, voters.clone(), successors, &mut self.out)
         });
     }
 

@@ -37,6 +37,8 @@ pub struct Double {
     former: Option<(SocketAddr, Micros)>,
     /// The address at which this run last knew the member to have run.
     home: Option<SocketAddr>,
+    /// Whether the member had never started, as far as this disk knew when the run began.
+    was_new: bool,
 }
 
 impl Double {
@@ -51,6 +53,7 @@ impl Double {
             taken_until: 0,
             former,
             home: held.member(me).map(|me| me.card.address),
+            was_new: !held.has_started(me),
         }
     }
 
@@ -142,10 +145,13 @@ impl Double {
         }
     }
 
-    /// Says whether a starting node has just learned that its member went on at another address.
+    /// Says whether a starting node has just learned that its member went on at another address,
+    /// or that another copy of a new directory was the first to start.
     pub fn is_left_behind(&self, address: SocketAddr, held: &Ledger) -> bool {
         let now = held.member(self.me).map(|me| me.card.address);
-        self.home.is_some() && now != self.home && now.is_some_and(|now| now != address)
+        let has_moved =
+            self.home.is_some() && now != self.home && now.is_some_and(|now| now != address);
+        has_moved || self.was_new && held.has_started(self.me)
     }
 
     /// Gives up on the earlier address, if it is time.

@@ -191,9 +191,9 @@ impl Engine {
         }
         self.timers.start_at = now + RETRY;
         self.alone = alone && self.durable.members().nth(1).is_some();
-        if self.durable.has_started(self.member) {
-            self.upkeep.on_restarted();
-        } else if self.durable.admitted(self.member).is_some_and(|it| !it.again) {
+        self.upkeep.on_started();
+        let is_first = !self.durable.has_started(self.member);
+        if is_first && self.durable.admitted(self.member).is_some_and(|it| !it.again) {
             // No other run of this member has been admitted, so none can have voted.
             self.council.mark_new_member();
         }

@@ -34,6 +34,8 @@ pub struct Upkeep {
     me: MemberId,
     grace: Micros,
     report_at: Micros,
+    /// How many reports are due at once.
+    owed: u8,
     claim_at: Option<Micros>,
     /// When to report, now that another member has left.
     word_at: Option<Micros>,
@@ -41,8 +43,9 @@ pub struct Upkeep {
     retire_at: Micros,
     /// The number of the first decree that this run published.
     pub first_published: Option<u64>,
-    /// When this run first knew of each replacement. Wall clocks could cut a grace short.
-    replaced_since: BTreeMap<(MemberId, u64), Micros>,
+    /// When this run first knew of each replacement, and of the replaced member's latest
+    /// transaction. Wall clocks could cut a grace short.
+    replaced_since: BTreeMap<(MemberId, u64, Micros), Micros>,
     down_since: BTreeMap<MemberId, Micros>,
     rng: fastrand::Rng,
 }
@@ -53,6 +56,7 @@ impl Upkeep {
             me,
             grace,
             report_at: Micros::MAX,
+            owed: 0,
             claim_at: None,
             word_at: None,
             seal_at: 0,
@@ -64,9 +68,10 @@ impl Upkeep {
         }
     }
 
-    /// A start voids its member's earlier reports, so the next one is due at once.
-    pub fn on_restarted(&mut self) {
-        self.report_at = 0;
+    /// No seal passes until a new run has reported twice. Were it to wait for its turn, nodes that
+    /// join or restart one after another would hold pruning back for as long as they came.
+    pub fn on_started(&mut self) {
+        self.owed = 2;
     }
 
     /// This member's next report, if one is due. The writer must apply all of `ledger` first.
@@ -94,10 +99,11 @@ impl Upkeep {
         let spread = || (ledger.members().skip(AT_ONCE).count() as Micros) * WORD_GAP;
         let in_turn = || now + self.rng.u64(..=spread());
         self.word_at = is_awaited.then(|| self.word_at.unwrap_or_else(in_turn));
-        if [Some(self.report_at), self.claim_at, self.word_at].iter().flatten().all(|at| now < *at)
-        {
+        let turns = [Some(self.report_at), self.claim_at, self.word_at];
+        if self.owed == 0 && turns.iter().flatten().all(|at| now < *at) {
             return None;
         }
+        self.owed = self.owed.saturating_sub(1);
         (self.report_at, self.claim_at, self.word_at) = (now + period, None, None);
         let report = ledger.report();
         // Another member's restart must not undo what was settled.
@@ -105,15 +111,19 @@ impl Upkeep {
         Some(Report { behind: behind(), settled, ..report })
     }
 
+    /// A replaced member may be back, and waiting for voters to readmit it. So its grace begins
+    /// again whenever it is heard from.
     pub fn note_replaced(&mut self, now: Micros, ledger: &Ledger) {
         let since = |it| self.replaced_since.get(&it).copied().unwrap_or(now);
-        self.replaced_since = ledger.replaced().map(|it| (it, since(it))).collect();
+        let heard = |(id, number)| Some((id, number, ledger.last_heard(ledger.member(id)?)));
+        self.replaced_since =
+            ledger.replaced().filter_map(heard).map(|it| (it, since(it))).collect();
     }
 
     /// The replaced members, each with what is left of its grace.
     pub fn graces(&self, now: Micros) -> impl Iterator<Item = (MemberId, Micros)> {
         let left = move |since: Micros| since.saturating_add(self.grace).saturating_sub(now);
-        self.replaced_since.iter().map(move |((member, _), since)| (*member, left(*since)))
+        self.replaced_since.iter().map(move |((member, ..), since)| (*member, left(*since)))
     }
 
     /// The decree that this member should propose now, if any.

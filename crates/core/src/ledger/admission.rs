@@ -78,7 +78,6 @@ impl Ledger {
         }
         for predecessor in &admission.replaces {
             decreed.replaced.insert(*predecessor, number);
-            decreed.hand_seat(*predecessor, id);
         }
     }
 }

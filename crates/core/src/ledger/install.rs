@@ -60,7 +60,9 @@ impl Ledger {
         }
         let forked = |a: &Self, b: &Self| a.has_forked_from(b.decree_number(), b.latest_digest());
         let forked = forked(self, donor) || forked(donor, self);
-        if donor.is_retired(me) && !self.is_retired(me) || forked && !self.has_started(me) {
+        // A copy of a disk is on no side, nor is an original that has given way to its clone.
+        let is_adrift = !self.has_started(me) || outcast && !self.closed_out;
+        if donor.is_retired(me) && !self.is_retired(me) || forked && is_adrift {
             // Decrees and seals that only this side passed do not count.
             return Install::Replace;
         }

@@ -13,6 +13,7 @@ mod position;
 mod prunable;
 mod released;
 mod retirement;
+mod seats;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -112,17 +113,6 @@ struct Decreed {
     /// The latest migrations with rows, oldest first: each one's number, and the time of its rows.
     migration_rows: VecDeque<(u64, Micros)>,
     format: u32,
-}
-
-impl Decreed {
-    /// Takes `from` out of the voters. If it was one, `to` is one afterwards.
-    fn hand_seat(&mut self, from: MemberId, to: MemberId) {
-        let seats = self.voters.len();
-        self.voters.retain(|voter| *voter != from);
-        if self.voters.len() < seats && !self.voters.contains(&to) {
-            self.voters.push(to);
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -437,6 +427,7 @@ impl Ledger {
     fn enact(&mut self, number: u64, decree: &Decree, stamp: Stamp) {
         assert_eq!(number, self.decree_number() + 1, "decrees leave no gaps");
         let (digest, point) = (decree.digest_after(self.latest_digest()), self.prune_point());
+        let voters = self.voters_after(decree);
         let decreed = &mut self.decreed;
         (decreed.number, decreed.stamp) = (number, stamp);
         if decreed.digests.len() == DIGESTS {
@@ -448,22 +439,17 @@ impl Ledger {
                 (decreed.schema_number, decreed.schema_stamp) = (number, stamp)
             }
             Decree::Migration(migration) => self.migrate(number, migration, stamp),
-            Decree::Voters(voters) => decreed.seat(voters),
-            Decree::Retire { member, heir } => {
+            Decree::Voters(seated) => decreed.note_unseated(seated),
+            Decree::Retire { member, .. } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
-                // The heir may have been replaced since it was named, and its disk be gone.
-                if decreed.replaced.contains_key(heir) && decreed.voters != [*member] {
-                    decreed.voters.retain(|voter| voter != member);
-                } else {
-                    decreed.hand_seat(*member, *heir);
-                }
             }
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
+        self.decreed.voters = voters;
         assert!(self.prune_point() >= point, "the prune point never falls");
     }
 

@@ -5,14 +5,13 @@ use crate::council::majority;
 use crate::ids::MemberId;
 
 impl Decreed {
-    /// Seats new voters. Force always seats a single one, and then the others are noted if they are
-    /// enough to go on without it.
-    pub(super) fn seat(&mut self, voters: &[MemberId]) {
+    /// Force always seats a single voter. The others are then noted, if they are enough to go on
+    /// without it.
+    pub(super) fn note_unseated(&mut self, voters: &[MemberId]) {
         let others: Vec<_> = self.voters.iter().filter(|id| !voters.contains(id)).collect();
         if voters.len() == 1 && others.len() >= majority(self.voters.len()) {
             self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
         }
-        self.voters = voters.to_vec();
     }
 }
 

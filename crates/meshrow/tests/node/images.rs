@@ -22,8 +22,6 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
     let (before, image) = (members(&fleet), fleet.dir().join("image"));
-    // The image stays up to date only if the original has nothing left to report.
-    sleep(Duration::from_secs(16));
     take_image(&fleet, "n2", &image);
     let secret = secret(&fleet);
     let start_alone = |peer: &str| {

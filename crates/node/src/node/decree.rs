@@ -70,8 +70,10 @@ impl Node {
     async fn retire_with_care(&self, member: MemberId, name: &str) -> Result<(), ApiError> {
         let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         let outcome = self.0.engine.retire(member, DECREE_TIME).await;
-        let is_gone = self.0.disk.with_ledger(|ledger| ledger.is_retired(member));
-        if outcome != Err(Refusal::Stale) || is_gone {
+        // It is also stale if another decree has retired that member, or this one.
+        let is_risky =
+            self.0.disk.with_ledger(|it| !it.is_retired(member) && !it.can_spare(member));
+        if outcome != Err(Refusal::Stale) || !is_risky {
             return self.decided(outcome).map(drop);
         }
         let message = format!(
@@ -124,7 +126,9 @@ impl Node {
                 return Err(error);
             }
             Refusal::Busy => Code::Overloaded,
-            Refusal::Stale | Refusal::MajorityAnswers | Refusal::Blocked => Code::Conflict,
+            Refusal::Stale | Refusal::TooFewLeft | Refusal::MajorityAnswers | Refusal::Blocked => {
+                Code::Conflict
+            }
             Refusal::Undecided => Code::UnknownOutcome,
         };
         Err(ApiError::new(code, refusal))

@@ -12,7 +12,7 @@ use crate::world::{Mode, Restore, Statement, Trip, trace};
 
 const HOUR: i64 = 3_600 * SECOND as i64;
 const YEAR: i64 = 365 * 24 * HOUR;
-const MAX_MACHINES: usize = 24;
+pub const MAX_MACHINES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -48,6 +48,9 @@ pub enum Fault {
     Clone,
     LoseMostVoters,
     LateWrite,
+    OldClone,
+    Twin,
+    Seating,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -97,6 +100,14 @@ const OLD_DISKS: [Fault; 7] = [
 
 /// Seeds from here on also stage late writes, which chance alone brings to one seed in 500.
 pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
+/// Seeds from here on stage trouble among the voters instead, which chance brings to one in 10,000.
+pub const VOTER_TROUBLE_FROM: u64 = 2_000_000_000;
+const LATE_WRITE: [(Fault, &str, usize); 1] = [(Fault::LateWrite, "fault: late write", 8)];
+const VOTER_TROUBLE: [(Fault, &str, usize); 3] = [
+    (Fault::OldClone, "fault: old clone of a voter", 3),
+    (Fault::Twin, "fault: clone on one side of a partition", 3),
+    (Fault::Seating, "fault: retirement while a seat changes hands", 4),
+];
 
 impl Fault {
     pub fn keeps_disks(self) -> bool {
@@ -111,8 +122,12 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         3 => OLD_DISKS.contains(fault) && rng.f64() < 0.8,
         _ => rng.f64() < share,
     });
-    let late = (seed >= LATE_WRITES_FROM).then_some(&(Fault::LateWrite, "fault: late write", 8));
-    on.chain(late).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
+    let staged: &[_] = match seed {
+        ..LATE_WRITES_FROM => &[],
+        LATE_WRITES_FROM..VOTER_TROUBLE_FROM => &LATE_WRITE,
+        VOTER_TROUBLE_FROM.. => &VOTER_TROUBLE,
+    };
+    on.chain(staged).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
 
 /// The names of all faults in [`Counts`].
@@ -232,16 +247,7 @@ impl Scenario {
                     .filter_map(|host| self.world.change_schema(host));
                 return Ok(asked.count() > 0);
             }
-            Fault::Retire => {
-                let members = self.world.disk(host).ledger.members().map(|(id, _)| id);
-                let members: Vec<_> =
-                    members.filter(|id| *id != self.world.disk(self.anchor).member).collect();
-                return Ok(self
-                    .rng
-                    .choice(members)
-                    .and_then(|member| self.world.retire(host, member))
-                    .is_some());
-            }
+            Fault::Retire => return Ok(self.retire_someone(host)),
             Fault::JoinCutOff if self.world.machines.len() + 2 > MAX_MACHINES => return Ok(false),
             Fault::JoinCutOff => {
                 let new =
@@ -252,9 +258,20 @@ impl Scenario {
             }
             Fault::LoseMostVoters => return self.lose_most_voters(),
             Fault::LateWrite => return self.stage_late_write(),
+            Fault::OldClone | Fault::Twin if !self.is_living(self.unreliable) => return Ok(false),
+            Fault::OldClone => return self.stage_old_clone(host),
+            Fault::Twin => return self.stage_twin(),
+            Fault::Seating => return self.stage_seating(host),
             _ => return Ok(self.tamper(fault, host).is_some()),
         }
         Ok(true)
+    }
+
+    pub(super) fn retire_someone(&mut self, host: Host) -> bool {
+        let members = self.world.disk(host).ledger.members().map(|(id, _)| id);
+        let members: Vec<_> =
+            members.filter(|id| *id != self.world.disk(self.anchor).member).collect();
+        self.rng.choice(members).and_then(|member| self.world.retire(host, member)).is_some()
     }
 
     fn cut_off(&mut self, host: Host) {

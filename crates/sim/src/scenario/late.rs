@@ -1,9 +1,9 @@
 //! A write that turns up just as the fleet is about to seal it off.
 
-use meshrow_core::ids::{Micros, SECOND};
+use meshrow_core::ids::SECOND;
 
+use super::Scenario;
 use super::faults::Undo;
-use super::{STEP, Scenario};
 use crate::verdict::Violation;
 use crate::world::Restore;
 
@@ -38,9 +38,5 @@ impl Scenario {
         self.world.network.heal(alone);
         self.afterwards(Undo::Heal(apart));
         Ok(true)
-    }
-
-    fn pass(&mut self, duration: Micros) -> Result<(), Violation> {
-        (0..duration / STEP).try_for_each(|_| self.step())
     }
 }

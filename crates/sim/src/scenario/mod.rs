@@ -5,6 +5,7 @@
 
 mod faults;
 mod late;
+mod voters;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -12,7 +13,7 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 use self::faults::{Fault, Undo};
-pub use self::faults::{LATE_WRITES_FROM, fault_names};
+pub use self::faults::{LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names};
 use crate::disk::Disk;
 use crate::network::Host;
 use crate::queue::Queue;
@@ -148,6 +149,10 @@ impl Scenario {
             self.end(undo);
         }
         self.world.run(STEP)
+    }
+
+    fn pass(&mut self, duration: Micros) -> Result<(), Violation> {
+        (0..duration / STEP).try_for_each(|_| self.step())
     }
 
     fn any_host(&mut self) -> Host {

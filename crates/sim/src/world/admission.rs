@@ -8,7 +8,7 @@ use meshrow_core::ids::MemberId;
 use super::host::Run;
 use super::{World, address};
 use crate::disk::Disk;
-use crate::history::lacking;
+use crate::history::{Passed, lacking};
 use crate::network::Host;
 use crate::verdict::Check;
 
@@ -64,12 +64,27 @@ impl World {
         }
     }
 
+    /// Only lost disks may make force necessary, and no decree: most of the voters that it leaves
+    /// must have started.
+    pub(super) fn check_seats(&mut self, Passed { voters, number, .. }: &Passed) {
+        let has_started = |id: &&MemberId| self.history.starts.values().any(|it| it.0 == **id);
+        if voters.iter().filter(has_started).count() < majority(voters.len()) {
+            let detail = format!("decree {number} leaves voters that need newcomers to decide");
+            self.violate(Check::Decrees, detail);
+        }
+    }
+
     /// The hosts that must answer once all is healed. Newcomers need not, if it takes force to
     /// admit them.
     pub fn must_answer(&self) -> Vec<Host> {
         let mut living = self.living();
         if !self.can_decide() {
             living.retain(|host| self.disk(*host).ledger.has_started(self.disk(*host).member));
+            // An outcast is about to be a newcomer. It takes no snapshot from before its last seal.
+            let sealed = |host: &Host| self.disk(*host).ledger.prune_point();
+            let is_outcast = |host: &Host| self.state(*host) == Some(State::Outcast);
+            let donors = living.iter().filter(|host| !is_outcast(host)).map(sealed).max();
+            living.retain(|host| !is_outcast(host) || Some(sealed(host)) <= donors);
         }
         living
     }
@@ -77,7 +92,8 @@ impl World {
     /// Whether enough voters are left to pass a decree, even if all of them have restarted.
     pub(crate) fn can_decide(&self) -> bool {
         let living = self.living();
-        let ledgers = living.iter().map(|host| &self.disk(*host).ledger);
+        let insiders = living.iter().filter(|host| self.state(**host) != Some(State::Outcast));
+        let ledgers = insiders.map(|host| &self.disk(*host).ledger);
         let Some(ledger) = ledgers.max_by_key(|ledger| ledger.decree_number()) else {
             return false;
         };

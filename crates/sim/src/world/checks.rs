@@ -259,6 +259,7 @@ impl World {
                 self.violate(Check::OneSchema, detail);
             }
         }
+        self.check_seats(&passed);
         self.history.decrees.insert(digest, passed);
         if let Decree::Retire { member, .. } = decree {
             self.history.retired.insert(*member);

@@ -270,6 +270,7 @@ impl World {
             Err(Refusal::NoMajority { .. }) => "reply: no majority",
             Err(Refusal::Busy) => "reply: busy",
             Err(Refusal::Blocked) => "reply: blocked by a seal",
+            Err(Refusal::TooFewLeft) => "reply: too few voters would be left",
             Err(Refusal::Stale) => "reply: stale",
             Err(Refusal::MajorityAnswers) => "reply: force refused",
             Err(Refusal::Undecided) => "reply: undecided",

@@ -103,7 +103,9 @@ impl World {
         let ahead = sample.held.iter().filter_map(|(other, origin, held)| {
             let mut held = held.clone();
             self.history.drop_sealed_off(&mut held, ledger.latest_digest());
-            lacking(&own, &held).and(self.sole_member(*other, *origin))
+            // A clone that has taken over answers for the voter on its own side of a partition.
+            let member = lacking(&own, &held).and(self.sole_member(*other, *origin));
+            member.filter(|member| !self.history.usurped.contains(member))
         });
         let ahead: Vec<_> = ahead.collect();
         let is_untrue = |voters: &[MemberId]| {

@@ -1,7 +1,9 @@
 //! Two copies of one voter's disk, each in reach of a different part of the fleet.
 
+use meshrow_core::engine::State;
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Restore, World};
 
 use crate::stage::{Outcome, Stage, play};
@@ -63,6 +65,31 @@ fn a_voters_original_completes_no_majority_with_a_voter_that_knows_its_clone() {
         world.network.cut([0].into(), [4].into(), true);
         world.network.heal(apart);
         assert!(!passes_a_schema_change(world, 3)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_original_that_knows_decrees_which_force_overruled_gives_way_to_its_clone() {
+    play(3, |world| {
+        world.run(20 * SECOND)?;
+        let (image, clone) = (world.disk(2).clone(), world.add_host());
+        let cut = world.isolate(&[0, 2]);
+        world.must_change_schema(0)?;
+        let write = world.commit(2, Upsert(1, 7))?;
+        world.destroy(0);
+        world.crash(2);
+        world.restore(clone, image, Restore::Undetected);
+        world.start(clone)?;
+        world.run(5 * SECOND)?;
+        world.network.heal(cut);
+        world.boot(2);
+        world.just_until(|world| world.state(2) == Some(State::Outcast))?;
+        world.isolate(&[2]);
+        let request = world.force(1);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.converge()?;
+        assert!(world.disk(2).stranded.contains(&write));
         Ok(())
     });
 }

@@ -1,8 +1,12 @@
 //! Disks that are rolled back or cloned beneath the file system.
 
-use meshrow_core::ids::SECOND;
+use meshrow_core::control::Card;
+use meshrow_core::engine::{Boot, Engine, Event, Now, State};
+use meshrow_core::ids::{OriginId, SECOND};
+use meshrow_core::ledger::Ledger;
+use meshrow_sim::disk::Disk;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Restore, Settings};
+use meshrow_sim::world::{Restore, Settings, address};
 
 use crate::stage::{Stage, play, play_with};
 
@@ -248,5 +252,29 @@ fn a_clone_that_booted_alone_steps_down_on_its_originals_word_with_no_peer_to_as
         world.start(clone)?;
         world.network.heal(cut);
         world.until("stepped down", |world| !world.answers(clone))
+    });
+}
+
+#[test]
+fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_member() {
+    play(3, |world| {
+        let Disk { member, ledger, .. } = world.disk(2).clone();
+        let card = Card { address: address(3), ..ledger.member(member).unwrap().card.clone() };
+        let boot = Boot {
+            member,
+            origin: OriginId(1),
+            card,
+            ledger: Ledger::default(),
+            vote: None,
+            seeds: vec![address(0)],
+            replaced_grace: world.settings.replaced_grace,
+            waits_for_voters: false,
+            seed: 0,
+        };
+        let now = Now { steady: 0, wall: ledger.clock() };
+        let mut newcomer = Engine::new(boot, now);
+        newcomer.handle(now, Event::Installed(Box::new(ledger)));
+        assert_eq!(newcomer.state(), State::Outcast);
+        Ok(())
     });
 }

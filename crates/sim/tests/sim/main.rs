@@ -12,6 +12,7 @@ mod jams;
 mod late_writes;
 mod latecomers;
 mod migrations;
+mod seats;
 mod seeds;
 mod spread;
 mod stage;

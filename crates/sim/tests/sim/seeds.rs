@@ -52,6 +52,16 @@ fn late_writes_break_no_promise() {
 }
 
 #[test]
+fn trouble_among_the_voters_breaks_no_promise() {
+    let from = scenario::VOTER_TROUBLE_FROM;
+    let sweep = Sweep::run(from..from + 30, None, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    for path in ["fault: old clone of a voter", "reply: too few voters would be left"] {
+        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

@@ -1,0 +1,30 @@
+//! What a client is told when no decree comes of its request.
+
+use crate::ids::MemberId;
+
+/// Why a request did not succeed. Only after `Undecided` can it still take effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "nothing changed: no majority of the voters answered (silent: {silent:?}; restarted and waiting for other voters: {recovering:?})"
+    )]
+    NoMajority { silent: Vec<MemberId>, recovering: Vec<MemberId> },
+    #[error(
+        "nothing changed: other decrees kept the voters busy, or this node is behind; try again"
+    )]
+    Busy,
+    #[error("nothing changed: another decree came first, and this one no longer applies")]
+    Stale,
+    #[error(
+        "nothing changed: too few of the voters that would be left are running; wait for any that are joining, or first retire those that are gone"
+    )]
+    TooFewLeft,
+    #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
+    MajorityAnswers,
+    #[error(
+        "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
+    )]
+    Blocked,
+    #[error("the voters were asked but no decision arrived in time; it may still take effect")]
+    Undecided,
+}

@@ -39,9 +39,7 @@ rollback beneath the file system from a reboot.
 - No node joins without a majority. A fleet of two needs force when its one voter loses its disk.
 - What a rolled-back disk writes while cut off is always stranded. 0.1.0 often kept it.
 - After a disk is replaced, markers stay for an hour.
-- The end of a grace is the one retirement that no operator asks for. If all three holders of a strict write stay replaced for an hour,
-  and no other node had it, it is stranded. Refusing the third such retirement would stop pruning whenever three disks are swapped in
-  one hour, and the fleet cannot tell the two cases apart. Status warns throughout.
+- Three disks that are replaced at once may hold the only copies of a strict write, so [pruning waits for force](doubles.md#seats-and-force).
 - An up-to-date clone that boots while its original is cut off takes its place, since a machine that has moved looks the same.
 
 ## How long a join takes

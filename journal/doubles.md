@@ -75,13 +75,50 @@ replaces members of its name that have never started, wherever they were. If suc
 
 ## What two later sweeps found
 
-The first ran 10,000 seeds at 2440e4f, with the three-plane broadcast. [Testing](../docs/testing.md) has the second.
+They ran 10,000 seeds at 2440e4f, with the three-plane broadcast, and 16,000 at 6062811.
 
 | Seed | Cause | Outcome |
 |---|---|---|
 | 1008000281 | A rolled-back disk's report overtook its start. An origin with no known start counted as running, so the report thawed a late write, and a seal cast out an intact member that had taken it | Such an origin vouches for nothing |
 | 1008001906 | A retirement named an heir that was replaced before the vote. Its lost disk got a seat, and the majority was gone | A replaced heir takes only the last seat |
 | 8000733 | A twin answered a wait truly, and lost its disk before the check | The check leaves out members that had a twin when the wait began |
-| 8007445 | One of two voters lost its disk, and its seat was with a newcomer that needed a new admission. That takes force, which the simulated operator did not use | It uses force whenever too few voters are left |
-| 9001796 | The simulated operator takes a stale retirement for a finished one, though only its heir had been retired | Open. It should ask again |
+| 8007445 | One of two voters lost its disk, and its seat was with a newcomer that needed a new admission. That takes force, which the simulated operator did not use | No decree [leaves such voters](#seats-and-force) now |
+| 9001796, 9120806 | The simulated operator took a stale retirement for a finished one, though only its heir had been retired. The heir was a replaced member that was back, and whose grace ran out while no decree could pass | It asks again. A grace begins again whenever its member is heard from |
 | 9003431 | A partition fell while three voters agreed to become four. Two of the three went on counting each other as a majority, so for 5 s, until they finished the decree, `stale_seconds` was too low | A voter that has accepted a change of voters vouches for nobody's freshness, its own included, until it has applied that slot |
+
+## Seats and force
+
+The simulated operator used force whenever a refusal named only absent voters, so a council that had talked itself into a corner passed.
+It now needs the disks to show that no majority is left, and every decree must leave voters of whom most have started.
+
+The corner was real. With three voters, of which one was a newcomer that had just been seated, retiring a second left two. If the
+newcomer then restarted, it needed an admission that needed its own vote.
+
+| Option | Verdict |
+|---|---|
+| Let an admitted newcomer vote before its first start | Its "I have cast no vote" would no longer be true, and restarted voters rely on that |
+| Never leave two voters | Covers one case. Five voters of which two are dead have the same corner |
+| Hand over only to voters of whom most have just answered, as a change of voters already did | Chosen. It also stops a stale request to join from taking the seat of a voter that the majority needs |
+
+Three disks that are replaced at once are a minority of seven, and decrees go on, but pruning waits for `--force`. That stays. To the
+other four, three wiped disks are the same, message for message, as three nodes that confirmed a strict write while cut off and then
+started on empty mount points. Pruning in the first history strands that write in the second, and a lost write outranks disk space.
+
+## What holds seals back
+
+A node applies and proposes no seal while it fetches a snapshot. Donors are not affected, so joiners cannot hold seals back that way, and
+every fetch ends: a donor that never finishes its image is left after 120 s. Decrees pass meanwhile. Both are staged in `seats.rs`.
+
+Staging a stream of joiners found another cause. A seal needs two reports of every run, and a new run's second came a whole period
+later: 3 s in a small fleet, and 45 s with 900 members. A start in each period stopped pruning for as long as they came, as in any
+rolling restart. A new run now makes both reports at once.
+
+## What the staged seeds found
+
+Seeds from 2,000,000,000 draw clones and changing seats in most runs. Four of the first 600 failed, where other seeds fail once in 10,000.
+
+| Cause | Outcome |
+|---|---|
+| Two copies of an unadmitted directory. One found the other's start in a snapshot, and went on as that member with no admission or witness | It steps down |
+| An original gave way to its clone, and knew decrees that force then overruled. It refused every snapshot as forked | It takes one, and lists its writes |
+| Twice, `stale_seconds` counted an original on one side of a partition, while its clone made a majority on the other | No node on the first side can know. The manual says so, and the check leaves that voter out |

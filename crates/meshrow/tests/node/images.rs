@@ -5,7 +5,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use meshrow_fleet::Verb;
+use meshrow_fleet::{Cut, Verb};
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, TestFleet, eventually};
@@ -22,11 +22,14 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
     let (before, image) = (members(&fleet), fleet.dir().join("image"));
+    // Peers would refuse an image that lacks the original's later reports, so they get none.
+    let (from, to) = (vec!["n2".into()], vec!["n0".into(), "n1".into()]);
+    fleet.cut(Cut { from, to, ..Cut::default() }).unwrap();
     take_image(&fleet, "n2", &image);
     let secret = secret(&fleet);
     let start_alone = |peer: &str| {
         let mut command = Command::new(BINARY);
-        command.args(["node", "--name=n2", "--http=127.0.0.1:0", &secret, "--peer", peer, "--dir"]);
+        command.args(["node", "--name=n3", "--http=127.0.0.1:0", &secret, "--peer", peer, "--dir"]);
         command.arg(&image);
         let clone = Process::of(command);
         eventually("it answers alone", || clone.http.query("", "SELECT 1").status == 200);
@@ -38,6 +41,8 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
     fleet.resume("n0,n1,n2").unwrap();
     eventually("there is a fourth member", || fleet.n(0).members().len() == 4);
     clone.http.await_health();
+    fleet.heal().unwrap();
+    eventually("the original knows of it", || fleet.n(2).members().len() == 4);
     assert_eq!(members(&fleet), before);
 }
 

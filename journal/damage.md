@@ -30,8 +30,7 @@ A later record proves that a batch was synced, so only the last batch was in dou
 | Take a record for torn only if a sector of it is zeros | A disk that leaves other bytes in a torn sector would cost an intact member its place |
 | **Write the synced position to a second file, and do not sync that** | Exact after a crash. After a power cut it may be 30 s old |
 | **Also ask whether one flipped bit explains the record** | Covers flips in those 30 s. The search is one shift of the CRC for each bit |
-
-Left in doubt: the last batch before a power cut, if a whole block of it is also lost afterwards. That is what a torn write looks like.
+| **Write the batch's parity after it** | Covers a whole lost block too. See below |
 
 Writes of 300 bytes with `fdatasync` on ext4, on a busy machine, 3,000 of each kind in alternating runs of 50:
 
@@ -42,6 +41,27 @@ Writes of 300 bytes with `fdatasync` on ext4, on a busy machine, 3,000 of each k
 | A store to its memory map | 227 µs | 304 µs |
 
 A first measurement, in two long runs, showed the `pwrite` at 2.5 times the cost. That was other programs' disk traffic.
+
+### A block lost from the last batch before a power cut
+Those bytes on the disk are exactly what a torn write leaves, so no reading of them can tell the two apart. A marker in the same sync cannot
+either, since a disk may save the marker first. But nobody needs to tell them apart if the block can be made again: finishing a torn batch does no harm.
+
+| Option | Outcome |
+|---|---|
+| Sync the mark once the log is idle | `identity` already does that within 2 s. Under load there is always a newer batch |
+| A second copy of each batch | Twice the log's bytes at any rate |
+| Parity only for batches with the node's own writes | Nearly free on most nodes, but reads could go backwards and a strict write could lose a copy unnoticed |
+| **One block of parity for every batch, which the next overwrites** | The same write, the same sync, and adjacent blocks. It takes no room |
+
+A probe that made the same writes with `fdatasync` on ext4, 3,000 of each kind in alternating runs of 50, on a very busy machine:
+
+| Batch | Disk bytes a sync, without and with parity | Median time, µs |
+|---|---|---|
+| 300 bytes | 4,393; 8,489 | 2,900; 2,670 |
+| 1,800 bytes | 5,888; 9,984 | 2,100; 1,580 |
+
+The time is noise. The bytes are real: **170 a row at 250 commits and 6,000 rows a second**, a twelfth of the target.
+Still taken for a torn write: the loss of two blocks of that batch, or of its end together with the parity.
 
 ## Keeping unsent writes through a rebuild
 Version 0.1.0 joined as a new, empty member and stranded them, so its first answers lacked writes that it had acknowledged.
@@ -55,8 +75,31 @@ Version 0.1.0 joined as a new, empty member and stranded them, so its first answ
 At first the node always came back as a new member. But admission needs a majority of the voters, so a fleet of two could not get its voter
 back, and each rebuild held pruning for an hour. It now stays the same member if it holds every record of a whole log.
 
-A crash's last 2 s of log are the only record of the ledger, so damage there costs a snapshot although the file is sound. Saving the
-ledger with each commit would avoid that, at tens of kilobytes a commit in a fleet of 900.
+### Damage in a crash's last 2 s of log
+That log was the only record of the ledger, so a sound file was set aside, and an unsent write whose record was hit was stranded.
+
+| Option | Outcome |
+|---|---|
+| Save the ledger with each commit | Tens of kilobytes a commit in a fleet of 900 |
+| Replay such stranded writes automatically | Reads lack them meanwhile, and the new stamp could beat a later edit by a node that has the original |
+| Put each commit's change to the ledger in `data.db` | A further page in the WAL and in the page journal for most commits |
+| **Put it in a file that is never synced** | One `pwrite` a commit, 1.5 µs in a probe. After a power cut it may fall short, and the file is then set aside as before |
+
+## A mapped page that cannot be read
+The fault comes in the middle of SQLite, so nothing in the process can go on. It used to exit and leave the rest to a service manager. It now runs itself again, which keeps its
+process id. Mapping zeros in the page's place would save that restart, but the WAL's index has no checksum, and zeros there send reads to old pages.
+A fault during the first recovery still ends the process, since the next would meet the same sector.
+
+## Overflow files
+They had no checksums, and a flipped bit in a sort's file came back as a wrong row. They die with the process, so their checksums stay in memory, 4 bytes for each 2 KiB.
+The sorter can then no longer read through a map. CPU time for 1M rows, in seconds, three runs each of a debug build on a busy machine:
+
+| | Without | With |
+|---|---|---|
+| Building an index | 2.38 to 2.68 | 2.41 to 2.86 |
+| A client's sort | 1.08 to 1.40 | 1.26 to 1.37 |
+
+A file that is handed over as a map is checked once, at that moment, as a large record of the log is.
 
 ## What sets a file aside
 Only a second reading that fails. An error that every node meets alike, from a bug or a poisoned row, would otherwise make the whole fleet
@@ -75,6 +118,12 @@ also be consistent in itself. For a seal or a retirement that the node lacks, a 
 the others said, and a claimed retirement was believed at once. Both let one ledger evict a node. We then tried waiting for ever unless the donor was the only
 voter. In 2 of 480 simulated seeds the donor was the last live member, and the retired node went on answering with other rows. So the node now asks the
 donor's other members, and the wait ends only after 10 s in which none of them has answered.
+
+That still let one donor evict a sound node whose other peers were silent, or which had no others: many single flips in a ledger with a newer seal say that it was left out.
+But seals wait for every member's reports. So if the donor's own ledger counts the node as a member, and the node has all of the last run that it names,
+the offer contradicts itself, and only a second donor can uphold it. We first compared all of that member's runs, and one flip in an origin's id then both
+made the accusation and removed the defence. Silence still upholds a retirement, which names a 64-bit id that no flip produces, and the eviction of a disk that was rolled back or copied.
+Neither is a sound node, and never believing the last live member would break convergence.
 
 ## What the sweep found
 

@@ -283,3 +283,22 @@ fn a_newcomer_that_moves_before_its_first_start_leaves_no_dead_member() {
     eventually("pruning waits for nobody", || fleet.n(0).status()["markers"] == 0);
     assert_eq!((fleet.n(0).members().len(), moved.http.count()), (4, 999));
 }
+
+#[test]
+fn nodes_that_join_through_a_cut_off_member_confirm_none_of_its_strict_writes() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    fleet.pause("n1,n2,n3,n4").unwrap();
+    fleet.run(Verb::Add { count: 2, region: None, wait: Duration::ZERO }).unwrap();
+    for newcomer in [fleet.n(5), fleet.n(6)] {
+        await_reason(&newcomer, "majority of the voters");
+    }
+    let insert = |id: u8, timeout: u8| {
+        let options = format!("strict=true&timeout={timeout}");
+        fleet.n(0).write_with(&options, &format!("INSERT INTO items VALUES ({id}, 0)"))
+    };
+    assert_ne!(insert(1, 2).status, 200);
+    fleet.resume("n1,n2,n3,n4").unwrap();
+    fleet.all().iter().for_each(Http::await_health);
+    insert(2, 90).ok();
+}

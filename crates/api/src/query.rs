@@ -22,6 +22,9 @@ pub enum QueryEvent {
         /// Covers all that the rows show, absent rows included. `after=` takes it on any node.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         token: Option<String>,
+        /// In a subscription, as on a boundary.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        behind: Option<f64>,
     },
     /// In a subscription: what happened, to which row, its cells, and the change's id.
     Change(ChangeKind, u64, Vec<Value>, u64),

@@ -84,7 +84,12 @@ impl MockFleet {
         let rows = prepared
             .query_map(bound(statement), |row| (0..width).map(|i| row.get(i).map(value)).collect());
         let rows = (1..).zip(rows.unwrap()).map(|(n, cells)| QueryEvent::Row(n, cells.unwrap()));
-        let end = QueryEvent::EndOfQuery { time: fastrand::f64(), change_id: None, token: None };
+        let end = QueryEvent::EndOfQuery {
+            time: fastrand::f64(),
+            change_id: None,
+            token: None,
+            behind: None,
+        };
         rows.chain([end]).map(|event| format!("{}\n", json!(event))).collect()
     }
 }

@@ -141,11 +141,13 @@ impl Client {
         queries: &Queries,
         from: Option<u64>,
         incremental: bool,
+        after: Option<&str>,
     ) -> Result<(String, Lines), Error> {
         let settings = [
             flag("boundaries", true),
             flag("incremental", incremental),
             ("from", from.map(|from| from.to_string())),
+            ("after", after.map(str::to_owned)),
         ];
         let post = |path: &[&str]| self.http.post(self.url(path, &settings));
         let request = match queries {

@@ -1,19 +1,37 @@
 //! How far the reader of a subscription has come, for other tasks to ask.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshrow_api::Code;
 use tokio::sync::watch;
 
 use crate::{Client, Error};
 
+/// A node sends a boundary every 5 s, so a stream that has had none for this long is not current.
+const SILENCE: Duration = Duration::from_secs(7);
+
 /// A boundary in a subscription's stream.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Place {
     /// The subscription's id. It is empty until there has been a result.
     pub stream: String,
     pub change_id: u64,
-    pub behind: Option<Duration>,
+    behind: Option<Duration>,
+    came: Instant,
+    /// The connection that brought it has ended.
+    pub is_cut: bool,
+}
+
+impl Place {
+    pub fn new(stream: String, change_id: u64, behind: Option<Duration>) -> Self {
+        Self { stream, change_id, behind, came: Instant::now(), is_cut: false }
+    }
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self { is_cut: true, ..Self::new(String::new(), 0, None) }
+    }
 }
 
 /// Follows what the reader of a [`Subscription`](crate::Subscription) has applied. A step counts as
@@ -48,8 +66,11 @@ impl Progress {
         }
     }
 
-    /// How far the stream was behind its node at the last boundary, unless it was current.
+    /// The time since the reader was known to equal its node, unless it is current. It is not
+    /// before its first result, nor while the node says so, is silent or cannot be reached.
     pub fn behind(&self) -> Option<Duration> {
-        self.applied.borrow().behind
+        let Place { behind, came, is_cut, .. } = *self.applied.borrow();
+        let is_current = behind.is_none() && !is_cut && came.elapsed() < SILENCE;
+        (!is_current).then(|| behind.unwrap_or_default() + came.elapsed())
     }
 }

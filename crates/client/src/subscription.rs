@@ -38,6 +38,7 @@ pub struct Subscription {
     client: Client,
     queries: Queries,
     incremental: bool,
+    after: Option<String>,
     /// The stream's id, and its lines.
     lines: Option<(String, Lines)>,
     /// The last change that the caller has been given.
@@ -89,6 +90,7 @@ impl Subscription {
             client,
             queries,
             incremental: false,
+            after: None,
             lines: None,
             position: None,
             token: None,
@@ -103,6 +105,12 @@ impl Subscription {
     #[must_use]
     pub fn incremental(self) -> Self {
         Self { incremental: true, ..self }
+    }
+
+    /// Makes the node first wait until it holds all that the token covers.
+    #[must_use]
+    pub fn after(self, token: impl Into<String>) -> Self {
+        Self { after: Some(token.into()), ..self }
     }
 
     /// Covers all that the steps so far show. A write that is made `after` it is never seen before them.
@@ -138,6 +146,8 @@ impl Subscription {
                 Err(error) => error,
             };
             self.lines = None;
+            self.given.is_cut = true;
+            self.applied.send_replace(self.given.clone());
             self.coming.fill_with(Coming::default);
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
@@ -155,7 +165,10 @@ impl Subscription {
             Some(open) => open,
             None => {
                 tokio::time::sleep(self.pause).await;
-                let open = self.client.listen(&self.queries, self.position, self.incremental);
+                // The node keeps what it has shown, and an old token can expire.
+                let after = self.after.as_deref().filter(|_| self.token.is_none());
+                let open =
+                    self.client.listen(&self.queries, self.position, self.incremental, after);
                 self.lines.insert(open.await?)
             }
         };
@@ -167,7 +180,9 @@ impl Subscription {
             let unknown = || Error::reply(lines.url(), "a line belongs to no query");
             let coming = self.coming.get_mut(query).ok_or_else(unknown)?;
             let (is_reset, change_id, token, behind) = match event {
-                QueryEvent::EndOfQuery { change_id, token, .. } => (true, change_id, token, None),
+                QueryEvent::EndOfQuery { change_id, token, behind, .. } => {
+                    (true, change_id, token, behind)
+                }
                 QueryEvent::Boundary { change_id, token, behind } => {
                     (false, Some(change_id), token, behind)
                 }
@@ -178,8 +193,7 @@ impl Subscription {
                 }
             };
             let behind = behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-            self.given =
-                Place { stream: stream.clone(), change_id: change_id.unwrap_or(0), behind };
+            self.given = Place::new(stream.clone(), change_id.unwrap_or(0), behind);
             if is_reset || self.coming.iter().any(|coming| !coming.changes.is_empty()) {
                 (self.position, self.token, self.pause) = (change_id, token, Duration::ZERO);
                 return Ok(self.coming.iter_mut().map(|coming| coming.take(is_reset)).collect());

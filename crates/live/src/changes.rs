@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use meshrow_core::rows::{EffectReader, TableId, Value};
+use meshrow_core::rows::{Effect, EffectReader, TableId, Value};
 use meshrow_schema::Catalog;
 use meshrow_store::{Commit, budget, key_bytes};
 
@@ -46,13 +46,13 @@ impl Changes {
         self.bytes + KEY_OVERHEAD
     }
 
-    /// Notes the changes to the tables that are `wanted`. A table's key never changes, so an older
+    /// Notes the changes that are `wanted`. A table's key never changes, so an older
     /// catalog serves.
     pub fn add(
         &mut self,
         commits: &[Arc<Commit>],
         catalog: &Catalog,
-        wanted: impl Fn(TableId) -> bool,
+        wanted: impl Fn(&Effect) -> bool,
     ) {
         for commit in commits {
             self.schema |= commit.schema;
@@ -61,7 +61,7 @@ impl Changes {
                 let mut reader = EffectReader::new(effects);
                 // The writer has applied these, so they decode.
                 while let Ok(Some(effect)) = reader.read() {
-                    if wanted(effect.table) {
+                    if wanted(effect) {
                         self.add_key(catalog, effect.table, &effect.key);
                     }
                 }
@@ -69,7 +69,7 @@ impl Changes {
         }
     }
 
-    fn add_key(&mut self, catalog: &Catalog, id: TableId, key: &[Value]) {
+    pub fn add_key(&mut self, catalog: &Catalog, id: TableId, key: &[Value]) {
         let has_room = self.bytes < KEYS_BYTES
             && (self.bytes < LEAST_KEYS_BYTES || budget::check_to_keep().is_ok());
         let listed = self.tables.entry(id).or_insert_with(|| Some(Keys::new()));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::Shared;
 use crate::changes::Changes;
 use crate::error::{Result, Stop, internal, start_over};
+use crate::members::{self, MEMBERS};
 use crate::subscription::Subscription;
 use crate::unheard::Unheard;
 use crate::view::{View, cpu_time};
@@ -161,18 +162,20 @@ impl Lane {
 
     fn round(&mut self) -> Result<()> {
         let idle = self.next_tick.saturating_duration_since(Instant::now());
-        let (commits, called) =
-            self.follower.wait(if self.waiting.is_empty() { idle } else { Duration::ZERO });
+        let longest = if self.waiting.is_empty() { idle } else { Duration::ZERO };
+        let (commits, called) = self.follower.wait(self.watches.tables(), longest);
         let (now, mut changes) = (Instant::now(), Changes::default());
         if let Some(view) = &self.view {
-            changes.add(&commits, &view.catalog, |table| self.watches.wants(table));
+            changes.add(&commits, &view.catalog, |effect| self.watches.wants(effect));
         }
         drop(commits);
         let ticks = now >= self.next_tick;
         if called || ticks {
             self.look_around(now >= self.next_chores);
         }
-        if !self.waiting.is_empty() || !changes.is_empty() {
+        let is_old = |view: &View| !Arc::ptr_eq(&view.members, &meshrow_store::members());
+        if !self.waiting.is_empty() || !changes.is_empty() || self.view.as_ref().is_some_and(is_old)
+        {
             return self.serve(changes, ticks);
         }
         if ticks {
@@ -239,12 +242,8 @@ impl Lane {
         for (slot, _) in self.subscriptions.extract_if(.., |_, it| it.stream.has_ended()) {
             self.watches.set(slot, None);
         }
-        let members = self.shared.members.load(SeqCst);
         for (slot, subscription) in &mut self.subscriptions {
             subscription.joiners.extend(subscription.stream.take_joiners());
-            if std::mem::replace(&mut subscription.members, members) != members {
-                subscription.rerun_if(|plan| plan.inputs.members);
-            }
             self.waiting.extend(subscription.is_due().then_some(slot));
         }
     }
@@ -291,11 +290,16 @@ impl Lane {
             let is_brief =
                 !self.is_own() || self.subscriptions.values().all(Subscription::will_follow);
             view.take_lease(if is_brief { ReadKind::Brief } else { ReadKind::Repeatable });
+            let members = view.members.clone();
             let commits = self.follower.between_commits(|| view.snapshot())?;
             if fresh || changes.schema || commits.iter().any(|commit| commit.schema) {
                 view.load_catalog()?;
             }
-            changes.add(&commits, &view.catalog, |table| self.watches.wants(table));
+            changes.add(&commits, &view.catalog, |effect| self.watches.wants(effect));
+            if !Arc::ptr_eq(&members, &view.members) {
+                let keys = members::changed(&members, &view.members);
+                keys.iter().for_each(|key| changes.add_key(&view.catalog, MEMBERS, key));
+            }
             if !commits.iter().any(|commit| commit.anything) {
                 return Ok(view);
             }

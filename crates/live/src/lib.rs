@@ -19,6 +19,7 @@ mod kept;
 mod lane;
 mod lines;
 mod listener;
+mod members;
 mod plan;
 mod query;
 mod result;
@@ -32,7 +33,6 @@ mod watches;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, ValueRef};
@@ -63,8 +63,6 @@ struct Shared {
     feed: Feed,
     lanes: Lanes,
     streams: Mutex<Streams>,
-    /// Counts the changes to the table of members.
-    members: AtomicU64,
 }
 
 #[derive(Default)]
@@ -78,13 +76,7 @@ struct Streams {
 impl Live {
     /// Follows the database that `readers` read. Its writer must report every commit to `feed`.
     pub fn new(readers: Readers, feed: Feed) -> Self {
-        Self(Arc::new(Shared {
-            readers,
-            feed,
-            lanes: Lanes::default(),
-            streams: Mutex::default(),
-            members: AtomicU64::new(0),
-        }))
+        Self(Arc::new(Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() }))
     }
 
     /// Listens to a query, and starts following it if nobody does yet.
@@ -120,9 +112,8 @@ impl Live {
         Ok(self.resume(id, Start { skip_rows: true, ..Start::default() }).await?.last())
     }
 
-    /// Runs again the queries that read `meshrow_members`. Call it once readers see the change.
+    /// Updates the queries that read `meshrow_members`. Call it once readers see the change.
     pub fn members_changed(&self) {
-        self.0.members.fetch_add(1, SeqCst);
         self.0.feed.call();
     }
 

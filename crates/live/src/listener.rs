@@ -130,11 +130,12 @@ impl Listener {
             return self.ready.pop_front();
         }
         if let Some(time) = self.result_seconds.take() {
-            let change_id = Some(self.last);
+            let (change_id, behind) = (Some(self.last), self.say_behind());
             return Some(self.with_token(|token| QueryEvent::EndOfQuery {
                 time,
                 change_id,
                 token,
+                behind,
             }));
         }
         let began = Instant::now();
@@ -175,10 +176,14 @@ impl Listener {
     }
 
     fn boundary(&mut self) -> Bytes {
+        let (change_id, behind) = (self.last, self.say_behind());
+        self.with_token(|token| QueryEvent::Boundary { change_id, token, behind })
+    }
+
+    fn say_behind(&mut self) -> Option<f64> {
         let behind = self.behind().map(|time| time.as_millis() as f64 / 1000.0);
         self.said_behind = behind.is_some();
-        let change_id = self.last;
-        self.with_token(|token| QueryEvent::Boundary { change_id, token, behind })
+        behind
     }
 
     fn behind(&self) -> Option<Duration> {

@@ -42,8 +42,6 @@ pub struct Subscription {
     pub missed: bool,
     /// The CPU time that it has taken of late.
     pub usage: Duration,
-    /// The count of changes to the table of members at its last round.
-    pub members: u64,
     pub joiners: Vec<Joiner>,
     /// Present while nobody listens.
     pub unheard: Option<Unheard>,
@@ -70,7 +68,6 @@ impl Subscription {
             stream,
             missed: true,
             usage: Duration::ZERO,
-            members: 0,
             joiners: Vec::new(),
             unheard: None,
             stops: 0,
@@ -152,7 +149,11 @@ impl Subscription {
 
     pub fn watched(&self) -> Watched {
         let mut watched = Watched::whole(self.table.into_iter().collect());
-        self.queries.iter().for_each(|query| watched.add(&query.watched));
+        watched.columns.extend(self.table.map(|table| (table, None)));
+        for query in &self.queries {
+            watched.add(&query.watched);
+            watched.columns.extend(&query.plan.inputs.columns);
+        }
         watched
     }
 

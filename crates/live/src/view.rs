@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_store::{Lease, ReadKind, Readers, bound, budget, owned};
+use meshrow_store::{Lease, MemberRow, ReadKind, Readers, bound, budget, owned};
 use parking_lot::Mutex;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, Row};
@@ -25,6 +25,8 @@ pub struct View {
     pub readers: Readers,
     /// The snapshot holds all that was committed before this.
     pub moment: Instant,
+    /// The rows of `meshrow_members` in the snapshot.
+    pub members: Arc<[MemberRow]>,
     /// The thread's CPU time, in microseconds, at which statements stop. Unlike wall time, it
     /// does not run on while the machine is busy with something else.
     limit: Arc<AtomicU64>,
@@ -66,6 +68,7 @@ impl View {
             catalog: Catalog::default(),
             readers: readers.clone(),
             moment: Instant::now(),
+            members: Arc::default(),
             limit,
             lease,
         })
@@ -83,7 +86,8 @@ impl View {
 
     /// Fixes what every read sees, until [`View::release`].
     pub fn snapshot(&mut self) -> Result<()> {
-        self.moment = Instant::now();
+        (self.moment, self.members) = (Instant::now(), meshrow_store::members());
+        meshrow_store::pin_members(self.members.clone());
         self.end_read()?;
         self.conn.prepare_cached("BEGIN")?.execute([])?;
         self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1")?.exists([])?;
@@ -103,6 +107,7 @@ impl View {
 
     pub fn load_catalog(&mut self) -> Result<()> {
         self.catalog = Catalog::load(&self.conn).map_err(storage)?;
+        crate::members::add_to(&mut self.catalog);
         Ok(())
     }
 

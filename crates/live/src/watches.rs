@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
 
-use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_core::rows::{ColumnId, Effect, Op, TableId, Value};
 use meshrow_schema::{Table, quote};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -14,6 +14,9 @@ use crate::view::{View, select_by_key};
 /// A subscription's number in its lane.
 pub type Slot = u64;
 
+/// One column of a table, or with `None` all of them.
+pub type Columns = (TableId, Option<ColumnId>);
+
 /// What one subscription waits for.
 #[derive(Clone, Default, PartialEq)]
 pub struct Watched {
@@ -23,6 +26,8 @@ pub struct Watched {
     pub marks: Vec<u64>,
     /// The columns whose values in a changed row give a [`value_mark`].
     pub probes: Vec<(TableId, Vec<ColumnId>)>,
+    /// An update matters only if it assigns one of these.
+    pub columns: Vec<Columns>,
 }
 
 impl Watched {
@@ -96,6 +101,7 @@ pub struct Watches {
     wide: Index<TableId>,
     marks: Index<u64>,
     probes: Index<(TableId, Vec<ColumnId>)>,
+    columns: Index<Columns>,
 }
 
 impl Watches {
@@ -106,17 +112,24 @@ impl Watches {
         }
         let old = self.all.remove(&slot);
         for (watched, present) in [(old.as_ref(), false), (watched, true)] {
-            let Some(Watched { tables, wide, marks, probes }) = watched else { continue };
+            let Some(Watched { tables, wide, marks, probes, columns }) = watched else { continue };
             self.tables.set(tables, slot, present);
             self.wide.set(wide, slot, present);
             self.marks.set(marks, slot, present);
             self.probes.set(probes, slot, present);
+            self.columns.set(columns, slot, present);
         }
         self.all.extend(watched.map(|watched| (slot, watched.clone())));
     }
 
-    pub fn wants(&self, table: TableId) -> bool {
-        self.tables.0.contains_key(&table)
+    pub fn tables(&self) -> Vec<TableId> {
+        self.tables.0.keys().copied().collect()
+    }
+
+    pub fn wants(&self, Effect { table, op, cells, .. }: &Effect) -> bool {
+        let is_read = |column| self.columns.0.contains_key(&(*table, column));
+        self.tables.0.contains_key(table)
+            && (*op != Op::Update || is_read(None) || cells.iter().any(|it| is_read(Some(it.0))))
     }
 
     pub fn reached(&self, changes: &Changes, view: &View) -> Result<BTreeSet<Slot>> {

@@ -1,16 +1,20 @@
 //! Carries news of commits from the writer to threads that follow the database, without ever making the writer wait.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meshrow_core::rows::{EffectReader, TableId};
 use parking_lot::{Condvar, Mutex};
 
 /// Effects that may wait for one follower. Past this it loses them, and hears only that anything may have changed.
 const QUEUE_BYTES: usize = 32 << 20;
 /// About what a waiting commit costs besides its effects.
 const COMMIT_OVERHEAD: usize = 128;
+
+/// Once this much waits for a follower it is woken, whichever tables those commits changed.
+const UNREAD_BYTES: usize = 256 << 10;
 
 /// What one commit changed.
 #[derive(Clone, Debug, Default)]
@@ -26,9 +30,19 @@ impl Commit {
     pub fn of_anything() -> Self {
         Self { effects: Vec::new(), schema: true, anything: true }
     }
+
+    fn tables(&self) -> BTreeSet<TableId> {
+        let mut tables = BTreeSet::new();
+        for mut reader in self.effects.iter().map(|effects| EffectReader::new(effects)) {
+            while let Ok(Some(effect)) = reader.read() {
+                tables.insert(effect.table);
+            }
+        }
+        tables
+    }
 }
 
-/// Clones share one feed.
+/// Clones share one feed. Its condition variable is signalled at the end of each commit.
 #[derive(Clone, Default)]
 pub struct Feed(Arc<(Mutex<State>, Condvar)>);
 
@@ -46,6 +60,9 @@ struct State {
 struct Queue {
     commits: Vec<Arc<Commit>>,
     bytes: usize,
+    /// While the follower waits for commits, the tables whose changes wake it.
+    awaited: Option<Vec<TableId>>,
+    wake: Arc<Condvar>,
 }
 
 impl Feed {
@@ -71,12 +88,21 @@ impl Feed {
         }
         let commit = Arc::new(commit());
         let bytes = COMMIT_OVERHEAD + commit.effects.iter().map(Bytes::len).sum::<usize>();
+        let tables = std::cell::LazyCell::new(|| commit.tables());
         for queue in state.queues.values_mut() {
             queue.bytes += bytes;
             if queue.bytes > QUEUE_BYTES {
-                *queue = Queue { commits: vec![Arc::new(Commit::of_anything())], bytes: 0 };
+                (queue.commits, queue.bytes) = (vec![Arc::new(Commit::of_anything())], 0);
             } else {
                 queue.commits.push(commit.clone());
+            }
+            let is_urgent =
+                commit.schema || commit.anything || bytes.max(queue.bytes) > UNREAD_BYTES;
+            let is_news = |awaited: &mut Vec<_>| {
+                is_urgent || awaited.iter().any(|table| tables.contains(table))
+            };
+            if queue.awaited.take_if(is_news).is_some() {
+                queue.wake.notify_one();
             }
         }
         drop(state);
@@ -85,16 +111,17 @@ impl Feed {
 
     /// Wakes every follower.
     pub fn call(&self) {
-        self.0.0.lock().calls += 1;
-        self.0.1.notify_all();
+        let mut state = self.0.0.lock();
+        state.calls += 1;
+        state.queues.values().for_each(|queue| _ = queue.wake.notify_one());
     }
 
     pub fn follow(&self) -> Follower {
         let mut state = self.0.0.lock();
         state.followers += 1;
         let id = state.followers;
-        state.queues.insert(id, Queue::default());
-        Follower { feed: self.clone(), id, calls: None }
+        let wake = state.queues.entry(id).or_default().wake.clone();
+        Follower { feed: self.clone(), id, calls: None, wake }
     }
 }
 
@@ -103,24 +130,27 @@ pub struct Follower {
     feed: Feed,
     id: u64,
     calls: Option<u64>,
+    wake: Arc<Condvar>,
 }
 
 impl Follower {
-    /// Waits for commits or a call, and says whether there was a call.
-    pub fn wait(&mut self, longest: Duration) -> (Vec<Arc<Commit>>, bool) {
-        let (state, wake) = &*self.feed.0;
-        let mut state = state.lock();
+    /// Waits for a call, or for a commit that may bear on these tables. Gives all the commits so
+    /// far, and says whether there was a call.
+    pub fn wait(&mut self, tables: Vec<TableId>, longest: Duration) -> (Vec<Arc<Commit>>, bool) {
+        let mut state = self.feed.0.0.lock();
+        let queue = self.queue(&mut state);
+        queue.awaited = queue.commits.is_empty().then_some(tables);
         let quiet = |state: &mut State| {
-            self.calls == Some(state.calls) && state.queues[&self.id].commits.is_empty()
+            self.calls == Some(state.calls) && self.queue(state).awaited.is_some()
         };
-        wake.wait_while_for(&mut state, quiet, longest);
+        self.wake.wait_while_for(&mut state, quiet, longest);
         (self.take(&mut state), self.calls.replace(state.calls) != Some(state.calls))
     }
 
     /// Lets commits gather for a while, unless there is a call.
     pub fn rest(&self, time: Duration) {
-        let (state, wake) = &*self.feed.0;
-        wake.wait_while_for(&mut state.lock(), |state| self.calls == Some(state.calls), time);
+        let quiet = |state: &mut State| self.calls == Some(state.calls);
+        self.wake.wait_while_for(&mut self.feed.0.0.lock(), quiet, time);
     }
 
     /// Calls `snapshot` until it falls between two commits. That snapshot then holds exactly the
@@ -145,7 +175,13 @@ impl Follower {
     }
 
     fn take(&self, state: &mut State) -> Vec<Arc<Commit>> {
-        state.queues.get_mut(&self.id).map(std::mem::take).unwrap_or_default().commits
+        let queue = self.queue(state);
+        (queue.bytes, queue.awaited) = (0, None);
+        std::mem::take(&mut queue.commits)
+    }
+
+    fn queue<'s>(&self, state: &'s mut State) -> &'s mut Queue {
+        state.queues.get_mut(&self.id).expect("a follower has its queue until it is dropped")
     }
 }
 
@@ -157,6 +193,8 @@ impl Drop for Follower {
 
 #[cfg(test)]
 mod tests {
+    use meshrow_core::rows::{self, Effect, Op, Value};
+
     use super::*;
 
     fn commit(feed: &Feed, bytes: usize) {
@@ -179,11 +217,32 @@ mod tests {
     }
 
     #[test]
+    fn only_a_commit_to_one_of_its_tables_wakes_a_follower_which_then_gets_them_all() {
+        let feed = Feed::default();
+        let mut follower = feed.follow();
+        follower.wait(Vec::new(), Duration::ZERO);
+        let is_asleep = || feed.0.0.lock().queues[&1].awaited.is_some();
+        let delete_from = |table| {
+            let effects =
+                rows::encode([Effect::new(table, Op::Delete, vec![Value::Integer(1)], vec![])]);
+            feed.end(|| Commit { effects: vec![effects.into()], ..Commit::default() });
+        };
+        let waiting = std::thread::spawn(move || follower.wait(vec![2], Duration::from_secs(600)));
+        while !is_asleep() {
+            std::thread::yield_now();
+        }
+        delete_from(1);
+        assert!(is_asleep());
+        delete_from(2);
+        assert_eq!(waiting.join().unwrap().0.len(), 2);
+    }
+
+    #[test]
     fn a_follower_that_falls_far_behind_hears_that_anything_may_have_changed() {
         let feed = Feed::default();
         let mut follower = feed.follow();
         [QUEUE_BYTES / 2, QUEUE_BYTES / 2, 1].into_iter().for_each(|bytes| commit(&feed, bytes));
-        let (commits, _) = follower.wait(Duration::ZERO);
+        let (commits, _) = follower.wait(Vec::new(), Duration::ZERO);
         assert_eq!(commits.iter().map(|commit| commit.anything).collect::<Vec<_>>(), [true, false]);
     }
 }

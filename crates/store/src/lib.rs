@@ -69,7 +69,7 @@ pub use feed::{Commit, Feed, Follower};
 pub use file::{keep_temporary_files_in, open_to_read, read_meta};
 pub use key::{key_bytes, key_bytes_under};
 pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
-pub use members::{MEMBERS_TABLE, MemberRow, set_members};
+pub use members::{MEMBERS_TABLE, MemberRow, members, pin_members, set_members};
 pub use memory::{configure, give_back};
 pub use pin::Pin;
 pub use range::{Bound, Ranges, hash_row};

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -21,6 +22,10 @@ const COLUMNS: &CStr =
 
 /// In the order of their names.
 static ROWS: LazyLock<RwLock<Arc<[MemberRow]>>> = LazyLock::new(RwLock::default);
+
+thread_local! {
+    static PINNED: RefCell<Option<Arc<[MemberRow]>>> = const { RefCell::new(None) };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MemberRow {
@@ -41,6 +46,16 @@ pub fn set_members(mut rows: Vec<MemberRow>) -> bool {
         *ROWS.write() = rows.into();
     }
     is_new
+}
+
+/// The table's rows as they are now.
+pub fn members() -> Arc<[MemberRow]> {
+    ROWS.read().clone()
+}
+
+/// Makes this thread's statements see these rows from now on, so that several of them agree.
+pub fn pin_members(rows: Arc<[MemberRow]>) {
+    PINNED.set(Some(rows));
 }
 
 pub(crate) fn install(conn: &Connection) -> Result<()> {
@@ -95,7 +110,8 @@ unsafe impl VTab for Table {
     }
 
     fn open(&self) -> Result<Cursor> {
-        Ok(Cursor { base: Default::default(), rows: ROWS.read().clone(), left: 0..0 })
+        let rows = PINNED.with_borrow(Clone::clone).unwrap_or_else(members);
+        Ok(Cursor { base: Default::default(), rows, left: 0..0 })
     }
 }
 

@@ -364,7 +364,10 @@ impl<'a> Graph<'a> {
     /// What SQLite converts a value to before it compares it with a column, and the collation.
     fn rules(&self, Place { source, column, .. }: Place<'a>) -> Option<(Affinity, &'static str)> {
         let table = self.tables[source];
-        let name = self.conn.column_metadata(None, &*table.name, &*column.name).ok()?.1?;
+        let name = match table.id {
+            crate::members::MEMBERS => c"BINARY".into(),
+            _ => self.conn.column_metadata(None, &*table.name, &*column.name).ok()?.1?,
+        };
         let known = ["BINARY", "NOCASE", "RTRIM"];
         let collation =
             known.into_iter().find(|it| it.as_bytes().eq_ignore_ascii_case(name.to_bytes()))?;

@@ -66,7 +66,9 @@ impl Plan {
             view.conn.prepare(written)?.column_names().map(str::to_owned).collect();
         let (sql, params) = text::number_parameters(tokens, &statement.params);
         let sql = whole_view(&sql, &view.catalog).unwrap_or(sql);
-        let inputs = Inputs::of(&statement.sql, &params, &view.catalog);
+        let mut inputs = Inputs::of(&statement.sql, &params, &view.catalog);
+        // The `*` of a whole view reads only what the view does.
+        inputs.columns = Inputs::of(&sql, &params, &view.catalog).columns;
         let whole = Part::unanchored(sql.clone(), columns.len(), inputs.tables.clone());
         let mut plan =
             Self { columns, sql, params, inputs, parts: vec![whole], totals: None, keyed: None };

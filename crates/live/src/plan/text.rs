@@ -1,12 +1,14 @@
 //! What the words of any statement show: its parameters, and what it may read.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use meshrow_api::{self as api, Params};
 use meshrow_core::rows::{TableId, Value};
-use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, render_with, tokenize};
+use meshrow_schema::{Catalog, Table};
+
+use crate::watches::Columns;
 
 /// The statement with a number on each parameter, so that its pieces can be moved about, and the values.
 pub fn number_parameters(tokens: &[Token], params: &Params) -> (String, Vec<Value>) {
@@ -48,8 +50,8 @@ pub struct Inputs {
     pub tables: BTreeSet<TableId>,
     /// The result may change by itself, with the clock or by chance.
     pub volatile: bool,
-    /// It reads the table of members, whose changes are not commits.
-    pub members: bool,
+    /// The columns of those tables whose values may bear on the result.
+    pub columns: Vec<Columns>,
     /// It may say in which order its rows come.
     pub ordered: bool,
     /// Differs after any schema change that may bear on the query.
@@ -70,8 +72,9 @@ impl Inputs {
             || views.iter().any(|view| varies(&tokenize(&view.sql)));
         let mut texts: Vec<_> = views.iter().map(|view| view.sql.as_str()).collect();
         texts.sort_unstable();
-        let words = texts.iter().flat_map(|sql| tokenize(sql)).chain(tokens);
-        let names: Vec<_> = words.map(|token| token.unquoted().to_ascii_lowercase()).collect();
+        let words: Vec<_> = texts.iter().flat_map(|sql| tokenize(sql)).chain(tokens).collect();
+        let names: Vec<_> =
+            words.iter().map(|token| token.unquoted().to_ascii_lowercase()).collect();
         let reads_schema =
             |name: &String| ["sqlite_", "pragma_"].iter().any(|it| name.starts_with(it));
 
@@ -87,10 +90,31 @@ impl Inputs {
             tables: tables.iter().map(|table| table.id).collect(),
             volatile,
             ordered: names.iter().any(|name| name == "order"),
-            members: names.iter().any(|name| name == "meshrow_members"),
+            columns: tables.iter().flat_map(|it| columns_read(it, &words, catalog)).collect(),
             schema: schema.finish(),
         }
     }
+}
+
+/// The columns that the words name. Those of the key and of indexes count too, since they decide in
+/// which order SQLite meets the rows.
+fn columns_read(table: &Table, words: &[Token], catalog: &Catalog) -> Vec<Columns> {
+    let takes_all = |pair: &[Token]| {
+        pair[1].is("*") && pair[0].is_any(&["SELECT", "DISTINCT", "ALL", ",", "."])
+            || pair[0].is("NATURAL")
+            || pair[0].is("IN") && !pair[1].is("(")
+    };
+    if words.windows(2).any(takes_all) || table.columns.iter().any(|it| it.generated.is_some()) {
+        return vec![(table.id, None)];
+    }
+    let indexes = catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&table.name));
+    let indexed: Vec<_> = indexes.flat_map(|index| tokenize(&index.sql)).collect();
+    let names = words.iter().chain(&indexed).map(|word| word.unquoted().to_ascii_lowercase());
+    let names: HashSet<_> = names.collect();
+    let read = table.columns.iter().filter(|column| {
+        table.is_key(column.id) || names.contains(&column.name.to_ascii_lowercase())
+    });
+    read.map(|column| (table.id, Some(column.id))).collect()
 }
 
 fn means_now(text: &[u8]) -> bool {

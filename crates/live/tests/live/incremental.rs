@@ -34,7 +34,7 @@ fn node(rows: u64) -> Node {
 }
 
 /// Checks that the stream, once it has passed every write, equals a fresh query.
-async fn settle(node: &Node, client: &mut Client, sql: &str) {
+pub async fn settle(node: &Node, client: &mut Client, sql: &str) {
     let position = node.live.position(&client.listener.id().to_string()).await.unwrap();
     while client.last_id < position {
         client.step().await.unwrap();
@@ -203,6 +203,56 @@ async fn a_sum_of_reals_keeps_no_trace_of_a_term_that_is_gone() {
     let mut client = node.subscribe(sql).await;
     for weight in ["1e25", "0.1", "9e999", "'3 apples'", "NULL"] {
         node.write(&format!("UPDATE services SET weight = {weight} WHERE id = 5"));
+        settle(&node, &mut client, sql).await;
+    }
+}
+
+#[tokio::test]
+async fn an_update_of_columns_that_a_query_does_not_read_leaves_it_alone() {
+    let mut node = node(5000);
+    // A row gets a new value whenever it is computed. The result is too large to change lanes.
+    let sql = "SELECT app, unixepoch('subse' || 'c'), hex(zeroblob(300)) FROM services";
+    let id = node.subscribe(sql).await.listener.id().to_string();
+    let before = node.live.position(&id).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    node.write("UPDATE services SET weight = 5 WHERE id = 1");
+    assert_eq!(node.live.position(&id).await.unwrap(), before);
+    node.write("UPDATE services SET app = app WHERE id = 1");
+    assert_eq!(node.live.position(&id).await.unwrap(), before + 1);
+}
+
+#[tokio::test]
+async fn a_first_result_that_is_old_when_it_ends_says_so() {
+    let mut node = node(1);
+    let mut client = node.listen("SELECT app FROM services", BOUNDARIES).await.unwrap();
+    node.write("UPDATE services SET app = 'new'");
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    loop {
+        if let QueryEvent::EndOfQuery { behind, .. } = client.event().await {
+            return assert!(behind.is_some_and(|seconds| seconds >= 1.0));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_column_counts_as_read_however_the_query_comes_to_it() {
+    let mut node = node(5);
+    node.migrate(
+        "CREATE TABLE pairs (id INTEGER PRIMARY KEY, weight REAL);
+        CREATE TABLE doubled (id INTEGER PRIMARY KEY, half, whole AS (2 * half))",
+    );
+    node.write("INSERT INTO pairs VALUES (1, 9); INSERT INTO doubled (id, half) VALUES (1, 1)");
+    for (sql, update) in [
+        ("SELECT app FROM services NATURAL JOIN pairs", "UPDATE services SET weight = 9"),
+        ("SELECT (1, 7) IN pairs", "UPDATE pairs SET weight = 7"),
+        ("SELECT p.* FROM pairs p", "UPDATE pairs SET weight = 6"),
+        ("SELECT whole FROM doubled", "UPDATE doubled SET half = 2"),
+        ("SELECT * FROM apps", "UPDATE services SET app = 'one'"),
+        ("SELECT host FROM routes LIMIT 1", "UPDATE routes SET service = -service"),
+    ] {
+        let (mut client, before) = (node.subscribe(sql).await, node.query(&sql.into()));
+        node.write(update);
+        assert_ne!(node.query(&sql.into()), before, "{sql}");
         settle(&node, &mut client, sql).await;
     }
 }

@@ -2,6 +2,7 @@
 
 mod harness;
 mod incremental;
+mod members;
 mod nested;
 mod property;
 mod random;

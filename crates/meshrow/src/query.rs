@@ -1,5 +1,6 @@
 //! `meshrow query`
 
+use anyhow::Context;
 use meshrow_client::QueryOptions;
 
 use crate::output::{Format, Printer};
@@ -14,6 +15,9 @@ pub struct Args {
     /// First wait until this node holds the write that printed this token
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
+    /// Also print a token for what it read, on standard error
+    #[arg(long)]
+    print_token: bool,
     /// How to print the rows
     #[arg(long, short, value_enum, default_value_t)]
     format: Format,
@@ -30,6 +34,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         while let Some(row) = rows.next().await? {
             printer.row(row)?;
         }
-        Ok(printer.finish([])?)
+        printer.finish([])?;
+        if args.print_token {
+            let token =
+                rows.token().context("the node has no token while its storage has failed")?;
+            eprintln!("{token}");
+        }
+        Ok(())
     })
 }

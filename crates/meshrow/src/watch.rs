@@ -15,6 +15,12 @@ pub struct Args {
     sql: String,
     #[command(flatten)]
     flags: StatementFlags,
+    /// First wait until this node holds all that this token covers
+    #[arg(long, value_name = "TOKEN")]
+    after: Option<String>,
+    /// Fail if a change would make the node run the whole query again
+    #[arg(long)]
+    incremental: bool,
     /// Print one JSON object for the result, and one for each step after it
     #[arg(long)]
     json: bool,
@@ -26,6 +32,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let sql = if args.sql == "-" { read_text("-".as_ref())? } else { args.sql };
     args.target.run(async |client| {
         let mut subscription = client.subscribe(args.flags.bind(&sql));
+        if let Some(token) = args.after {
+            subscription = subscription.after(token);
+        }
+        if args.incremental {
+            subscription = subscription.incremental();
+        }
         let (mut started, mut last_cause) = (false, None);
         let watching = async {
             loop {
@@ -38,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                         }
                         continue;
                     }
-                    update if args.json => print_json(update)?,
+                    update if args.json => print_json(update, subscription.token())?,
                     update => print_text(update, started)?,
                 }
                 (started, last_cause) = (true, None);
@@ -78,21 +90,23 @@ fn print_text(update: Update, started: bool) -> io::Result<()> {
     out.flush()
 }
 
-fn print_json(update: Update) -> io::Result<()> {
+fn print_json(update: Update, token: Option<&str>) -> io::Result<()> {
     #[derive(serde::Serialize)]
-    struct Reset<R> {
+    struct Reset<'a, R> {
         columns: Vec<String>,
         rows: R,
+        token: Option<&'a str>,
     }
     #[derive(serde::Serialize)]
-    struct Changes<C> {
+    struct Changes<'a, C> {
         changes: Vec<C>,
+        token: Option<&'a str>,
     }
     let mut line = match update {
-        Update::Reset { columns, rows } => serde_json::to_vec(&Reset { columns, rows }),
+        Update::Reset { columns, rows } => serde_json::to_vec(&Reset { columns, rows, token }),
         Update::Changes(changes) => {
             let changes = changes.into_iter().map(|it| (it.kind, it.row, it.cells)).collect();
-            serde_json::to_vec(&Changes { changes })
+            serde_json::to_vec(&Changes { changes, token })
         }
         Update::Interrupted(_) => return Ok(()),
     }?;

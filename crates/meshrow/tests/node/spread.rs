@@ -138,3 +138,47 @@ fn a_node_counts_a_suspend_and_does_not_trust_force_while_a_former_voter_may_run
     fleet.n(2).post("/v1/members/n1/retire?force=true", "").ok();
     eventually("the survivor is fresh", || is_fresh(2));
 }
+
+#[test]
+fn the_command_line_gives_and_takes_the_tokens_of_reads() {
+    let fleet = TestFleet::up(3, 1);
+    let cli = |index: usize, args: &[&str]| {
+        let url = fleet.n(index).url;
+        let output = Command::new(BINARY).args(args).args(["--url", &url]).output().unwrap();
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap())
+    };
+    fleet.partition("n2").unwrap();
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'a')").ok();
+    let [_, token] = cli(0, &["query", "--print-token", "SELECT * FROM items"]);
+    let watch = ["watch", "SELECT id FROM items", "--json", "--after", token.trim(), "--timeout"];
+    assert_eq!(cli(2, &[&watch[..], &["1"]].concat())[0], "");
+
+    fleet.heal().unwrap();
+    fleet.n(2).rows_after(token.trim(), "SELECT 1");
+    let mut shown = String::new();
+    eventually("it shows the result", || {
+        [shown, _] = cli(2, &[&watch[..], &["1"]].concat());
+        !shown.is_empty()
+    });
+    let shown: Value = shown.parse().unwrap();
+    assert_eq!(shown["rows"][0][1], json!([1]));
+    fleet.n(1).rows_after(shown["token"].as_str().unwrap(), "SELECT 1");
+    let top = ["watch", "SELECT id FROM items ORDER BY value LIMIT 1", "--incremental"];
+    assert!(cli(2, &top)[1].contains("not incremental"));
+}
+
+#[test]
+fn a_subscription_that_has_lost_its_node_does_not_look_current() {
+    let (fleet, runtime) = (TestFleet::up(1, 1), tokio::runtime::Runtime::new().unwrap());
+    let mut items = meshrow_client::Client::new(&fleet.n(0).url).unwrap().subscribe("SELECT 1");
+    let progress = items.progress();
+    assert!(progress.behind().is_some());
+    runtime.block_on(items.next()).unwrap();
+    eventually("it is current", || {
+        let next = async { tokio::time::timeout(Duration::from_millis(50), items.next()).await };
+        runtime.block_on(next).is_err() && progress.behind().is_none()
+    });
+    fleet.kill("n0").unwrap();
+    assert!(matches!(runtime.block_on(items.next()).unwrap(), Update::Interrupted(_)));
+    assert!(progress.behind().is_some());
+}

@@ -18,6 +18,12 @@ pub const EPOCH: Micros = 1_800_000_000 * SECOND;
 /// About what a node of 4M rows holds.
 const SNAPSHOT_BYTES: u64 = 900 << 20;
 
+/// Origins' numbers times this are their ids, which shorten in tokens as random ones do.
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// Its inverse, which gives the numbers back.
+const GATHER: u64 = 0xf1de_83e1_9937_733d;
+const _: () = assert!(SCATTER.wrapping_mul(GATHER) == 1);
+
 pub fn address(node: usize) -> SocketAddr {
     ([127, 0, (node / 256) as u8, node as u8], 7481).into()
 }
@@ -33,7 +39,7 @@ pub fn member(node: usize) -> MemberId {
 
 /// A node's origin before its restart, or after.
 pub fn origin(node: usize, restarted: bool) -> OriginId {
-    OriginId(2 * node as u64 + u64::from(restarted))
+    OriginId((2 * node as u64 + u64::from(restarted)).wrapping_mul(SCATTER))
 }
 
 pub fn card(script: &Script, node: usize) -> Card {
@@ -74,7 +80,7 @@ impl History {
     }
 
     pub fn record(&self, txn: Txn, write: Option<usize>) {
-        let log = &self.origins[txn.id().origin.0 as usize];
+        let log = &self.origins[txn.id().origin.0.wrapping_mul(GATHER) as usize];
         log.write().expect("no thread has panicked").push((txn, write));
     }
 
@@ -88,7 +94,12 @@ impl History {
 
     /// The script's writes that were made: a node that is down makes none.
     pub fn writes(&self) -> Vec<usize> {
-        let of = |origin| self.log(OriginId(origin)).iter().filter_map(|e| e.1).collect::<Vec<_>>();
+        let of = |origin| {
+            self.log(OriginId(SCATTER.wrapping_mul(origin)))
+                .iter()
+                .filter_map(|e| e.1)
+                .collect::<Vec<_>>()
+        };
         (0..self.origins.len() as u64).flat_map(of).collect()
     }
 
@@ -96,7 +107,7 @@ impl History {
     pub fn bytes_between(&self, span: Range<Micros>) -> usize {
         let within = |txn: &&Txn| span.contains(&txn.stamp().time.wrapping_sub(EPOCH));
         let of = |origin| -> usize {
-            self.log(OriginId(origin))
+            self.log(OriginId(SCATTER.wrapping_mul(origin)))
                 .iter()
                 .map(|e| &e.0)
                 .filter(within)
@@ -125,6 +136,6 @@ impl History {
     }
 
     fn log(&self, origin: OriginId) -> RwLockReadGuard<'_, Vec<Entry>> {
-        self.origins[origin.0 as usize].read().expect("no thread has panicked")
+        self.origins[origin.0.wrapping_mul(GATHER) as usize].read().expect("no thread has panicked")
     }
 }

@@ -2,9 +2,10 @@
 
 use meshrow_core::author::Author;
 use meshrow_core::control::Control;
-use meshrow_core::engine::{Boot, Engine, Event, Now, REPLACED_GRACE};
+use meshrow_core::engine::{Boot, Engine, Event, Goal, Now, REPLACED_GRACE};
 use meshrow_core::ids::{Micros, SECOND, Stamp};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 
 use super::World;
@@ -152,9 +153,17 @@ impl Node {
             }
             Job::Apply(..) => return None,
         };
-        let id = txn.id();
+        let (id, stamp) = (txn.id(), txn.stamp());
         world.history.record(txn.clone(), index);
         self.engine.handle(clocks(now), Event::Committed(vec![txn]));
+        if let Some(index) = index.filter(|index| world.script.writes[*index].awaited) {
+            let found = || self.engine.ledger().position_without(id.origin);
+            let found = (!world.script.setup.short_tokens).then(found);
+            let token = Token { write: Some(stamp), found };
+            let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
+            let wait = Event::Await { request: index as u64, goal, timeout: 5 * SECOND };
+            self.engine.handle(clocks(now), wait);
+        }
         let request = index.filter(|index| world.script.writes[*index].strict)? as u64;
         let confirm = Event::Confirm {
             request,

@@ -96,6 +96,10 @@ impl Place {
                     node.tally.frames_in += 1;
                     node.tally.bytes_in += wire.bytes as u64;
                     node.tally.header_bytes_in += wire.headers() as u64;
+                    if script.setup.waits > 0 && is_for_wait(&frame) {
+                        node.tally.wait_frames += 1;
+                        node.tally.wait_bytes += (wire.bytes + wire.headers()) as u64;
+                    }
                     self.imported += if abroad { payload(&frame) } else { 0 };
                 }
                 let through = node.links.receiving.book(now, wire.lane, wire.bytes, abroad);
@@ -176,6 +180,10 @@ impl Place {
                     let txn = Some(world.history.txn(id));
                     Some((now + DISK_READ, Event::Assembled { id, txn }))
                 }
+                Action::Reached { request, reached } => {
+                    node.tally.add_wait(now, request as usize, reached.is_enough, &world.script);
+                    None
+                }
                 Action::SaveVote(_) => Some((now + MILLI, Event::VoteSaved)),
                 Action::Snapshot { .. } => Some((now + MILLI, Event::SnapshotFailed)),
                 _ => None,
@@ -228,6 +236,10 @@ impl Place {
         }
         None
     }
+}
+
+fn is_for_wait(frame: &[u8]) -> bool {
+    Envelope::decode(frame).is_ok_and(|envelope| matches!(envelope.message, Message::Reach(_)))
 }
 
 /// The bytes of transactions in a frame.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::World;
 use super::place::{Place, TIMELINE_STEP};
-use super::scenario::{CALM, Setup};
+use super::scenario::{CALM, Script, Setup, Write};
 
 /// Counts of times, and of those that never ended.
 #[derive(Clone, Default)]
@@ -72,6 +72,49 @@ pub struct Tally {
     pub commits: u64,
     pub engine_micros: u64,
     pub pulls_served: u64,
+    pub wait_frames: u64,
+    pub wait_bytes: u64,
+    /// The time of its waits, less the round trip to the farthest node.
+    waits: Histogram,
+}
+
+impl Tally {
+    /// Notes the end of the wait for one of the script's writes.
+    pub fn add_wait(&mut self, now: Micros, write: usize, is_enough: bool, script: &Script) {
+        let Write { due, node, .. } = script.writes[write];
+        let farthest = (0..script.place_of.len()).map(|to| script.delay(node, to)).max();
+        match is_enough {
+            _ if !script.measured().contains(&due) => {}
+            true => self.waits.add((now - due).saturating_sub(2 * farthest.unwrap_or(0))),
+            false => self.waits.never += 1,
+        }
+    }
+}
+
+/// What waiting until the whole fleet has a write takes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Waits {
+    pub count: u64,
+    /// From when the write was due, less the round trip to the farthest node, at p50, p99 and p99.9.
+    pub excess: [Option<f64>; 3],
+    /// For each wait, in the whole fleet. The bytes include all headers.
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+impl Waits {
+    fn of<'a>(tallies: impl Iterator<Item = &'a Tally> + Clone) -> Option<Self> {
+        let times =
+            tallies.clone().map(|it| &it.waits).fold(Histogram::default(), Histogram::merge);
+        let (count, excess) = (times.total(), times.percentiles());
+        let messages = tallies.clone().map(|it| it.wait_frames).sum::<u64>().checked_div(count)?;
+        Some(Self {
+            count,
+            excess,
+            messages,
+            bytes: tallies.map(|it| it.wait_bytes).sum::<u64>() / count,
+        })
+    }
 }
 
 /// Lags are in milliseconds, over pairs of a transaction and another node. `None` is infinite.
@@ -111,6 +154,8 @@ pub struct Report {
     pub fleet_frames_per_second: f64,
     pub fleet_pulls_per_second: f64,
     pub node_commits_per_second: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited: Option<Waits>,
     /// Seconds since the fault, and the p99 lag of the writes due then that arrived.
     pub timeline: Vec<(f64, Option<usize>)>,
 }
@@ -178,6 +223,7 @@ impl Report {
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
             node_commits_per_second: round(sum(|t| t.commits) / count / seconds),
+            waited: Waits::of(nodes.iter().map(|node| &node.tally)),
             timeline: timeline(places),
         }
     }

@@ -85,6 +85,14 @@ pub struct Setup {
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
     pub local_loss: f64,
+    /// Waits a second: so many writers wait until the whole fleet has their write
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    pub waits: u64,
+    /// Those wait with the short token of an insert, and not with all that their node had applied
+    #[arg(long)]
+    #[serde(default)]
+    pub short_tokens: bool,
     /// Block datagrams, so that everything goes by TCP
     #[arg(long)]
     #[serde(default)]
@@ -112,6 +120,8 @@ pub struct Write {
     pub rows: u64,
     pub effects: Bytes,
     pub strict: bool,
+    /// Its client waits until every member has it.
+    pub awaited: bool,
     /// It updates a row that another node inserted, and so depends on that node.
     pub dependent: bool,
 }
@@ -264,10 +274,16 @@ impl Script {
             rows: write.rows() as u64,
             effects: rows::encode(write.changes(&data).into_iter().map(effect)).into(),
             strict: write.strict,
+            awaited: false,
             dependent: write.kind() == WriteKind::Edit && write.at_micros % 3 == 0,
         };
         let all = Writes::new(&data, config).map(write);
         let mut writes: Vec<_> = all.take_while(|write| write.due < self.measured().end).collect();
+        let mut begun = FIRST_WRITE * self.setup.waits / SECOND;
+        for write in &mut writes {
+            write.awaited = begun < write.due * self.setup.waits / SECOND;
+            begun += u64::from(write.awaited);
+        }
         if scenario == Scenario::Large
             && let Some(write) = writes.iter_mut().find(|write| write.due >= WARM + CALM)
         {

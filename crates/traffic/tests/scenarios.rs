@@ -14,6 +14,8 @@ fn setup(scenario: Scenario) -> Setup {
         seed: 1,
         loss: 0.0,
         local_loss: 0.0,
+        waits: 0,
+        short_tokens: false,
         tcp: false,
         commit_micros: 700,
         row_micros: 15,
@@ -67,4 +69,12 @@ fn a_bulk_edit_does_not_wait_for_slow_start() {
     let report = run(&Setup { seconds: 4, ..setup(Scenario::Bulk) });
     // The origin and each receiver take 75 ms to apply its rows.
     assert!(report.lag_max.unwrap() <= report.floor_p99.unwrap() + 2 * 75 + 30, "{report:?}");
+}
+
+#[test]
+fn a_wait_takes_about_one_round_trip_and_two_messages_for_each_member() {
+    let report = run(&Setup { waits: 20, ..setup(Scenario::Steady) });
+    let waited = report.waited.as_ref().unwrap();
+    assert!(waited.excess[1].is_some_and(|p99| p99 <= 50.0), "{report:?}");
+    assert!(waited.count > 200 && waited.messages <= 2 * 40 + 10, "{report:?}");
 }

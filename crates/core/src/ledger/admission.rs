@@ -23,6 +23,11 @@ impl Ledger {
         self.decreed.admitted.get(&member).copied()
     }
 
+    /// The number of the latest admission, or zero if a seal shows that every member knows of it.
+    pub fn last_admission(&self) -> u64 {
+        self.decreed.admitted.values().map(|it| it.number).max().unwrap_or(0)
+    }
+
     /// Whether a member has written its first transaction, and is not retired.
     pub fn has_started(&self, member: MemberId) -> bool {
         self.member(member).is_some_and(|member| member.started.is_some())

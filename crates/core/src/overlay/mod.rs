@@ -209,6 +209,17 @@ impl Overlay {
         self.push.relay(&self.members)
     }
 
+    /// The node of this region whose links to each [`spare_entry`](Self::spare_entry) are open.
+    /// Those two are on the second plane, so work that is given to them seldom delays a write.
+    pub fn spare_exit(&mut self) -> Option<SocketAddr> {
+        self.push.spare_exit(&self.members.directory)
+    }
+
+    /// `None` for this node's own region, and for one whose nodes all seem to be down.
+    pub fn spare_entry(&mut self, region: &str) -> Option<SocketAddr> {
+        self.push.spare_entry(region, &self.members.directory)
+    }
+
     /// Every other node that this one knows of.
     pub fn peers(&self) -> Vec<Peer> {
         self.members.peers()

@@ -61,9 +61,14 @@ impl Node {
             let names = missing[..missing.len() - more].join(", ");
             let more = if more > 0 { format!(" and {more} more") } else { String::new() };
             let (lacking, all) = (missing.len(), count(members, "member"));
-            let message = format!(
-                "{lacking} of {all} did not confirm the write within {timeout:?}: {names}{more}"
-            );
+            let message = match lacking {
+                0 => format!(
+                    "a member has joined that this node did not learn of within {timeout:?}"
+                ),
+                _ => format!(
+                    "{lacking} of {all} did not confirm the write within {timeout:?}: {names}{more}"
+                ),
+            };
             ApiError::new(Code::TokenTimeout, message)
         });
         Ok(Waited { members, missing, time, error })

@@ -110,3 +110,18 @@ fn the_side_that_used_force_is_stale_until_each_unseated_voter_is_retired_or_agr
         Ok(())
     });
 }
+
+#[test]
+fn a_wait_counts_a_member_that_the_asker_had_not_heard_of() {
+    play(5, |world| {
+        let cut = world.isolate(&[4]);
+        let newcomer = world.add_host();
+        world.start(newcomer)?;
+        world.network.heal(cut);
+        world.await_spread(4);
+        world.until("answered", |world| world.history.spread.last_wait.is_some())?;
+        let (reached, _) = world.history.spread.last_wait.take().unwrap();
+        assert!(reached.members == 6 || !reached.is_enough, "{reached:?}");
+        Ok(())
+    });
+}

@@ -41,6 +41,10 @@ impl Abroad {
         self.routes.iter_mut().for_each(|route| route.rank(wall));
     }
 
+    pub fn route_to(&self, region: &str) -> Option<&Route> {
+        self.routes.iter().find(|route| *route.region == *region)
+    }
+
     /// The entries that a plane's exit sends to, or is about to.
     pub fn entries(&self, wall: Micros, plane: Plane, links: &Links<Errand>) -> Vec<SocketAddr> {
         let next: Vec<_> = self.routes.iter().filter_map(|route| route.successor(wall)).collect();

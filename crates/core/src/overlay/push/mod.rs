@@ -337,6 +337,16 @@ impl Push {
         Some(if plane == Plane::First { Relay::Main } else { Relay::Spare })
     }
 
+    pub fn spare_exit(&mut self, directory: &Directory) -> Option<SocketAddr> {
+        let (home, links) = self.home(directory);
+        first_of(home.exits(Plane::Second), links)
+    }
+
+    pub fn spare_entry(&mut self, region: &str, directory: &Directory) -> Option<SocketAddr> {
+        let (abroad, links) = self.abroad(directory);
+        abroad.route_to(region)?.entry(Plane::Second, links)
+    }
+
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {
         self.links.out.drain(..)
     }

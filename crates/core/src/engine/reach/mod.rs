@@ -1,18 +1,21 @@
 //! Learning which members can read a write.
 //!
-//! The asker sends the token to one member of each region, which passes it on and gathers the
-//! answers. A member answers once it holds the token, so nobody polls. The asker repeats the question
-//! for those that it has not heard of, each time through another gatherer.
+//! The token goes out to the members by region, and their answers are gathered on the same way back.
+//! A member answers once it holds the token, so nobody polls. The asker repeats the question for those
+//! that it has not heard of.
+
+mod routing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use self::routing::{Duty, Subject};
 use super::{Action, Engine};
-use crate::ids::{MILLI, MemberId, Micros, SECOND, Stamp};
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Awaited;
-use crate::token::{Position, Token};
+use crate::token::Token;
 use crate::wire;
 
 /// Longer than a round trip across the world.
@@ -21,23 +24,18 @@ const RETRY: Micros = 400 * MILLI;
 const LINGER: Micros = 10 * MILLI;
 /// An asker that still cares has asked again by then.
 const LIFE: Micros = 3 * RETRY;
-/// The most members that one gatherer asks.
-const GROUP: usize = 32;
 const MAX_QUESTIONS: usize = 4096;
 const LONGEST_RETRY: Micros = SECOND;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Asks whether the receiver holds this token, and which of `others` do.
-    Ask {
-        ticket: u64,
-        write: Option<Stamp>,
-        found: Option<Position>,
-        others: Vec<MemberId>,
-    },
+    Ask { subject: Subject, duty: Duty, others: Vec<MemberId> },
     Held {
         ticket: u64,
         by: Vec<MemberId>,
+        /// The latest admission that any of them knew of.
+        admission: u64,
     },
 }
 
@@ -73,10 +71,13 @@ pub struct Reach {
 struct Wait {
     request: u64,
     goal: Goal,
+    subject: Subject,
     held: BTreeSet<MemberId>,
     /// Of the members as they were at the last round.
     missing: BTreeSet<MemberId>,
     members: usize,
+    /// The latest admission that a holder knew of. Until this node does, it would miss a member.
+    admission: u64,
     rounds: usize,
     ask_at: Micros,
     expires: Micros,
@@ -89,6 +90,7 @@ struct Question {
     /// The members that this node has asked in turn, and not heard from.
     awaited: BTreeSet<MemberId>,
     unsent: Vec<MemberId>,
+    admission: u64,
     send_at: Option<Micros>,
     expires: Micros,
 }
@@ -122,10 +124,20 @@ impl Question {
 impl Engine {
     pub(super) fn await_reach(&mut self, now: Micros, request: u64, goal: Goal, timeout: Micros) {
         let (held, missing) = Default::default();
-        let expires = now.saturating_add(timeout);
-        let wait =
-            Wait { request, goal, held, missing, members: 0, rounds: 0, ask_at: now, expires };
-        self.reach.waits.insert(self.origin.0.wrapping_add(request), wait);
+        let (ticket, expires) = (self.origin.0.wrapping_add(request), now.saturating_add(timeout));
+        let wait = Wait {
+            request,
+            subject: Subject::new(ticket, &goal.token),
+            goal,
+            held,
+            missing,
+            members: 0,
+            admission: 0,
+            rounds: 0,
+            ask_at: now,
+            expires,
+        };
+        self.reach.waits.insert(ticket, wait);
         self.tick_reach(now);
     }
 
@@ -145,76 +157,54 @@ impl Engine {
         let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
         let counted =
             self.durable.members().filter(|it| !wait.goal.except.contains(&it.1.card.name));
-        let mut regions = BTreeMap::<&str, Vec<MemberId>>::new();
-        (wait.members, wait.missing) = (0, BTreeSet::new());
-        for (id, member) in counted {
-            wait.members += 1;
-            if !wait.held.contains(&id) && wait.missing.insert(id) && id != self.member {
-                regions.entry(&member.card.region).or_default().push(id);
-            }
+        let counted: Vec<_> = counted.map(|(id, _)| id).collect();
+        wait.members = counted.len();
+        wait.missing = counted.into_iter().filter(|id| !wait.held.contains(id)).collect();
+        let is_enough = wait.is_enough() && wait.admission <= self.durable.decree_number();
+        if is_enough || wait.expires <= now {
+            return self.end_wait(wait, is_enough);
         }
-        if wait.is_enough() || wait.expires <= now {
-            return self.end_wait(wait);
+        if wait.is_enough() {
+            self.reach.waits.insert(ticket, Wait { ask_at: now + LINGER, ..wait });
+            return;
         }
-        let groups = regions.values().flat_map(|region| region.chunks(GROUP));
-        let asks: Vec<_> = groups.filter_map(|group| self.gatherer(&wait, group)).collect();
-        for (gatherer, others) in asks {
-            self.ask(gatherer, ticket, &wait.goal.token, others);
-        }
+        self.send_round(&wait);
         if wait.missing.contains(&self.member) {
-            self.take_question(now, (ticket, None), wait.goal.token.clone(), Vec::new());
+            self.take_question(now, (ticket, None), wait.goal.token.clone(), &[]);
         }
         wait.ask_at = now + if wait.rounds < 4 { RETRY } else { LONGEST_RETRY };
         wait.rounds += 1;
         self.reach.waits.insert(ticket, wait);
     }
 
-    /// Who is to ask a group in this round, and whom it must ask. In the first round it is the same
-    /// member for every wait, so that its connections stay open.
-    fn gatherer(&self, wait: &Wait, group: &[MemberId]) -> Option<(MemberId, Vec<MemberId>)> {
-        let address = |id: &MemberId| Some(self.durable.member(*id)?.card.address);
-        let is_alive = |id: &&MemberId| address(id).is_some_and(|at| self.overlay.is_alive(at));
-        let alive: Vec<_> = group.iter().filter(is_alive).collect();
-        let choices = match alive.is_empty() {
-            // A member that has answered may reach those that this node cannot.
-            _ if wait.rounds % 3 == 2 && !wait.held.is_empty() => wait.held.iter().collect(),
-            true => group.iter().collect(),
-            false => alive,
-        };
-        let turn = (self.member.0 as usize).wrapping_add(wait.rounds) % choices.len();
-        let chosen =
-            Some(*choices[turn]).filter(|id| *id != self.member).unwrap_or(*group.first()?);
-        Some((chosen, group.iter().copied().filter(|id| *id != chosen).collect()))
-    }
-
-    fn ask(&mut self, member: MemberId, ticket: u64, token: &Token, others: Vec<MemberId>) {
-        let Some(member) = self.durable.member(member) else { return };
-        let ask = Message::Ask { ticket, write: token.write, found: token.found.clone(), others };
-        self.out.send(member.card.address, wire::Message::Reach(ask));
-    }
-
-    fn end_wait(&mut self, wait: Wait) {
-        let (is_enough, members) = (wait.is_enough(), wait.members);
-        let reached = Reached { is_enough, members, missing: wait.missing.into_iter().collect() };
+    fn end_wait(&mut self, wait: Wait, is_enough: bool) {
+        let missing = wait.missing.into_iter().collect();
+        let reached = Reached { is_enough, members: wait.members, missing };
         self.out.act(Action::Reached { request: wait.request, reached });
     }
 
     pub(super) fn on_reach(&mut self, now: Micros, from: SocketAddr, message: Message) {
         match message {
-            Message::Ask { ticket, write, found, mut others } => {
-                others.truncate(GROUP);
-                self.take_question(now, (ticket, Some(from)), Token { write, found }, others);
+            Message::Ask { subject, duty, mut others } => {
+                others.retain(|id| *id != self.member);
+                if let Some(token) =
+                    subject.token().filter(|_| self.reach.questions.len() < MAX_QUESTIONS)
+                {
+                    self.pass_on(&subject, duty, &others);
+                    self.take_question(now, (subject.ticket, Some(from)), token, &others);
+                }
             }
-            Message::Held { ticket, by } => {
+            Message::Held { ticket, by, admission } => {
                 let same_ticket = self.reach.questions.range_mut((ticket, None)..);
                 for (_, question) in same_ticket.take_while(|(key, _)| key.0 == ticket) {
+                    question.admission = question.admission.max(admission);
                     for member in &by {
                         if question.awaited.remove(member) {
                             question.add(now, *member);
                         }
                     }
                 }
-                self.count_holders(ticket, by);
+                self.count_holders(ticket, by, admission);
             }
         }
         self.answer_reach(now);
@@ -225,16 +215,13 @@ impl Engine {
         now: Micros,
         key: (u64, Option<SocketAddr>),
         token: Token,
-        others: Vec<MemberId>,
+        others: &[MemberId],
     ) {
-        if self.reach.questions.len() >= MAX_QUESTIONS {
-            return;
-        }
-        others.iter().for_each(|other| self.ask(*other, key.0, &token, Vec::new()));
         let question = self.reach.questions.entry(key).or_insert_with(|| Question {
             token: None,
             awaited: BTreeSet::new(),
             unsent: Vec::new(),
+            admission: 0,
             send_at: None,
             expires: 0,
         });
@@ -242,8 +229,9 @@ impl Engine {
         question.awaited.extend(others);
     }
 
-    fn count_holders(&mut self, ticket: u64, holders: Vec<MemberId>) {
+    fn count_holders(&mut self, ticket: u64, holders: Vec<MemberId>, admission: u64) {
         let Some(wait) = self.reach.waits.get_mut(&ticket) else { return };
+        wait.admission = wait.admission.max(admission);
         for member in holders {
             wait.held.extend(wait.missing.take(&member));
         }
@@ -261,15 +249,18 @@ impl Engine {
                 question.add(now, self.member);
             }
             if question.send_at.take_if(|at| *at <= now).is_some() {
-                answers.push((*key, std::mem::take(&mut question.unsent)));
+                let admission = question.admission.max(self.durable.last_admission());
+                answers.push((*key, std::mem::take(&mut question.unsent), admission));
             }
             let is_open = question.token.is_some() || !question.awaited.is_empty();
             question.send_at.is_some() || is_open && now < question.expires
         });
-        for ((ticket, asker), by) in answers {
+        for ((ticket, asker), by, admission) in answers {
             match asker {
-                Some(to) => self.out.send(to, wire::Message::Reach(Message::Held { ticket, by })),
-                None => self.count_holders(ticket, by),
+                Some(to) => {
+                    self.out.send(to, wire::Message::Reach(Message::Held { ticket, by, admission }))
+                }
+                None => self.count_holders(ticket, by, admission),
             }
         }
     }

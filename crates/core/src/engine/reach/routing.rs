@@ -1,0 +1,147 @@
+//! The way that a question takes to the members that it is for.
+//!
+//! Dialling a far peer takes two round trips, so the first question goes where links are always open:
+//! to an exit of the asker's region, and from there to an entry of each other region. That hands it
+//! to a *gatherer*, which asks the members. A repeated question goes straight to other gatherers.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Message, Wait};
+use crate::engine::Engine;
+use crate::ids::{MemberId, Stamp};
+use crate::token::{Position, Token};
+use crate::wire;
+
+/// The most members that one gatherer asks.
+const GROUP: usize = 32;
+/// So few members are asked without a gatherer.
+const FEW: usize = 3;
+
+/// What the receiver of a question does about the other members in it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Duty {
+    /// Passes it to an entry of each of their regions.
+    Exit,
+    /// Passes it to gatherers among them, which are others for each ticket.
+    Entry,
+    /// Asks each of them.
+    Gatherer,
+}
+
+/// A wait's ticket and token. The position stays encoded, since it is sent many times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subject {
+    pub ticket: u64,
+    write: Option<Stamp>,
+    found: Option<Bytes>,
+}
+
+impl Subject {
+    pub fn new(ticket: u64, token: &Token) -> Self {
+        let found = token.found.as_ref().map(|found| found.encode().into());
+        Self { ticket, write: token.write, found }
+    }
+
+    pub fn token(&self) -> Option<Token> {
+        let found = match &self.found {
+            Some(bytes) => Some(Position::decode(bytes)?),
+            None => None,
+        };
+        Some(Token { write: self.write, found })
+    }
+}
+
+impl Engine {
+    /// Asks the members that a wait still misses.
+    pub(super) fn send_round(&mut self, wait: &Wait) {
+        let others = wait.missing.iter().copied().filter(|id| *id != self.member);
+        if wait.rounds > 0 {
+            for region in self.by_region(others).into_values() {
+                region.chunks(GROUP).for_each(|group| self.ask_again(wait, group));
+            }
+            return;
+        }
+        let is_home =
+            |id: &_| self.durable.member(*id).is_some_and(|it| it.card.region == self.card.region);
+        let (home, abroad): (Vec<_>, Vec<_>) = others.partition(is_home);
+        match self.overlay.spare_exit().filter(|exit| *exit != self.card.address) {
+            _ if abroad.is_empty() => {}
+            Some(exit) => self.ask(exit, &wait.subject, Duty::Exit, abroad),
+            None => self.pass_on(&wait.subject, Duty::Exit, &abroad),
+        }
+        self.pass_on(&wait.subject, Duty::Entry, &home);
+    }
+
+    /// `others` must not include this node.
+    pub(super) fn pass_on(&mut self, subject: &Subject, duty: Duty, others: &[MemberId]) {
+        match duty {
+            Duty::Exit => {
+                for (region, members) in self.by_region(others.iter().copied()) {
+                    match self.overlay.spare_entry(&region) {
+                        Some(entry) => self.ask(entry, subject, Duty::Entry, members),
+                        None => self.pass_on(subject, Duty::Entry, &members),
+                    }
+                }
+            }
+            Duty::Entry if others.len() > FEW => {
+                for group in others.chunks(GROUP) {
+                    let alive = self.alive(group);
+                    let choices = if alive.is_empty() { group } else { &alive };
+                    self.ask_through(
+                        choices[subject.ticket as usize % choices.len()],
+                        subject,
+                        group,
+                    );
+                }
+            }
+            Duty::Entry | Duty::Gatherer => {
+                others.iter().take(GROUP).for_each(|other| self.ask_through(*other, subject, &[]));
+            }
+        }
+    }
+
+    fn ask_again(&mut self, wait: &Wait, group: &[MemberId]) {
+        let mut choices = self.alive(group);
+        // A member that has answered may reach those that this node cannot.
+        if wait.rounds % 3 == 2 && !wait.held.is_empty() {
+            choices = wait.held.iter().copied().collect();
+        }
+        choices.retain(|id| *id != self.member);
+        let choices = if choices.is_empty() { group } else { &choices };
+        let turn = (self.member.0 as usize).wrapping_add(wait.rounds) % choices.len();
+        self.ask_through(choices[turn], &wait.subject, group);
+    }
+
+    fn ask_through(&mut self, gatherer: MemberId, subject: &Subject, group: &[MemberId]) {
+        if let Some(member) = self.durable.member(gatherer) {
+            let others = group.iter().copied().filter(|id| *id != gatherer).collect();
+            self.ask(member.card.address, subject, Duty::Gatherer, others);
+        }
+    }
+
+    fn ask(&mut self, to: SocketAddr, subject: &Subject, duty: Duty, others: Vec<MemberId>) {
+        self.out.send(
+            to,
+            wire::Message::Reach(Message::Ask { subject: subject.clone(), duty, others }),
+        );
+    }
+
+    fn alive(&self, group: &[MemberId]) -> Vec<MemberId> {
+        let is_alive = |id: &MemberId| {
+            self.durable.member(*id).is_some_and(|it| self.overlay.is_alive(it.card.address))
+        };
+        group.iter().copied().filter(is_alive).collect()
+    }
+
+    fn by_region(&self, ids: impl Iterator<Item = MemberId>) -> BTreeMap<String, Vec<MemberId>> {
+        let mut regions = BTreeMap::<&str, Vec<_>>::new();
+        for (id, member) in ids.filter_map(|id| Some((id, self.durable.member(id)?))) {
+            regions.entry(&member.card.region).or_default().push(id);
+        }
+        regions.into_iter().map(|(region, members)| (region.to_owned(), members)).collect()
+    }
+}

@@ -11,7 +11,7 @@ use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Parser;
 use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, Statement, Update, Value, WaitOptions, WriteOptions};
@@ -20,8 +20,12 @@ use tokio::net::UnixStream;
 
 /// The map's name in `haproxy.cfg`.
 const MAP: &str = "/dev/null";
-const APPLIED: &str = "INSERT OR REPLACE INTO applied (host, proxy, generation) VALUES (?, ?, ?)";
+const APPLIED: &str =
+    "INSERT OR REPLACE INTO applied (host, proxy, generation, backend) VALUES (?, ?, ?, ?)";
 const RETRY: Duration = Duration::from_millis(100);
+
+/// A generation and a backend. Of two deploys of a site, the greater wins.
+type Deploy = (i64, String);
 
 #[derive(Parser)]
 enum Command {
@@ -33,8 +37,8 @@ enum Command {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// Point a site at a backend, and return once no proxy uses the old one
-    Deploy { node: String, host: String, backend: SocketAddrV4 },
+    /// Point a site at a backend, or take it out, and return once no proxy uses the old one
+    Deploy { node: String, host: String, backend: Option<SocketAddrV4> },
 }
 
 #[tokio::main]
@@ -64,9 +68,9 @@ pub async fn register(node: &Client, name: &str) -> anyhow::Result<()> {
 
 /// Follows the first node, and moves on to the next whenever one fails.
 pub async fn feed(name: &str, socket: &Path, nodes: &[Client]) -> anyhow::Result<()> {
-    let mut generations = HashMap::new();
+    let mut routed = HashMap::new();
     for node in nodes.iter().cycle() {
-        if let Err(error) = follow(name, socket, node, &mut generations).await {
+        if let Err(error) = follow(name, socket, node, &mut routed).await {
             eprintln!("{name}: {error:#}");
             tokio::time::sleep(RETRY).await;
         }
@@ -78,37 +82,41 @@ async fn follow(
     name: &str,
     socket: &Path,
     node: &Client,
-    generations: &mut HashMap<String, i64>,
+    routed: &mut HashMap<String, Deploy>,
 ) -> anyhow::Result<()> {
-    let mut sites = node.subscribe("SELECT host, backend, generation FROM sites");
+    let mut sites = node.subscribe("SELECT host, generation, backend FROM sites");
     loop {
         let rows: Vec<_> = match sites.next().await? {
-            Update::Reset { rows, .. } => rows.into_iter().map(|row| (false, row.1)).collect(),
+            Update::Reset { rows, .. } => rows.into_iter().map(|row| row.1).collect(),
+            // A row is deleted only once a later deploy has taken its place.
             Update::Changes(changes) => {
-                changes.into_iter().map(|it| (it.kind == ChangeKind::Delete, it.cells)).collect()
+                let added = changes.into_iter().filter(|it| it.kind != ChangeKind::Delete);
+                added.map(|it| it.cells).collect()
             }
             Update::Interrupted(cause) => return Err(cause.into()),
         };
         let mut applied = Vec::new();
-        for (is_deleted, cells) in rows {
-            let Some((host, backend, generation)) = site(&cells) else {
+        for cells in rows {
+            let Some((host, new)) = site(&cells) else {
                 eprintln!("{name}: skipping a site that is not valid: {cells:?}");
                 continue;
             };
-            let before = generations.get(host).copied();
-            if is_deleted {
-                if generations.remove(host).is_some() {
-                    tell(socket, &format!("del map {MAP} {host}")).await?;
-                }
-                continue;
-            }
+            let old = routed.entry(host.to_owned()).or_default();
             // Another node may be behind the last one, and a route must never go back.
-            if before < Some(generation) {
-                let verb = if before.is_some() { "set" } else { "add" };
-                tell(socket, &format!("{verb} map {MAP} {host} {backend}")).await?;
-                generations.insert(host.to_owned(), generation);
+            if *old < new {
+                match (&*old.1, &*new.1) {
+                    ("", "") => {}
+                    ("", backend) => {
+                        tell(socket, &format!("add map {MAP} {host} {backend}")).await?
+                    }
+                    (_, "") => tell(socket, &format!("del map {MAP} {host}")).await?,
+                    (_, backend) => {
+                        tell(socket, &format!("set map {MAP} {host} {backend}")).await?
+                    }
+                }
+                *old = new;
             }
-            let values = [host.into(), name.into(), generations[host].into()];
+            let values = [host.into(), name.into(), old.0.into(), old.1.as_str().into()];
             applied.push(Statement::new(APPLIED, values));
         }
         if !applied.is_empty() {
@@ -118,11 +126,12 @@ async fn follow(
 }
 
 /// The values go into a command, so they must be nothing but a host and an address.
-fn site(cells: &[Value]) -> Option<(&str, SocketAddrV4, i64)> {
-    let [Value::Text(host), Value::Text(backend), Value::Integer(generation)] = cells else {
+fn site(cells: &[Value]) -> Option<(&str, Deploy)> {
+    let [Value::Text(host), Value::Integer(generation), Value::Text(backend)] = cells else {
         return None;
     };
-    is_host(host).then_some((host, backend.parse().ok()?, *generation))
+    let is_valid = is_host(host) && (backend.is_empty() || backend.parse::<SocketAddrV4>().is_ok());
+    is_valid.then(|| (&**host, (*generation, backend.clone())))
 }
 
 fn is_host(text: &str) -> bool {
@@ -138,28 +147,49 @@ async fn tell(socket: &Path, command: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn deploy(node: &Client, host: &str, backend: SocketAddrV4) -> anyhow::Result<()> {
-    const POINT: &str = "INSERT INTO sites (host, backend, generation) VALUES (?, ?, 1)
-        ON CONFLICT (host)
-        DO UPDATE SET backend = excluded.backend, generation = generation + 1 RETURNING generation";
-    const BEHIND: &str = "SELECT name FROM proxies WHERE NOT EXISTS
-        (SELECT 1 FROM applied WHERE host = ? AND proxy = name AND generation >= ?)";
+/// It fails if another deploy of the site wins over this one. Then drain nothing.
+pub async fn deploy(
+    node: &Client,
+    host: &str,
+    backend: Option<SocketAddrV4>,
+) -> anyhow::Result<()> {
+    const POINT: &str = "INSERT INTO sites (host, generation, backend)
+        SELECT ?1, coalesce(max(generation), 0) + 1, ?2 FROM sites WHERE host = ?1
+        RETURNING generation";
+    const TIDY: &str = "DELETE FROM sites
+        WHERE host = ?1 AND generation < (SELECT max(generation) FROM sites WHERE host = ?1)";
+    /// How many proxies have not applied this deploy, and how many of those have a greater one.
+    const OTHERS: &str = "SELECT count(*), count(*) FILTER (WHERE (generation, backend) > (?2, ?3))
+        FROM proxies LEFT JOIN applied ON host = ?1 AND proxy = name
+        WHERE (generation, backend) IS NOT (?2, ?3)";
     ensure!(is_host(host), "{host:?} is not a host name in lower case");
-    let point = Statement::new(POINT, [host.into(), backend.to_string().as_str().into()]);
-    let written = node.execute_with(&[point], &WriteOptions::strict()).await?;
+    let backend = Value::from(backend.map(|it| it.to_string()).unwrap_or_default());
+    let statements = [
+        Statement::new(POINT, [host.into(), backend.clone()]),
+        Statement::new(TIDY, [host.into()]),
+    ];
+    let written = node.execute_with(&statements, &WriteOptions::strict()).await?;
     let generation = written.results[0].rows.iter().flatten().flatten().next().cloned();
-    let behind = Statement::new(BEHIND, [host.into(), generation.context("no generation came")?]);
+    let values = [host.into(), generation.context("no generation came")?, backend];
 
-    let (mut behind, mut count) = (node.subscribe(behind), None);
-    while count != Some(0) {
-        match behind.next().await? {
-            Update::Reset { rows, .. } => count = Some(rows.len() as i64),
+    let mut others = node.subscribe(Statement::new(OTHERS, values));
+    loop {
+        let counts = match others.next().await? {
+            Update::Reset { mut rows, .. } => rows.pop().map(|row| row.1),
             Update::Changes(changes) => {
-                let of = |kind| changes.iter().filter(|it| it.kind == kind).count() as i64;
-                count = count.map(|count| count + of(ChangeKind::Insert) - of(ChangeKind::Delete));
+                changes.into_iter().rfind(|it| it.kind != ChangeKind::Delete).map(|it| it.cells)
             }
-            Update::Interrupted(cause) => eprintln!("reconnecting: {cause}"),
+            Update::Interrupted(cause) => {
+                eprintln!("reconnecting: {cause}");
+                continue;
+            }
+        };
+        match counts.as_deref() {
+            Some([Value::Integer(0), _]) => return Ok(()),
+            Some([_, Value::Integer(1..)]) => {
+                bail!("another deploy of {host} has overtaken this one")
+            }
+            _ => {}
         }
     }
-    Ok(())
 }

@@ -17,7 +17,7 @@ use meshrow_client::Client;
 use meshrow_workload::{Dataset, Host, WriteConfig, Writes};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Http, StopOnDrop, TestFleet, eventually};
+use crate::harness::{Http, Reply, StopOnDrop, TestFleet, eventually};
 
 const DEPLOYS: usize = 100;
 const NODES: usize = 6;
@@ -144,7 +144,7 @@ fn deploys_fail_no_request_under_load_with_a_node_killed_and_a_schema_change() {
     let (proxies, deployer) = ([3, 4, 5].map(start_proxy), client(0));
     let deploy = |number| {
         let backend = Backend::start(number);
-        let deployed = example::deploy(&deployer, HOST, backend.address);
+        let deployed = example::deploy(&deployer, HOST, Some(backend.address));
         let in_time = async { tokio::time::timeout(Duration::from_secs(90), deployed).await };
         runtime.block_on(in_time).unwrap().unwrap();
         backend
@@ -175,4 +175,44 @@ fn deploys_fail_no_request_under_load_with_a_node_killed_and_a_schema_change() {
         }
     });
     serving.drain();
+}
+
+#[test]
+#[ignore = "needs HAProxy"]
+fn a_deploy_through_a_stale_node_fails_and_a_site_can_be_taken_out_and_brought_back() {
+    let (fleet, runtime) = (TestFleet::up(6, 1), Runtime::new().unwrap());
+    let (nodes, dir) = (fleet.all(), tempfile::tempdir().unwrap());
+    let client = |index: usize| Client::new(&nodes[index].url).unwrap();
+    let schema = std::fs::read_to_string(format!("{EXAMPLE}/schema.sql")).unwrap();
+    runtime.block_on(client(0).wait(&nodes[0].migrate(&schema).token())).unwrap();
+    let (socket, own) = (dir.path().join("admin"), [client(3)]);
+    let proxy = Haproxy::start(&socket);
+    runtime.block_on(example::register(&own[0], "p")).unwrap();
+    runtime.spawn(async move { example::feed("p", &socket, &own).await });
+    let deploy = |index: usize, backend: Option<&Backend>| {
+        let (node, address) = (client(index), backend.map(|it| it.address));
+        let deployed = async move { example::deploy(&node, HOST, address).await };
+        runtime.spawn(async { tokio::time::timeout(Duration::from_secs(90), deployed).await })
+    };
+    let ended = |deploying| -> anyhow::Result<()> {
+        let in_time: Result<_, tokio::time::error::Elapsed> =
+            runtime.block_on::<tokio::task::JoinHandle<_>>(deploying).unwrap();
+        in_time.unwrap()
+    };
+    let get = || Reply::of(proxy.http.agent.get(&proxy.http.url).header("Host", HOST).call());
+    let backends = [0, 1, 2].map(Backend::start);
+
+    fleet.partition("n0,n1,n2").unwrap();
+    backends[..2].iter().for_each(|backend| ended(deploy(3, Some(backend))).unwrap());
+    let stale = deploy(0, Some(&backends[2]));
+    eventually("it is written", || nodes[0].rows("SELECT count(*) FROM sites")[0][0] == 1);
+    fleet.heal().unwrap();
+    assert!(ended(stale).unwrap_err().to_string().contains("overtaken"));
+    assert_eq!(get().body.trim(), "1");
+
+    ended(deploy(3, None)).unwrap();
+    assert_eq!(get().status, 404);
+    ended(deploy(3, Some(&backends[2]))).unwrap();
+    assert_eq!(get().body.trim(), "2");
+    backends.into_iter().for_each(Backend::drain);
 }

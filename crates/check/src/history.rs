@@ -250,6 +250,9 @@ pub struct Boundary {
     #[serde(default)]
     pub resumed: bool,
     pub at: Time,
+    /// What others call its token, if they may use it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<Id>,
     /// Insert-once rows, each with whether it was joined to its transaction's last row.
     pub added: Vec<(Id, bool)>,
     pub removed: Vec<Id>,

@@ -3,7 +3,7 @@
 //! A node's reads are made one after another, whichever way they go in. Within one life, each must hold every
 //! transaction and schema change that the one before held, and every write that the node acknowledged before
 //! the read was sent. Earlier reads and writes follow by induction. A read with `?after=` that gets an answer
-//! must hold that write and all that it found, also if it changed nothing or was a query. So must the next
+//! must hold that write and all that it found, also if it changed nothing or was a query or a boundary. So must the next
 //! answer of each member that `/v1/wait` does not list as missing.
 
 use std::collections::HashSet;
@@ -62,6 +62,8 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.needs(across_restarts, "restarts with reads before and after");
     finding.note(tokens, "reads after a token");
     finding.note(unchanging, "of a query or a write that changed nothing");
+    let after = model.all_views().filter_map(|view| model.boundary_of(view.after?));
+    finding.note(after.count(), "of those a boundary");
     model.waits.iter().for_each(|wait| check_wait(model, wait, finding));
     finding.note(model.waits.len(), "waits");
     finding.note(model.waits.iter().filter(|wait| !wait.is_enough).count(), "that ran out of time");

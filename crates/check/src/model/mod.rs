@@ -51,6 +51,8 @@ pub struct Model {
     pub stalenesses: Vec<Staleness>,
     /// Where in `views` the answers that have a token are.
     answers: HashMap<Id, (NodeId, usize)>,
+    /// Where in `boundaries` those that have a token are.
+    steps: HashMap<Id, usize>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
@@ -91,7 +93,10 @@ impl Model {
                     model.txns[id].get_or_insert_with(|| Txn::new(&write)).attempts.push(write);
                 }
                 Event::Read(read) => model.add_read(read, &mut latest),
-                Event::Boundary(boundary) => model.boundaries.push(boundary),
+                Event::Boundary(boundary) => {
+                    model.steps.extend(boundary.id.map(|id| (id, model.boundaries.len())));
+                    model.boundaries.push(boundary);
+                }
                 Event::Migration(migration) => model.migrations.push(migration),
                 Event::Echo(echo) => model.echoes.push(echo),
                 Event::Wait(wait) => model.waits.push(wait),

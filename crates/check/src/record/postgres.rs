@@ -90,6 +90,15 @@ impl Postgres {
         timeout(PATIENCE, query).await.map_err(gave_up)?.map_err(failure)?
     }
 
+    /// The token of all that the session has read. A failure ends the session.
+    pub async fn read_token(&mut self) -> Option<String> {
+        let session = self.session.take()?;
+        let shown = timeout(PATIENCE, first_cell(&session.client, "SHOW meshrow.read_token")).await;
+        let token = shown.ok()?.ok()?.ok()?;
+        self.session = Some(session);
+        Some(token)
+    }
+
     /// Commits a block with DDL, sent one statement at a time.
     pub async fn migrate(&mut self, url: &str, statements: &[String]) -> Result<(), Failure> {
         self.committing = false;

@@ -61,11 +61,14 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
             Via::Write | Via::StrictWrite => read_in_write(&recorder, &node, &sql, via).await,
         };
         let done = recorder.log.now();
+        let has_session = POSTGRES.contains(&via) && answer.is_ok();
+        let of_session = if has_session { postgres.read_token().await } else { None };
         let mut id = None;
         let reply = answer.and_then(|(text, token)| {
             let probe = Probe::parse(&text)?;
-            if let Some(token) = token {
-                let source = if via == Via::Http { Source::Query } else { Source::WriteOfNothing };
+            if let Some(token) = token.or(of_session) {
+                let is_write = matches!(via, Via::Write | Via::StrictWrite);
+                let source = if is_write { Source::WriteOfNothing } else { Source::Query };
                 recorder.tokens.offer(source, (*id.insert(recorder.next_id()), token));
             }
             Ok(previous.compress(probe))

@@ -11,7 +11,7 @@ use std::{
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Node, Recorder};
+use super::{Node, Recorder, tokens::Source};
 use crate::{
     history::{Boundary, Event, Failure, Id},
     http::malformed,
@@ -63,7 +63,9 @@ impl Subscriber {
                 "change" => _ = rows.insert(body[1].as_u64(), cells(&body[2])),
                 "eoq" | "boundary" => {
                     let resumed = std::mem::take(&mut resumed);
-                    self.boundary(subscribed, resumed, rows.values().copied().collect())
+                    // A row that a first result lacks may have gone with the node's disk.
+                    let token = body["token"].as_str().filter(|_| kind == "boundary");
+                    self.boundary(subscribed, resumed, rows.values().copied().collect(), token)
                 }
                 "error" => return Err(Failure::NoReply(body.to_string())),
                 _ => {}
@@ -76,19 +78,29 @@ impl Subscriber {
         }
     }
 
-    fn boundary(&mut self, subscribed: u64, resumed: bool, rows: BTreeMap<Id, bool>) {
+    fn boundary(
+        &mut self,
+        subscribed: u64,
+        resumed: bool,
+        rows: BTreeMap<Id, bool>,
+        token: Option<&str>,
+    ) {
+        if rows == self.shown {
+            return;
+        }
+        let token = token.map(|token| (self.recorder.next_id(), token.to_owned()));
         let added = rows.iter().filter(|&(id, whole)| self.shown.get(id) != Some(whole));
         let boundary = Boundary {
             node: self.node.id,
             subscribed,
             resumed,
             at: self.recorder.log.now(),
+            id: token.as_ref().map(|(id, _)| *id),
             added: added.map(|(&id, &whole)| (id, whole)).collect(),
             removed: self.shown.keys().filter(|id| !rows.contains_key(id)).copied().collect(),
         };
-        if rows != self.shown {
-            self.recorder.log.add(Event::Boundary(boundary));
-        }
+        self.recorder.log.add(Event::Boundary(boundary));
+        token.into_iter().for_each(|token| self.recorder.tokens.offer(Source::Boundary, token));
         self.shown = rows;
     }
 

@@ -19,12 +19,13 @@ pub enum Source {
     Write,
     WriteOfNothing,
     Query,
+    Boundary,
 }
 
 #[derive(Default)]
 pub struct Tokens {
     /// By [`Source`].
-    latest: [Mutex<Option<Token>>; 3],
+    latest: [Mutex<Option<Token>>; 4],
     /// Of streams whose origin is gone. These are the writes that get lost.
     last_words: Mutex<Vec<Token>>,
 }

@@ -176,10 +176,22 @@ impl Script {
             node,
             subscribed,
             resumed: false,
+            id: None,
             at,
             added: added.into(),
             removed: removed.into(),
         }));
+    }
+
+    /// Gives the last boundary a token.
+    pub fn token_of_boundary(&mut self) -> Id {
+        let id = self.writers.len() as Id;
+        let Event::Boundary(boundary) = self.last() else {
+            panic!("the last event is no boundary")
+        };
+        boundary.id = Some(id);
+        self.writers.push(0);
+        id
     }
 
     pub fn fault(&mut self, kind: FaultKind, nodes: &[NodeId]) {

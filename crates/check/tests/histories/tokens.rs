@@ -156,3 +156,24 @@ fn a_node_that_is_behind_or_cut_off_must_not_call_itself_fresh() {
         assert_eq!(script.end(&[id]), if stale == 1 { &[NoStaleAnswers] } else { &NONE[..] });
     }
 }
+
+#[test]
+fn the_token_of_a_boundary_covers_the_rows_that_came_and_those_that_went() {
+    for (has_row, has_delete) in [(true, true), (true, false), (false, true)] {
+        let mut script = Script::new();
+        let [gone, row] = [0, 2].map(|node| script.write(node));
+        let deleter = script.write_with(0, |write| {
+            write.reply.iter_mut().for_each(|written| written.deleted = vec![gone]);
+        });
+        script.boundary(0, &[(gone, true)], &[]);
+        script.boundary(0, &[(row, true)], &[gone]);
+        let token = script.token_of_boundary();
+        let held = [Some(gone), has_row.then_some(row), has_delete.then_some(deleter)];
+        let once = [(!has_delete).then_some(gone), has_row.then_some(row)];
+        let held: Vec<_> = held.into_iter().flatten().collect();
+        script.read_with(1, &held, |seen| seen.once = once.into_iter().flatten().collect());
+        script.last_read().after = Some(token);
+        let report = script.report(&[gone, row, deleter], |it| it.once = vec![row]);
+        assert_eq!(report.violated(), if has_row && has_delete { &NONE[..] } else { &[Forward] });
+    }
+}

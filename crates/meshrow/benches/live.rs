@@ -22,11 +22,16 @@ const SCHEMA: [&str; 3] = [
         FROM routes JOIN services ON id = service_id",
 ];
 /// Queries over whole tables, by kind. Like the keyed one, each ends in a probe's column.
-const LARGE: [(&str, &str); 6] = [
+const LARGE: [(&str, &str); 7] = [
     ("table", "SELECT service_id, check_name, status, latency_ms, checked_at, probe FROM health"),
     (
         "join",
         "SELECT hostname, path_prefix, address, port, probe FROM routes JOIN services ON id = service_id",
+    ),
+    // Bulk edits assign `priority`, so each of them changes 5,000 rows of this one.
+    (
+        "edited join",
+        "SELECT hostname, path_prefix, priority, address, probe FROM routes JOIN services ON id = service_id",
     ),
     (
         "anti-join",

@@ -364,6 +364,8 @@ pub enum FaultKind {
     Wipe,
     CopiedDisk,
     RolledBackDisk,
+    /// The node got its own directory back, after a start on an empty one.
+    ReturnedDisk,
     Retire,
     Join,
     // These only name what the faults around them add up to.
@@ -379,6 +381,14 @@ pub enum FaultKind {
     RetirementRefused,
     /// An empty or copied disk started with only a stale peer in reach.
     StalePeer,
+    /// The node stopped and exited with 0, so its writes must outlive its disk.
+    HandedOver,
+    /// The disk that the node had at this time came back within the grace, so its writes must survive.
+    BackInTime,
+    /// A new node started on a copy of a running node's directory.
+    CopyElsewhere,
+    /// The node wrote large transactions without a break while most of its peers were slow.
+    Flood,
     // These are what a long gap was seen to reach.
     VersionsSpilled,
     SnapshotOfPages,

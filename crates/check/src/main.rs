@@ -106,7 +106,7 @@ impl NewFleet {
         let mut options = Options::new(binary, &self.dir)
             .size(nodes, self.regions.unwrap_or(nodes.div_ceil(2).min(10)));
         // The checks wait for markers to go after a disk was replaced.
-        options.node_args = vec!["--replaced-grace-seconds=10".into()];
+        options.node_args = vec![format!("--replaced-grace-seconds={}", nemesis::GRACE.as_secs())];
         options.notify = |line| eprintln!("{line}");
         Fleet::up(options)
     }

@@ -68,6 +68,8 @@ pub struct Outcome {
     pub nodes: Vec<Node>,
     /// Started nodes that do not answer yet, by name, each with its reason.
     pub waiting: BTreeMap<String, String>,
+    /// How many of the nodes that it stopped exited with 0.
+    pub clean_stops: usize,
 }
 
 pub(crate) fn ask(files: &Files, verb: &Verb) -> Result<Outcome> {
@@ -131,9 +133,10 @@ fn carry_out(supervisor: &Supervisor, verb: Verb) -> Result<Outcome> {
         let indices = select(names)?;
         supervisor.change(|roster| action(roster, &indices)).map(|()| indices)
     };
+    let clean_stops = std::cell::Cell::new(0);
     let end = |names: &str, grace| {
         act(names, &|roster, indices| {
-            roster.end(indices, grace);
+            clean_stops.set(roster.end(indices, grace));
             Ok(())
         })
     };
@@ -173,7 +176,7 @@ fn carry_out(supervisor: &Supervisor, verb: Verb) -> Result<Outcome> {
     supervisor.with(|roster| {
         let waiting =
             waiting.into_iter().map(|(index, reason)| (roster.node(index).name, reason)).collect();
-        Ok(Outcome { nodes: roster.nodes(&indices), waiting })
+        Ok(Outcome { nodes: roster.nodes(&indices), waiting, clean_stops: clean_stops.get() })
     })
 }
 

@@ -113,7 +113,9 @@ impl Drop for Process {
 }
 
 /// Ends processes all at once: by SIGKILL, or with a grace period by SIGTERM and then SIGKILL.
-pub(crate) fn end_all(mut processes: Vec<Process>, grace: Option<Duration>) {
+/// Returns how many exited with 0.
+pub(crate) fn end_all(mut processes: Vec<Process>, grace: Option<Duration>) -> usize {
+    let mut clean = 0;
     if let Some(grace) = grace {
         for process in &mut processes {
             process.signal(Signal::TERM);
@@ -122,10 +124,13 @@ pub(crate) fn end_all(mut processes: Vec<Process>, grace: Option<Duration>) {
         let deadline = Instant::now() + grace;
         while !processes.is_empty() && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(10));
-            processes.retain_mut(|process| process.exit_status().is_none());
+            processes.retain_mut(|process| {
+                process.exit_status().inspect(|it| clean += usize::from(it.success())).is_none()
+            });
         }
     }
     processes.iter().for_each(|process| process.signal(Signal::KILL));
+    clean
 }
 
 /// Says how a node ended, with the last lines of its log.

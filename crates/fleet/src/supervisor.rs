@@ -227,11 +227,12 @@ impl Roster<'_> {
         Ok(())
     }
 
-    pub fn end(&mut self, indices: &[usize], grace: Option<Duration>) {
+    /// Returns how many exited with 0.
+    pub fn end(&mut self, indices: &[usize], grace: Option<Duration>) -> usize {
         process::end_all(
             indices.iter().filter_map(|&index| self.state.slots[index].process.take()).collect(),
             grace,
-        );
+        )
     }
 
     /// Pauses or resumes those that are not stopped. Fails if all are.

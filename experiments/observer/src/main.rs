@@ -5,7 +5,8 @@
 
 mod clock;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -19,8 +20,6 @@ const MARKS_A_SECOND: f64 = 125.0;
 const POLL: i64 = 200;
 /// A mark that has not come this many microseconds after the last was due never has.
 const PATIENCE: i64 = 3_000_000;
-/// How many marks that are not yet owed a watcher looks at.
-const LOOKAHEAD: usize = 200;
 
 #[derive(Parser)]
 enum Command {
@@ -161,35 +160,35 @@ impl Run {
         Mark { took: reply.ok().map(|_| clock::now() - mark.due), ..mark }
     }
 
-    fn watch(&self, mut all: Vec<Mark>) -> Vec<Mark> {
+    fn watch(&self, mut marks: Vec<Mark>) -> Vec<Mark> {
         const FIND: &str =
             "SELECT o.id FROM json_each(?) j CROSS JOIN observed o ON o.id = j.value";
-        let (agent, mut asked, mut seen) = (ureq::agent(), 0, 0);
+        let (agent, mut turns) = (ureq::agent(), BinaryHeap::new());
         let give_up = (self.start + self.secs) * 1_000_000 + PATIENCE;
-        all.sort_by_key(|mark| mark.due + mark.floor);
-        loop {
-            seen += all[seen..].iter().take_while(|mark| mark.took.is_some()).count();
-            // Only these can be owed before the next query is over.
-            let soon = all.partition_point(|mark| mark.due + mark.floor <= asked) + LOOKAHEAD;
-            let soon = soon.min(all.len());
-            let marks = &mut all[seen..soon];
-            let next_ask = |mark: &Mark| match asked - (mark.due + mark.floor) {
-                ..0 => mark.due + mark.floor,
-                overdue => asked + POLL.max(overdue / 50),
-            };
-            let next = marks.iter().filter(|mark| mark.took.is_none()).map(next_ask).min();
-            let Some(next) = next.filter(|next| *next < give_up) else { return all };
+        turns.extend(marks.iter().map(|mark| Reverse(mark.due + mark.floor)).zip(0..));
+        while let Some(&(Reverse(next), _)) = turns.peek().filter(|next| next.0.0 < give_up) {
             clock::sleep_until(next);
-            asked = clock::now();
-            let is_owed = |mark: &&mut Mark| mark.took.is_none() && mark.due + mark.floor <= asked;
-            let owed: Vec<_> = marks.iter_mut().filter(is_owed).collect();
-            let ids: Vec<_> = owed.iter().map(|mark| mark.due).collect();
+            let (asked, mut owed) = (clock::now(), Vec::new());
+            while turns.peek().is_some_and(|next| next.0.0 <= asked) {
+                owed.extend(turns.pop().map(|(_, place): (_, usize)| place));
+            }
+            let ids: Vec<_> = owed.iter().map(|&place| marks[place].due).collect();
             let reply = self.post(&agent, "queries", &format!(r#"["{FIND}", ["{ids:?}"]]"#));
             let (reply, answered) = (reply.unwrap_or_default(), clock::now());
-            for mark in owed.into_iter().filter(|mark| reply.contains(&format!("[{}]", mark.due))) {
-                mark.took = Some(answered - mark.due);
+            for place in owed {
+                let mark = &mut marks[place];
+                if reply.contains(&format!("[{}]", mark.due)) {
+                    mark.took = Some(answered - mark.due);
+                } else {
+                    // Marks that are about as late share a query.
+                    let gap = POLL.max((asked - mark.due - mark.floor) / 50);
+                    let step = 1 << gap.ilog2();
+                    let again = if gap > POLL { (asked / step + 1) * step } else { asked + gap };
+                    turns.push((Reverse(again), place));
+                }
             }
         }
+        marks
     }
 }
 

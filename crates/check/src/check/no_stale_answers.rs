@@ -150,9 +150,11 @@ fn arrivals(model: &Model) -> Vec<Arrival<'_>> {
     for (node, views) in model.views.iter().enumerate() {
         let joins = model.timeline.faults_of(node).filter(|fault| fault.kind == FaultKind::Join);
         let joins = joins.map(|fault| (fault.began, fault.began, true));
-        let losses = model.timeline.losses[node]
-            .iter()
-            .map(|loss| (loss.from, loss.to, loss.kind != Some(FaultKind::RolledBackDisk)));
+        let losses = model.timeline.losses[node].iter().map(|loss| {
+            let is_member =
+                matches!(loss.kind, Some(FaultKind::RolledBackDisk | FaultKind::ReturnedDisk));
+            (loss.from, loss.to, !is_member)
+        });
         for (began, reborn, is_new) in joins.chain(losses) {
             arrivals.extend(views.iter().find(|view| view.sent > reborn).map(|first| Arrival {
                 intact: false,

@@ -2,7 +2,8 @@
 //!
 //! If the disk and its membership lasted to the end of the run, the write must be in the final contents,
 //! whatever crashes came between. `unconfirmed` also says "committed here". If the node was retired with its
-//! disk intact, a write that the fleet lacks must be counted as stranded. Other lost disks excuse plain writes.
+//! disk intact, a write that the fleet lacks must be counted as stranded. Other lost disks excuse plain writes,
+//! unless the node had stopped and exited with 0, or its disk came back within the grace.
 //!
 //! The converse is checked here too. A refused write leaves nothing behind, and a retry under the same
 //! `Idempotency-Key` on the same disk gets the first run's token instead of running again.
@@ -18,11 +19,13 @@ use crate::{
 pub fn check(model: &Model, finding: &mut Finding) {
     let timeline = &model.timeline;
     let restarts: Vec<_> = (0..model.names.len()).map(|node| timeline.restarts(node)).collect();
-    let (mut crashed, mut excused) = (0, 0);
+    let (mut crashed, mut excused, mut spared) = (0, 0, 0);
     let mut stranded = HashMap::new();
     for txn in model.txns().filter(|txn| txn.fate == Fate::Committed) {
         let lacking = model.endings.iter().find(|ending| !ending.holds(txn));
-        match (txn.life.filter(|&life| timeline.survived(life)), lacking) {
+        let is_spared = txn.life.is_some_and(|life| timeline.was_spared(life));
+        spared += usize::from(is_spared);
+        match (txn.life.filter(|&life| is_spared || timeline.survived(life)), lacking) {
             (Some(_), Some(ending)) => finding.violation(format_args!(
                 "{} lacks the acknowledged {}",
                 ending.describe(model),
@@ -55,6 +58,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
     check_refusals(model, finding);
     finding.needs(crashed, "writes outlived a restart of their node");
     finding.note(excused, "plain writes went with a lost disk or a retirement");
+    finding.note(spared, "were handed over, or on a disk that came back");
 }
 
 fn check_retries(model: &Model, txn: &Txn, finding: &mut Finding) {

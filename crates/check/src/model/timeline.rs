@@ -70,7 +70,10 @@ impl Timeline {
         let mut losses = Vec::new();
         for fault in self.faults_of(node) {
             let to = match fault.kind {
-                FaultKind::Wipe | FaultKind::CopiedDisk | FaultKind::RolledBackDisk => fault.done,
+                FaultKind::Wipe
+                | FaultKind::CopiedDisk
+                | FaultKind::RolledBackDisk
+                | FaultKind::ReturnedDisk => fault.done,
                 FaultKind::Retire => {
                     let reborn = |status: &&&Status| {
                         status.at > fault.began && status.member.as_ref() != Some(&fault.detail)
@@ -113,6 +116,14 @@ impl Timeline {
     /// Whether the life lasted to the end of the run.
     pub fn survived(&self, life: Life) -> bool {
         life.number == self.losses[life.node].len() && !self.destroyed.contains(&life.node)
+    }
+
+    /// Whether the life ended in a way that loses none of its writes.
+    pub fn was_spared(&self, life: Life) -> bool {
+        self.faults_of(life.node).any(|fault| {
+            matches!(fault.kind, FaultKind::HandedOver | FaultKind::BackInTime)
+                && self.life(life.node, fault.began, fault.began) == Some(life)
+        })
     }
 
     /// Whether the node's process was left alone between these times.

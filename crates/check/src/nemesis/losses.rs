@@ -107,7 +107,7 @@ impl Nemesis<'_> {
     }
 
     /// A paused node's files are as a crash would leave them.
-    fn image(&self, node: NodeId) -> Result<Image> {
+    pub(super) fn image(&self, node: NodeId) -> Result<Image> {
         let (target, names) = (self.node(node), self.names(&[node]));
         let _closed = target.files.lock().unwrap();
         self.apply(FaultKind::Pause, &[node], Verb::Pause(names.clone()))?;

@@ -25,7 +25,7 @@ use tokio::runtime::Runtime;
 
 pub use faults::Passing;
 pub use losses::Lasting;
-pub use staged::Staged;
+pub use staged::{GRACE, Staged};
 
 use crate::{
     history::{Event, Fault, FaultKind, NodeId},

@@ -14,7 +14,7 @@ use meshrow_check::{
     model::{Model, Outside},
     nemesis::{self, Schedule},
     record::{self, Load, Target},
-    scenario::{churn::Churn, deleted::Deleted, members::Members},
+    scenario::{churn::Churn, deleted::Deleted, members::Members, replay::Replay},
 };
 use meshrow_fleet::{Fleet, Manifest, Options};
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,6 +64,8 @@ enum Command {
     Churn(Scenario<Churn>),
     /// Replace members by empty disks, and see the fleet forget the old ones
     Members(Scenario<Members>),
+    /// Replay a retired node's stranded writes, and see that they undo nothing
+    Replay(Scenario<Replay>),
 }
 
 #[derive(clap::Args)]
@@ -162,6 +164,7 @@ fn run(command: Command) -> Result<bool> {
         Command::Deleted(scenario) => scenario.play(Deleted::run),
         Command::Churn(scenario) => scenario.play(Churn::run),
         Command::Members(scenario) => scenario.play(Members::run),
+        Command::Replay(scenario) => scenario.play(Replay::run),
         Command::Check { history, outside, required } => judge(&history, &outside, required),
     }
 }

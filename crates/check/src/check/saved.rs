@@ -31,6 +31,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
                 ending.describe(model),
                 model.describe(txn.id)
             )),
+            (Some(_), None) if is_spared => {}
             (Some(_), None) => {
                 crashed += usize::from(restarts[txn.node].last() > txn.acknowledged.as_ref())
             }

@@ -1,10 +1,11 @@
-//! Set pieces about pruning, too big or too particular for the nemesis to come upon.
+//! Set pieces about pruning and retirement, too big or too particular for the nemesis to come upon.
 //!
 //! Each runs on a new stand-in fleet, prints its steps, and fails at the first thing that is wrong.
 
 pub mod churn;
 pub mod deleted;
 pub mod members;
+pub mod replay;
 
 use std::{
     thread::sleep,

@@ -34,6 +34,22 @@ fn an_acknowledged_write_may_go_with_its_disk_but_not_with_a_crash() {
 }
 
 #[test]
+fn a_clean_stop_or_a_disk_that_came_back_excuses_no_loss() {
+    for spared in [FaultKind::HandedOver, FaultKind::BackInTime] {
+        for (held, broken) in [(0, &[Saved][..]), (1, &NONE)] {
+            let mut script = Script::new();
+            let before = [script.write(0)];
+            script.fault(spared, &[0]);
+            script.restart(0, Some(FaultKind::Wipe));
+            // The next disk's writes may still go with it.
+            script.write(0);
+            script.restart(0, Some(FaultKind::Wipe));
+            assert_eq!(script.end(&before[..held]), broken);
+        }
+    }
+}
+
+#[test]
 fn a_new_membership_excuses_a_loss_only_if_the_operator_names_it() {
     for (replaced, broken) in [(vec![], &[Saved][..]), (vec!["n0".into()], &NONE)] {
         let mut script = Script::new();

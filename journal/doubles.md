@@ -122,3 +122,8 @@ Seeds from 2,000,000,000 draw clones and changing seats in most runs. Four of th
 | Two copies of an unadmitted directory. One found the other's start in a snapshot, and went on as that member with no admission or witness | It steps down |
 | An original gave way to its clone, and knew decrees that force then overruled. It refused every snapshot as forked | It takes one, and lists its writes |
 | Twice, `stale_seconds` counted an original on one side of a partition, while its clone made a majority on the other | No node on the first side can know. The manual says so, and the check leaves that voter out |
+
+One of the next 2,500 had a deleted row in the tables of a newcomer that was not yet answering. It had pulled an insert from a rolled-back
+disk, whose start was in line with the little that it knew, and then merged a snapshot in which the marker was pruned. It would have stepped
+down 8 s later, unless two peers held that insert, and two copies of one disk could be those two. A newcomer now merges no snapshot while
+it holds a branch that the donor lacks, and copies of a disk count as one peer.

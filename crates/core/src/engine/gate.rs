@@ -243,8 +243,13 @@ impl Gate {
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
     fn review_unshared(&mut self, now: Micros, takers: usize) {
-        let mut lacks: Vec<_> =
-            self.targets.values().map(|it| it.lacks.unwrap_or(u64::MAX)).collect();
+        // Copies of one disk count as one.
+        let mut by_member = BTreeMap::new();
+        for target in self.targets.values() {
+            let least = by_member.entry(target.member).or_insert(u64::MAX);
+            *least = target.lacks.unwrap_or(u64::MAX).min(*least);
+        }
+        let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
         let lacked = lacks.into_iter().take(takers).next_back().filter(|lacked| *lacked > 0);
         let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
@@ -373,6 +378,24 @@ impl Target {
 mod tests {
     use super::*;
     use crate::wire::Tag;
+
+    #[test]
+    fn two_copies_of_one_disk_do_not_show_that_the_fleet_takes_what_a_newcomer_holds() {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let card =
+            Card { name: "a".into(), region: "".into(), address: address(9), http: "".into() };
+        let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: true };
+        let ledger = Ledger::default();
+        let mut gate = Gate::new(0, me.clone(), &ledger, true, false);
+        for (port, member, lacks) in [(1, 2, 0), (2, 2, 0), (3, 3, 5)] {
+            let tag = Tag::new(me.origin, Purpose::Exchange);
+            let reply = Reply { lacks: Some(lacks), ..Reply::bare(tag) };
+            let summary = Summary::of(&ledger, Standing::Ready);
+            gate.on_reply(0, (address(port), MemberId(member)), &summary, &reply);
+        }
+        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()), |_| true);
+        assert_eq!(passage, Passage::Closed(Obstacle::Unshared));
+    }
 
     #[test]
     fn a_reply_from_before_the_admission_does_not_lower_what_a_witness_said_after_it() {

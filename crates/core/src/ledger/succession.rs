@@ -58,6 +58,18 @@ impl Ledger {
         donor.holdings_of(me).iter().any(is_lacked) && donor.lacks_late(me, &held) > 0
     }
 
+    /// Whether this node holds a start that the donor lacks, and that is not in line with the donor's
+    /// last run of that member. The donor has pruned without waiting for that branch's writes, so
+    /// they could revive its rows.
+    pub fn holds_branch_unknown_to(&self, donor: &Self) -> bool {
+        let mut unknown = self.origins.iter().filter(|(origin, _)| donor.version(**origin) == 0);
+        self.has_ended_origins()
+            && unknown.any(|(&origin, held)| {
+                donor.is_superseded(held.member, Stamp { time: held.started, origin })
+                    || donor.last_of(held.member).is_some_and(|last| !self.holds(last))
+            })
+    }
+
     /// What a report must depend on: where each ended origin or replaced member stops, and the
     /// start of each member that others may know by another run.
     pub fn vouched(&self) -> Vec<Stamp> {

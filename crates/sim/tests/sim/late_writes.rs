@@ -4,10 +4,10 @@ use meshrow_core::control::Seal;
 use meshrow_core::ids::{MILLI, OriginId, SECOND, Stamp};
 use meshrow_sim::disk::Disk;
 use meshrow_sim::network::Host;
-use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Restore, World};
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 const OLD_DISK: Host = 4;
 const WITNESS: Host = 3;
@@ -186,5 +186,33 @@ fn a_backup_from_between_an_admission_and_the_first_start_needs_an_admission_of_
         assert!(!world.answers(new));
         world.network.heal(minority);
         world.start(new)
+    });
+}
+
+#[test]
+fn a_newcomer_that_took_a_rolled_back_disks_insert_revives_no_row_of_its_snapshot() {
+    let settings = Settings { log_limit: 3, ..Settings::default() };
+    play_with(4, &settings, |world| {
+        world.until("joined", |world| world.divergence().is_none())?;
+        world.commit(0, Upsert(1, 1))?;
+        world.run(SECOND)?;
+        let (backup, new) = (world.disk(3).clone(), world.add_host());
+        world.commit(3, Upsert(1, 7))?;
+        world.commit(3, Delete(1, 7))?;
+        // The fleet seals the delete while the disk's backup runs as a clone, apart.
+        let clone = world.add_host();
+        world.restore(clone, backup.clone(), Restore::Undetected);
+        world.restore(new, backup, Restore::Detected);
+        let apart = world.isolate(&[clone, new]);
+        world.prune(0)?;
+        world.start(clone)?;
+        let insert = world.commit(clone, Upsert(1, 7))?;
+        world.boot(new);
+        world.until("taken", |world| world.disk(new).ledger.holds(insert))?;
+        world.destroy(clone);
+        world.network.heal(apart);
+        world.converge()?;
+        assert!(world.holders(7).is_empty());
+        Ok(())
     });
 }

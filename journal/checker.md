@@ -249,6 +249,14 @@ These ran in a debug build, at a load average of 40 to 230, and at normal priori
 | 84830e1 | Seed 401460135 at 50 nodes again, once, on 32 quiet cores (load average 9 to 21) | All kept, over 104,463 writes. The slowest write on a cut-off node took 0.45 s, and the slowest of 14 pauses 2.3 s. So its failure above seems to need a starved machine |
 | 83c2cea | 5 nodes with `--staged stale-peer` | Broke `whole`, `ordered`, `same-winner`, `stays-deleted`, `one-schema` and `no-stale-answers`, as its known faults should |
 
+## Stops, mounts, copies and floods
+
+Four more staged histories and the `replay` scenario check what was left to the crates' own tests. A stop that exits with 0, and a disk that is back within the grace, now excuse no lost
+write. They are staged and not dealt, so old seeds keep their faults. None found a fault.
+
+The checker was wrong once more. Recording 4 nodes of 12 beside a cut, it called a transaction "held by every majority" because only three *recorded* nodes lacked it. It
+had been made inside the cut, and nine nodes lacked it. Voters that are not recorded now count as lacking everything, and the scripts record the voters. `run` records every node, and is unchanged.
+
 ## What it does not see
 
 A plain write that waits for the vote on its own node's change of its table, a live query's tokens, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a

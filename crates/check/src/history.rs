@@ -331,6 +331,8 @@ pub struct Status {
     pub stranded: u64,
     /// How many voters it listed when it was last asked, or 0.
     pub voters: usize,
+    /// How many of those are not among the recorded nodes.
+    pub unseen_voters: usize,
     pub counters: Counters,
 }
 

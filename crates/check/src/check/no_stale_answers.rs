@@ -127,7 +127,8 @@ fn check_staleness(model: &Model, claim: &Staleness, finding: &mut Finding) -> b
 }
 
 /// A transaction that the answer lacks, and that fewer than `nodes` nodes, its own included, may have lacked
-/// at `moment`. A node counts as a holder only if it kept its disk until the answer.
+/// at `moment`. A node counts as a holder only if it kept its disk until the answer. A voter that was not
+/// recorded may have lacked anything.
 fn held_by_every_majority<'a>(
     model: &'a Model,
     view: &View,
@@ -140,7 +141,8 @@ fn held_by_every_majority<'a>(
         .filter(|it| model.timeline.life(it.node, it.sent, view.done).is_some())
         .collect();
     let joins = model.timeline.faults.iter().filter(|fault| fault.kind == FaultKind::Join);
-    let size = model.names.len() - joins.filter(|fault| fault.began > view.done).count();
+    let unseen = model.timeline.unseen_voters(moment, view.done + VOTERS_SEEN);
+    let size = model.names.len() + unseen - joins.filter(|fault| fault.began > view.done).count();
     let mut lacking = model.lacking(view).filter(|txn| txn.sent < moment);
     lacking.find(|txn| size < nodes + holders.iter().filter(|it| it.holds(txn)).count())
 }

@@ -156,12 +156,21 @@ impl Timeline {
 
     /// The fewest voters that any node listed between these times.
     pub fn fewest_voters(&self, from: Time, to: Time) -> Option<usize> {
-        let of_node = |node| {
+        self.statuses_in(from, to).map(|status| status.voters).filter(|&voters| voters > 0).min()
+    }
+
+    /// The most voters outside the history that any node listed between these times.
+    pub fn unseen_voters(&self, from: Time, to: Time) -> usize {
+        self.statuses_in(from, to).map(|status| status.unseen_voters).max().unwrap_or(0)
+    }
+
+    fn statuses_in(&self, from: Time, to: Time) -> impl Iterator<Item = &Status> {
+        (0..self.losses.len()).flat_map(move |node| {
             let before = self.statuses_of(node).filter(|status| status.at < from).last();
-            let during = self.statuses_of(node).filter(|status| (from..=to).contains(&status.at));
-            before.into_iter().chain(during).map(|status| status.voters)
-        };
-        (0..self.losses.len()).flat_map(of_node).filter(|&voters| voters > 0).min()
+            let during =
+                self.statuses_of(node).filter(move |status| (from..=to).contains(&status.at));
+            before.into_iter().chain(during)
+        })
     }
 
     /// When the node was first seen under each origin after its first.

@@ -114,6 +114,8 @@ pub(crate) struct Recorder {
     load: Load,
     workload: Workload,
     first_size: usize,
+    /// It runs the fleet, and so records every node.
+    sees_faults: bool,
     nodes: Mutex<Vec<Arc<Node>>>,
     tasks: Mutex<JoinSet<()>>,
     /// Clients hold it shared while they write, so holding it alone pauses writes.
@@ -150,6 +152,7 @@ impl Recorder {
             workload: Workload { prefix, large_rows: load.large_rows },
             load,
             first_size: targets.len(),
+            sees_faults,
             nodes: Mutex::default(),
             tasks: Mutex::default(),
             gate: RwLock::new(()),
@@ -220,6 +223,12 @@ impl Recorder {
 
     pub fn nodes(&self) -> Vec<Arc<Node>> {
         self.nodes.lock().unwrap().clone()
+    }
+
+    /// Whether this member is one of the recorded nodes.
+    fn covers(&self, member: Option<&str>) -> bool {
+        let is_it = |node: &Arc<Node>| node.admitted.lock().unwrap().as_deref() == member;
+        self.sees_faults || self.nodes().iter().any(is_it)
     }
 
     /// Every read lists every stream, so a big fleet gets fewer of them.

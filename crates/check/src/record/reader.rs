@@ -157,13 +157,15 @@ fn differences(old: &[Vec<Id>], new: &[Vec<Id>]) -> Vec<(usize, Vec<Id>)> {
 }
 
 pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
-    let (mut since, mut voters) = (0, 0);
+    let (mut since, mut voters, mut unseen_voters) = (0, 0, 0);
     for round in (0..).take_while(|_| !recorder.stopping.load(Relaxed)) {
         if round % MEMBERS_EVERY == 0
             && let Ok(reply) = recorder.http.get(&node.target.url, "/v1/members").await
         {
             let members = reply["members"].as_array().into_iter().flatten();
-            voters = members.filter(|member| member["voter"] == true).count();
+            let seated: Vec<_> = members.filter(|member| member["voter"] == true).collect();
+            voters = seated.len();
+            unseen_voters = seated.iter().filter(|it| !recorder.covers(it["id"].as_str())).count();
         }
         let sent = recorder.log.now();
         let reply = recorder.http.get(&node.target.url, "/v1/status").await;
@@ -174,7 +176,7 @@ pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
         if let Some(status) =
             reply.ok().and_then(|reply| serde_json::from_value::<Status>(reply).ok())
         {
-            let status = Status { voters, ..status };
+            let status = Status { voters, unseen_voters, ..status };
             if matches!(status.state.as_str(), "ready" | "alone") {
                 node.admitted.lock().unwrap().clone_from(&status.member);
             }

@@ -139,6 +139,21 @@ fn a_wait_must_list_each_member_that_lacks_the_write_and_must_not_round_its_shar
 }
 
 #[test]
+fn a_voter_that_was_not_recorded_may_have_lacked_a_write() {
+    for (unseen_voters, broken) in [(0, &[NoStaleAnswers][..]), (1, &NONE)] {
+        let mut script = Script::new();
+        script.add(Event::Status(Status { voters: 3, unseen_voters, ..Status::default() }));
+        let id = script.write(0);
+        (0..2).for_each(|node| script.read(node, &[id]));
+        script.now += 2 * SECOND;
+        let (sent, done) = script.span();
+        script.add(Event::Staleness(Staleness { node: 2, sent, done, stale: SECOND }));
+        script.read(2, &[]);
+        assert_eq!(script.end(&[id]), broken);
+    }
+}
+
+#[test]
 fn a_node_that_is_behind_or_cut_off_must_not_call_itself_fresh() {
     for (is_cut_off, stale) in [(true, 1), (true, 3), (false, 1), (false, 3)] {
         let mut script = Script::new();

@@ -193,22 +193,25 @@ fn a_fleet_of_two_needs_force_only_when_its_voters_disk_is_replaced() {
 
 #[test]
 fn a_copied_directorys_new_writes_are_nowhere_without_its_old_ones() {
-    play(4, |world| {
-        let cut = world.isolate(&[3]);
-        // It is large, so it is still on its way when the next one is pushed.
-        world.write(3, vec![Upsert(1, 7), Pad(200_000)], Mode::Local);
-        world.run(SECOND)?;
-        let copy = world.disk(3).clone();
-        world.restore(3, copy, Restore::Detected);
-        world.network.narrow(2, 30_000);
-        world.network.heal(cut);
-        world.start(3)?;
-        world.commit(3, Upsert(1, 8))?;
-        let has = |world: &World, key| world.holders(key).contains(&2);
-        world.just_until(|world| has(world, 8))?;
-        assert!(has(world, 7));
-        Ok(())
-    });
+    for has_moved in [false, true] {
+        play(4, |world| {
+            let cut = world.isolate(&[3]);
+            // It is large, so it is still on its way when the next one is pushed.
+            world.write(3, vec![Upsert(1, 7), Pad(200_000)], Mode::Local);
+            world.run(SECOND)?;
+            let copy = world.destroy(3).unwrap();
+            let host = if has_moved { world.add_host() } else { 3 };
+            world.restore(host, copy, Restore::Detected);
+            world.network.narrow(2, 30_000);
+            world.network.heal(cut);
+            world.start(host)?;
+            world.commit(host, Upsert(1, 8))?;
+            let has = |world: &World, key| world.holders(key).contains(&2);
+            world.just_until(|world| has(world, 8))?;
+            assert!(has(world, 7));
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -53,6 +53,7 @@ fn a_replaced_member_that_is_back_outlasts_its_grace_while_no_decree_can_readmit
         // Its request to be readmitted comes late.
         let cut = world.isolate(&[4]);
         let write = world.commit(4, Upsert(1, 7))?;
+        world.run(4 * SECOND)?;
         let request = world.force(0);
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         world.run(3 * SECOND)?;

@@ -182,3 +182,18 @@ fn a_subscription_that_has_lost_its_node_does_not_look_current() {
     assert!(matches!(runtime.block_on(items.next()).unwrap(), Update::Interrupted(_)));
     assert!(progress.behind().is_some());
 }
+
+#[test]
+fn a_node_that_is_cut_off_never_calls_its_peers_dead() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    let tally = || node.rows("SELECT count(alive), sum(alive IS false) FROM meshrow_members");
+    eventually("all are voters", || node.members().iter().all(|it| it["voter"] == true));
+    eventually("all are alive", || tally() == json!([[3, 0]]));
+    fleet.partition("n2").unwrap();
+    eventually("it cannot tell", || {
+        let tally = tally();
+        assert_eq!(tally[0][1], 0);
+        tally[0][0] == 0
+    });
+}

@@ -26,7 +26,7 @@ use self::mail::Mailbox;
 use crate::clock::{self, Clock};
 use crate::gate::Gate;
 use crate::lag::LagMeter;
-use crate::node::member_rows;
+use crate::node::Sighting;
 use crate::{Node, Seed};
 
 /// Inputs handled before the transport's tasks get the thread, to send what those produced.
@@ -321,7 +321,7 @@ impl Host {
         // The members table is filled before the first client is let in.
         if !running.has_been_ready && running.engine.state() == State::Ready {
             running.has_been_ready = true;
-            self.node.show_members(member_rows(running));
+            self.node.show_members(Sighting::of(running));
         }
         let mut actions = std::iter::from_fn(|| running.engine.poll()).peekable();
         while let Some(action) = actions.next() {

@@ -31,7 +31,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 pub(crate) use self::handover::NOT_HANDED_OVER;
-pub(crate) use self::members_table::member_rows;
+pub(crate) use self::members_table::Sighting;
 pub use self::migrate::MigrationOptions;
 pub use self::read::ReadOptions;
 pub use self::wait::WaitOptions;

@@ -303,7 +303,7 @@ impl Session {
 
     fn set_token(&mut self, token: String) -> Result<()> {
         (self.token, self.has_committed) = (token, Committed::InStatement);
-        self.link.wire.send(ParameterStatus::new(TOKEN.to_owned(), self.token.clone()))
+        self.link.wire.send(announcement(&self.token))
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
@@ -332,5 +332,26 @@ impl Session {
             _ => Tag::Select,
         };
         Ok(Outcome { rows, tag })
+    }
+}
+
+/// Drivers take a parameter status of over 30,000 bytes for a broken connection. A token that long
+/// gives way to words that no node accepts as one.
+fn announcement(token: &str) -> ParameterStatus {
+    let value = if token.len() < 29_000 { token } else { "too long: use SHOW meshrow.token" };
+    ParameterStatus::new(TOKEN.to_owned(), value.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use pgwire::messages::Message;
+
+    #[test]
+    fn a_commit_is_announced_however_long_its_token() {
+        for length in [30, 28_999, 29_999, 200_000] {
+            let status = super::announcement(&"x".repeat(length));
+            status.encode(&mut bytes::BytesMut::new()).unwrap();
+            assert_eq!(status.value.len() == length, length < 29_000);
+        }
     }
 }

@@ -244,9 +244,12 @@ fn run(seed: u64, cuts_power: bool) {
                 write_back_some(&dir.join(name), rng);
             }
             // Sometimes the node dies first, and the programs have the file to themselves.
-            let node = (rng.u8(..4) > 0).then_some(node);
+            let mut node = (rng.u8(..4) > 0).then_some(node);
             sleep(Duration::from_millis(rng.u64(..if node.is_some() { 10 } else { 150 })));
+            println!("the power fails; the node runs: {}", node.is_some());
             record.is_off.store(true, SeqCst);
+            // The processor stops too. A sync that ext4's shutdown interrupts may report success.
+            node.iter_mut().for_each(|node| node.child.kill().unwrap());
             volume.cut_power();
         });
         volume.iter().for_each(Volume::remount);

@@ -133,16 +133,15 @@ Neither is a sound node, and never believing the last live member would break co
 | 168, 182 | `data.db` cut to a few bytes under a running node, then a restart | SQLite opened it through its WAL, and the node retried for ever | It counts as damage |
 | 27, 1439 | `data.db-shm` cut short under a running node | A wrong count, and "no such table". A read was allowed an older version of any page of the last commit, which might not have reached the index yet | A commit counts as shown once SQLite has returned from it |
 
-With those fixed, seeds 0 to 1,999 passed on commit c75411f: no wrong answer, no lost strict write, and no peer that lost its state.
+With those fixed, seeds 0 to 1,999 gave no wrong answer, but 18 needed `stranded replay` and 15 needed a restart. The ledger's tail and the restart in place
+removed both, and the sweep now allows neither. Seeds 20,000 to 21,999 passed on commit bc2b4f9: no wrong answer, no lost write, and no peer that lost its state.
 
 | Of 2,000 seeds | Count |
 |---|---|
-| The node was stopped, killed, running | 668, 668, 664 |
-| A flipped bit, a zeroed block, a truncation | 645, 679, 676 |
-| It had a write that no peer had | 663 |
-| It stayed the same member | 1,961. The others were killed, and damaged in the log |
-| That unsent write was stranded, and needed `stranded replay` | 18, all among those others |
-| It ended with exit status 74, and was started again | 15 |
+| The node was stopped, killed, running | 675, 668, 657 |
+| A flipped bit, a zeroed block, a truncation | 674, 669, 657 |
+| It had a write that no peer had | 659 |
+| It stayed the same member, and needed no help | 2,000 |
 
 The sweep does not reach `stranded.db`, a staged snapshot, `incoming` or backups, which have tests of their own. Nor does it cut the power.
 

@@ -76,9 +76,13 @@ impl Author {
         match &control {
             Control::Start { member, .. } => {
                 let record = ledger.member(*member)?;
-                // A copy may hold writes that it made under another id, which must come first.
                 let is_first = record.started.is_none();
-                let is_copy = is_first && ledger.admitted(*member).is_some_and(|it| it.has_data);
+                let admitted = ledger.admitted(*member).filter(|_| is_first);
+                if admitted.is_some_and(|it| it.origin != self.origin) {
+                    return None;
+                }
+                // A copy may hold writes that it made under another id, which must come first.
+                let is_copy = admitted.is_some_and(|it| it.has_data);
                 let earlier =
                     ledger.origins().iter().filter(|it| is_copy || it.1.member == *member);
                 deps.extend(earlier.map(|(&origin, held)| Stamp { time: held.time, origin }));

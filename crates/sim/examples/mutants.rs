@@ -61,6 +61,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("outcast-keeps-its-side", "ledger/install.rs", "outcast && !self.closed_out", "false"),
     ("one-report-a-period", "engine/upkeep.rs", "self.owed == 0", "true"),
     ("merge-with-a-branch", "transfer/message.rs", "held.holds_branch_unknown_to(&self.ledger)", "false"),
+    ("start-as-another-run", "author.rs", "it.origin != self.origin", "false"),
     ("refuse-what-may-pass", "council/mod.rs", "expired.then_some(Err(Refusal::Undecided))", "expired.then_some(Err(Refusal::Busy))"),
 ];
 

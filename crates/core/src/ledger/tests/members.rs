@@ -158,3 +158,15 @@ fn a_voter_closes_its_own_earlier_origin_only_once_the_others_know_its_latest() 
     assert!(ledger.next_seal().is_some());
     assert_eq!(upkeep.decree(0, &card(*id), ledger, |_| true), Some(Decree::Voters(vec![*id])));
 }
+
+#[test]
+fn a_run_whose_admission_has_passed_to_another_writes_no_first_start() {
+    let ([mut a], mut new) = (fleet(), Node::empty(9));
+    let earlier_run = Candidate { origin: OriginId(1), ..new.candidate() };
+    for candidate in [new.candidate(), earlier_run] {
+        a.decree(Decree::Admit(vec![a.ledger.admission(&candidate).unwrap()]));
+    }
+    new.learn(&a.log);
+    let start = Control::Start { member: new.id, card: card(new.id) };
+    assert!(new.author.control(&new.ledger, 0, start).is_none());
+}

@@ -39,3 +39,11 @@ fn a_migrations_markers_wait_for_what_members_wrote_before_they_held_it() {
     assert!(nodes[1].ledger.prune_point() >= stamp.time);
     assert!(nodes[1].ledger.prunable() < stamp.time);
 }
+
+#[test]
+fn a_write_waits_for_the_schema_that_it_was_made_under() {
+    let [mut proposer, mut writer, late] = fleet();
+    proposer.decree(Decree::Schema { base: 0, change: Bytes::from_static(b"change") });
+    writer.learn(&proposer.log);
+    assert_eq!(late.ledger.check(&writer.write(&[])), Verdict::Early);
+}

@@ -142,6 +142,8 @@ impl Engine {
                 false
             }
             Message::Overlay(overlay::Message::Pong(_)) => !is_foreign,
+            // Passed on by a node without a fleet, a write would not say whose it is.
+            Message::Overlay(overlay::Message::Push(_)) => false,
             Message::Overlay(_) => {
                 fleet == none || own == none && !self.seeds.members_of(fleet).is_empty()
             }

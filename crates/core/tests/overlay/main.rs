@@ -3,3 +3,4 @@
 mod fleet;
 mod membership;
 mod push;
+mod strangers;

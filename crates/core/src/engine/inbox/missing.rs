@@ -92,11 +92,13 @@ impl Inbox {
 
     /// Every range of an origin, up to version `until`, that is neither here nor on its way.
     pub fn wants(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Vec<Want> {
-        let mut after = self.admitted.version(origin);
+        let (held, queue) = (self.admitted.version(origin), self.queues.get(&origin));
+        // A backlog that waits only for the writer need not be searched for gaps.
+        let mut after = queue.and_then(|queue| queue.unbroken_until(held + 1)).unwrap_or(held);
         if after >= until || !self.is_worth_pulling(origin, needs) {
             return Vec::new();
         }
-        let queued = self.queues.get(&origin).into_iter().flat_map(|queue| queue.versions(after));
+        let queued = queue.into_iter().flat_map(|queue| queue.versions(after));
         let mut present: Vec<_> = queued.chain(self.assembly.coming(now, origin)).collect();
         present.sort_unstable();
         let mut wants = Vec::new();

@@ -64,6 +64,12 @@ impl Queue {
         self.txns.range(after + 1..).map(|(version, _)| *version)
     }
 
+    /// Its newest version, if it has every one from `first` on.
+    pub fn unbroken_until(&self, first: u64) -> Option<u64> {
+        let (oldest, newest) = (*self.txns.keys().next()?, *self.txns.keys().next_back()?);
+        (oldest == first && newest - oldest == self.txns.len() as u64 - 1).then_some(newest)
+    }
+
     /// Says whether the transaction is the new head.
     pub fn insert(&mut self, txn: Txn, way: Way) -> bool {
         let version = txn.id().version;

@@ -30,6 +30,8 @@ const FRAGMENT: usize = 1200;
 const PREFIX: usize = 16;
 /// A datagram's header and authentication tag.
 const DATAGRAM_OVERHEAD: usize = 21;
+/// The transport sends a frame twice if it is likelier than this to be lost.
+const WORTH_DOUBLING: f64 = 0.018;
 /// IPv4 and UDP.
 const DATAGRAM_HEADERS: usize = 28;
 
@@ -39,24 +41,21 @@ pub struct Wire {
     pub lane: Lane,
     /// What the transport counts.
     pub bytes: usize,
+    datagrams: usize,
 }
 
 impl Wire {
     /// The bytes of IP's headers, and TCP's or UDP's.
     pub fn headers(self) -> usize {
         match self.lane {
-            Lane::Datagram => self.datagrams() * DATAGRAM_HEADERS,
+            Lane::Datagram => self.datagrams * DATAGRAM_HEADERS,
             _ => self.bytes.div_ceil(PACKET) * PACKET_HEADERS,
         }
     }
 
-    fn datagrams(self) -> usize {
-        self.bytes.div_ceil(FRAGMENT + DATAGRAM_OVERHEAD)
-    }
-
     /// The CPU that it takes at either end.
     pub fn cost(self, script: &Script) -> Micros {
-        let packets = if self.lane == Lane::Datagram { self.datagrams() as Micros } else { 3 };
+        let packets = if self.lane == Lane::Datagram { self.datagrams as Micros } else { 3 };
         packets * script.setup.packet_micros + self.bytes as Micros / 1000
     }
 }
@@ -167,12 +166,19 @@ impl Links {
         let loss = script.loss(abroad);
         if lane == Lane::Datagram && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
             let rest = len - PREFIX;
-            let wire = Wire { lane, bytes: rest + rest.div_ceil(FRAGMENT) * DATAGRAM_OVERHEAD };
+            let parts = rest.div_ceil(FRAGMENT);
+            let copies = if parts as f64 * loss > WORTH_DOUBLING { 2 } else { 1 };
+            let wire = Wire {
+                lane,
+                bytes: copies * (rest + parts * DATAGRAM_OVERHEAD),
+                datagrams: copies * parts,
+            };
             let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
-            let is_lost = loss > 0.0 && (0..wire.datagrams()).any(|_| self.rng.f64() < loss);
+            let is_lost =
+                loss > 0.0 && (0..parts).any(|_| self.rng.f64() < loss.powi(copies as i32));
             return if is_lost { Fate::Lost(wire) } else { Fate::Arrives(arrival, wire) };
         }
-        let wire = Wire { lane: stream, bytes };
+        let wire = Wire { lane: stream, bytes, datagrams: 0 };
         let mut arrival =
             self.sending.book(now, stream, bytes + wire.headers(), abroad).max(open) + delay;
         // The window doubles in each round trip that fills it.

@@ -153,10 +153,11 @@ impl Datagrams {
         let Some(session) = session.filter(|_| frame.len() <= MAX_DATAGRAM_FRAME) else {
             return false;
         };
-        let Some(packets) = session.end.seal(frame, now) else { return false };
+        let Some((packets, twice)) = session.end.seal(frame, now) else { return false };
         session.was_used = true;
         self.tally.frames_out.add(1);
-        for packet in packets {
+        let again = if twice { packets.clone() } else { Vec::new() };
+        for packet in packets.into_iter().chain(again) {
             state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
         }
         state.probes_at = earlier(state.probes_at, Some(session.end.window.probe_at()));
@@ -194,12 +195,11 @@ impl Datagrams {
         let (state, mut now) = (&mut *lock(&self.state), None);
         let more = buffers.read(socket, |packet, age| {
             let now = *now.get_or_insert_with(Instant::now);
-            if state.receive(packet, now, age, &self.tally, &mut deliver).is_some() {
-                self.tally.datagrams_in.add(1);
-                self.tally.datagram_bytes_in.add(packet.len());
-            } else {
+            if state.receive(packet, now, age, &self.tally, &mut deliver).is_none() {
                 self.tally.datagrams_refused.add(1);
             }
+            self.tally.datagrams_in.add(1);
+            self.tally.datagram_bytes_in.add(packet.len());
         });
         self.flush_in(state);
         more

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::{
     packet::{Cipher, HEADER, Header, Kind, MAX_PACKET, Seen, TAG},
     parts::{PART, Parts, label},
-    window::Window,
+    window::{Booking, Window},
 };
 
 /// A key is replaced after this many datagrams, well inside the limit of AES-GCM.
@@ -45,19 +45,20 @@ impl Sending {
         self.next >= KEY_LIFE
     }
 
-    /// The frame's datagrams, if the window has room for them.
-    pub fn seal(&mut self, frame: &[u8], now: Instant) -> Option<Vec<Vec<u8>>> {
+    /// The frame's datagrams and whether to send them twice, if the window has room for them.
+    pub fn seal(&mut self, frame: &[u8], now: Instant) -> Option<(Vec<Vec<u8>>, bool)> {
         let rest = frame.strip_prefix(&self.prefix[..]);
         let body = rest.unwrap_or(frame);
         let count = body.len().div_ceil(PART).max(1);
         let bytes = body.len() + count * (IP_AND_UDP + HEADER + TAG);
-        let asks = self.window.book(self.next + count as u64 - 1, count, bytes, now)?;
+        let Booking { asks, twice } =
+            self.window.book(self.next + count as u64 - 1, count, bytes, now)?;
         let packet = |index| {
             let kind = if asks && index + 1 == count { Kind::Ask } else { Kind::Frame };
             let part = &body[index * PART..body.len().min((index + 1) * PART)];
             self.packet(kind, rest.is_some(), (count > 1).then(|| label(index, count)), part)
         };
-        Some((0..count).map(packet).collect())
+        Some(((0..count).map(packet).collect(), twice))
     }
 
     /// A probe shows that the path takes the largest datagram.
@@ -117,10 +118,10 @@ impl Receiving {
     pub fn open(&mut self, header: Header, packet: &mut [u8]) -> Option<Opened> {
         let header = header.near(self.seen.highest);
         let mut text = self.cipher.open(header, packet)?;
+        self.received = self.received.wrapping_add(1);
         if !self.seen.insert(header.number) {
             return None;
         }
-        self.received = self.received.wrapping_add(1);
         let mut report = None;
         if header.kind != Kind::Frame {
             let (session, rest) = text.split_first_chunk::<ASK>()?;
@@ -166,7 +167,7 @@ mod tests {
         let frames: Vec<_> = frames
             .chain([1200, 1201, 2400, 4799, 4800].repeat(5).into_iter().map(|it| &large[..it]))
             .collect();
-        let packets: Vec<_> = frames.iter().map(|it| sending.seal(it, now).unwrap()).collect();
+        let packets: Vec<_> = frames.iter().map(|it| sending.seal(it, now).unwrap().0).collect();
         assert_eq!(packets[0][0].len(), "hello".len() + 21);
         for (frame, mut packets) in frames.iter().zip(packets).rev() {
             fastrand::shuffle(&mut packets);

@@ -1,6 +1,6 @@
 //! Decides whether a path takes a datagram now, from the reports that its receiver sends back.
 //!
-//! Nothing is sent again. What the window refuses goes by TCP, which has its own way to slow down.
+//! Nothing lost is sent again. What the window refuses goes by TCP, which has its own way to slow down.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -20,6 +20,11 @@ const QUEUEING: Duration = Duration::from_millis(100);
 /// Loss is judged over this many datagrams, and is congestion above one in eight. A lower rate is
 /// more often a bad link, where TCP would do far worse.
 const SAMPLE: u64 = 64;
+const HEAVY_LOSS: f32 = 0.125;
+/// The usual loss is the mean over about this many.
+const LONG_SAMPLE: f32 = 256.0;
+/// A frame that is likelier than this to be lost is sent twice, if the window has room to spare.
+const WORTH_DOUBLING: f32 = 0.018;
 /// The path counts as blocked after this many probes in a row go unanswered.
 const TRIES: u32 = 4;
 /// The gaps between the probes of a blocked path double from the first to the last. An open path
@@ -36,6 +41,13 @@ struct Ask {
     datagrams: u64,
     at: Instant,
     is_probe: bool,
+}
+
+/// How to send a frame.
+pub(super) struct Booking {
+    /// Its last datagram must ask for a report.
+    pub asks: bool,
+    pub twice: bool,
 }
 
 pub(super) struct Window {
@@ -59,6 +71,7 @@ pub(super) struct Window {
     judged: (u64, u32),
     /// Whether that loss was heavy.
     is_lossy: bool,
+    usual_loss: f32,
     /// Reports on bytes up to here say nothing about the present size.
     shrunk_at: u64,
 }
@@ -81,6 +94,7 @@ impl Window {
             round_trip: None,
             judged: (0, 0),
             is_lossy: false,
+            usual_loss: 0.0,
             shrunk_at: 0,
         }
     }
@@ -95,21 +109,29 @@ impl Window {
         self.is_overdue || self.unanswered_probes > 1 || self.is_lossy
     }
 
-    /// Books a frame's datagrams if there is room. Returns whether the last, which has this number,
-    /// must ask for a report.
-    pub fn book(&mut self, number: u64, count: usize, bytes: usize, now: Instant) -> Option<bool> {
-        let sent = self.sent + bytes as u64;
-        if !self.is_open || sent - self.settled > self.size {
+    /// Books a frame's datagrams if there is room. The last of them has this number.
+    pub fn book(
+        &mut self,
+        number: u64,
+        count: usize,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Booking> {
+        let room = self.size.saturating_sub(self.sent - self.settled) as usize;
+        if !self.is_open || bytes > room {
             return None;
         }
-        (self.sent, self.datagrams) = (sent, self.datagrams + count as u64);
+        let is_risky = self.usual_loss * count as f32 > WORTH_DOUBLING;
+        let twice = is_risky && !self.is_lossy && 2 * bytes + self.size as usize / 4 <= room;
+        self.sent += (bytes << u8::from(twice)) as u64;
+        self.datagrams += (count << u8::from(twice)) as u64;
         let is_thin = self.datagrams - self.last_ask.datagrams < SAMPLE / 2;
         let is_time = now >= self.last_ask.at + if is_thin { THIN_ASK_GAP } else { ASK_GAP };
-        let asks = is_time || sent - self.last_ask.sent >= self.size / 4;
+        let asks = is_time || self.sent - self.last_ask.sent >= self.size / 4;
         if asks {
             self.ask(number, false, now);
         }
-        Some(asks)
+        Some(Booking { asks, twice })
     }
 
     /// When the next probe is due.
@@ -171,8 +193,11 @@ impl Window {
         if sent < SAMPLE {
             return false;
         }
-        let lost = sent.saturating_sub(received.wrapping_sub(self.judged.1).into());
-        (self.judged, self.is_lossy) = ((datagrams, received), lost > sent / 8);
+        // One that was overtaken counts as lost here, and is made up for in the next sample.
+        let loss = 1.0 - received.wrapping_sub(self.judged.1) as f32 / sent as f32;
+        (self.judged, self.is_lossy) = ((datagrams, received), loss > HEAVY_LOSS);
+        let weight = (sent as f32 / LONG_SAMPLE).min(1.0);
+        self.usual_loss += (loss.clamp(-HEAVY_LOSS, HEAVY_LOSS) - self.usual_loss) * weight;
         true
     }
 
@@ -208,16 +233,17 @@ mod tests {
             while let Some((_, number, report)) = reports.pop_front_if(|(at, ..)| *at <= now) {
                 window.on_report(number, report, now);
             }
-            let asks = if window.probe_at() <= now {
+            let Booking { asks, twice } = if window.probe_at() <= now {
                 window.probe(number, now);
-                true
+                Booking { asks: true, twice: false }
             } else {
-                let Some(asks) = window.book(number, 1, 1200, now) else { continue };
+                let Some(booking) = window.book(number, 1, 1200, now) else { continue };
                 sent += u32::from(time.as_secs() >= 10);
-                asks
+                booking
             };
-            if let Some(wait) = link(time) {
-                report += 1;
+            let waits: Vec<_> = (0..=u8::from(twice)).filter_map(|_| link(time)).collect();
+            report += waits.len() as u32;
+            if let Some(&wait) = waits.first() {
                 reports.extend(asks.then_some((now + wait + 50 * MILLI, number, report)));
             }
             number += 1;
@@ -240,6 +266,27 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         assert_eq!(sent_over(|_| Some(Duration::ZERO)), 10_000);
         assert!(sent_over(|_| (rng.u8(..20) != 0).then_some(Duration::ZERO)) > 9_800);
+    }
+
+    #[test]
+    fn only_a_frame_that_may_well_be_lost_is_sent_twice() {
+        let doubles = |lost_in_400: u32, parts| {
+            let mut now = Instant::now();
+            let mut window = Window::new(now);
+            window.probe(0, now);
+            window.on_report(0, 0, now);
+            for round in 1..5 {
+                now += THIN_ASK_GAP;
+                window.book(round, 400, 1000, now);
+                window.on_report(round, (window.datagrams as u32) / 400 * (400 - lost_in_400), now);
+            }
+            window.book(9, parts, 1000, now).unwrap().twice
+        };
+        let cases = [(0, 4), (4, 1), (4, 4), (20, 1), (100, 1)];
+        assert_eq!(
+            cases.map(|(lost, parts)| doubles(lost, parts)),
+            [false, false, true, true, false]
+        );
     }
 
     #[test]

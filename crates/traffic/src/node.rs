@@ -129,6 +129,7 @@ impl Node {
             }
         }
         if !applied.is_empty() {
+            self.engine.time_commit(now, &applied);
             self.engine.handle(clocks(now), Event::Committed(applied));
         }
         for job in own {

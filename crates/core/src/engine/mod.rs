@@ -297,6 +297,11 @@ impl Engine {
         self.settle(steady);
     }
 
+    /// Says when these were committed, before [`Event::Committed`] does, since that may come late.
+    pub fn time_commit(&mut self, at: Micros, txns: &[Txn]) {
+        self.overlay.set_commit_time(self.strain.on_commit(at, txns));
+    }
+
     pub fn tick(&mut self, now: Now) {
         let steady = now.steady;
         let due = |deadline: Option<Micros>| deadline.is_some_and(|at| at <= steady);

@@ -3,6 +3,7 @@
 use crate::ids::{MILLI, Micros, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::overlay::Health;
+use crate::txn::Txn;
 
 /// A transaction that takes longer from arrival to commit is late.
 const LATE: Micros = 150 * MILLI;
@@ -17,11 +18,26 @@ const WORN: Micros = 4 * SECOND;
 pub struct Strain {
     watched: Option<(TxnId, Micros)>,
     forgotten_at: Micros,
+    /// About the median time from arrival to commit.
+    usual: Micros,
 }
 
 impl Strain {
     pub fn watch(&mut self, now: Micros, id: TxnId) {
         self.watched.get_or_insert((id, now));
+    }
+
+    /// Takes the time of a commit, and returns how long one usually takes.
+    pub fn on_commit(&mut self, at: Micros, txns: &[Txn]) -> Micros {
+        if let Some((id, came)) = self.watched
+            && txns.iter().any(|txn| txn.id() == id)
+        {
+            let step = self.usual / 16 + 10;
+            let is_longer = at > came + self.usual;
+            self.usual =
+                if is_longer { self.usual + step } else { self.usual.saturating_sub(step) };
+        }
+        self.usual
     }
 
     pub fn review(&mut self, now: Micros, durable: &Ledger) -> Health {

@@ -136,6 +136,11 @@ impl Overlay {
         self.push.set_health(now, health, &self.members);
     }
 
+    /// How long this node usually takes to commit what is pushed. Its region's tick follows that.
+    pub fn set_commit_time(&mut self, time: Micros) {
+        self.push.set_commit_time(time);
+    }
+
     /// A frame of any kind arrived.
     pub fn heard(&mut self, now: Micros, from: SocketAddr) {
         self.members.heard(now, from, &mut self.out);

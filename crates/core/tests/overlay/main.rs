@@ -4,3 +4,4 @@ mod fleet;
 mod membership;
 mod push;
 mod strangers;
+mod stress;

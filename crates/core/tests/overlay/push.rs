@@ -6,7 +6,7 @@ use meshrow_core::overlay::{Health, Relay};
 use crate::fleet::{Fleet, WAN_DELAY};
 
 /// Writes every 5 ms from a random node among those that `writes` picks.
-fn drive(fleet: &mut Fleet, span: Micros, writes: impl Fn(usize) -> bool) {
+pub fn drive(fleet: &mut Fleet, span: Micros, writes: impl Fn(usize) -> bool) {
     let mut rng = fastrand::Rng::with_seed(fleet.now);
     let writers: Vec<_> =
         (0..fleet.nodes.len()).filter(|i| writes(*i) && !fleet.nodes[*i].frozen).collect();
@@ -17,7 +17,7 @@ fn drive(fleet: &mut Fleet, span: Micros, writes: impl Fn(usize) -> bool) {
 }
 
 /// The longest that a write from number `first` on took to reach a node that `counts` picks.
-fn worst_lag(fleet: &mut Fleet, first: usize, counts: impl Fn(usize) -> bool) -> Micros {
+pub fn worst_lag(fleet: &mut Fleet, first: usize, counts: impl Fn(usize) -> bool) -> Micros {
     fleet.run(4 * SECOND);
     let nodes = fleet.nodes.iter().enumerate().filter(|(i, node)| counts(*i) && !node.frozen);
     let lags = nodes.flat_map(|(_, node)| {
@@ -34,7 +34,7 @@ fn busiest(fleet: &Fleet, count: usize) -> Vec<usize> {
     nodes[..count].to_vec()
 }
 
-fn with_role(fleet: &Fleet, role: Relay) -> Vec<usize> {
+pub fn with_role(fleet: &Fleet, role: Relay) -> Vec<usize> {
     (0..fleet.nodes.len()).filter(|it| fleet.nodes[*it].overlay.relay() == Some(role)).collect()
 }
 
@@ -45,7 +45,7 @@ fn lose(fleet: &mut Fleet, n: u32, lossy: impl Fn(usize, usize) -> bool + 'stati
 }
 
 /// Every hop and timer here takes a whole millisecond.
-const PROMPT: Micros = WAN_DELAY + 12 * MILLI;
+pub const PROMPT: Micros = WAN_DELAY + 12 * MILLI;
 /// What a write may take when only the third plane brings it.
 const BY_A_SPARE: Micros = WAN_DELAY + 40 * MILLI;
 
@@ -66,20 +66,23 @@ fn regions_of_one_and_of_two_hundred_serve_each_other() {
 }
 
 #[test]
-fn a_plain_node_gets_one_copy_and_a_spare_entry_two() {
+fn a_plain_node_gets_one_copy_and_a_spare_entry_about_half_as_many_again() {
     let mut fleet = Fleet::new(150, 10);
     drive(&mut fleet, 3 * SECOND, |_| true);
     fleet.run(SECOND);
     let mut copies: Vec<_> = fleet.nodes.iter().map(|node| node.copies).collect();
     copies.sort_unstable();
     assert!(copies[75] <= fleet.writes.len(), "{copies:?}");
-    assert!(copies[129] * 100 <= fleet.writes.len() * 115, "{copies:?}");
-    assert!(copies[149] <= fleet.writes.len() * 2, "{copies:?}");
+    assert!(copies[109] * 100 <= fleet.writes.len() * 115, "{copies:?}");
+    assert!(copies[149] * 100 <= fleet.writes.len() * 180, "{copies:?}");
+    assert!(copies.iter().sum::<usize>() <= fleet.writes.len() * (150 + 2 * 10 + 3), "{copies:?}");
 }
 
 #[test]
 fn a_busy_fleet_sends_one_batch_a_tick_and_its_spares_stay_spare() {
     let mut fleet = Fleet::new(200, 20);
+    // That makes the tick 4 ms.
+    fleet.nodes.iter_mut().for_each(|node| node.overlay.set_commit_time(3 * MILLI));
     let mut rng = fastrand::Rng::with_seed(1);
     let mut second = |fleet: &mut Fleet| {
         for node in &mut fleet.nodes {
@@ -240,7 +243,7 @@ fn nothing_is_lost_when_every_relay_freezes_at_once() {
     fleet.run(SECOND);
     let first = fleet.writes.len();
     let entries = [Relay::Main, Relay::Spare].map(|role| with_role(&fleet, role)).concat();
-    assert_eq!(entries.len(), 12);
+    assert_eq!(entries.len(), 20);
     entries.into_iter().for_each(|entry| fleet.nodes[entry].frozen = true);
     drive(&mut fleet, 6 * SECOND, |_| true);
     assert!(worst_lag(&mut fleet, first, |_| true) <= 3 * SECOND);

@@ -95,14 +95,10 @@ impl Running {
     fn handle_late(&mut self, event: Event, age: Micros) {
         let now = self.clock.now();
         if let Event::Committed(txns) = &event {
+            let at = now.steady.saturating_sub(age);
+            self.engine.time_commit(at, txns);
             let timeline = self.engine.clocks().timeline();
-            self.lag.record(
-                timeline,
-                now.steady.saturating_sub(age),
-                txns,
-                self.origin,
-                self.engine.ledger(),
-            );
+            self.lag.record(timeline, at, txns, self.origin, self.engine.ledger());
         }
         self.engine.handle(now, event);
     }

@@ -32,8 +32,8 @@ fn far(addr: SocketAddr) -> Target {
 
 impl Abroad {
     pub fn new(directory: &Directory) -> Self {
-        let others = directory.regions().iter().filter(|(name, _)| *name != directory.region());
-        let routes = others.map(|(name, members)| Route::new(name.clone(), members, false));
+        let others = directory.regions().keys().filter(|name| *name != directory.region());
+        let routes = others.map(|name| Route::new(directory, name));
         Self { routes: routes.collect(), busy_until: 0 }
     }
 

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use super::message::{Batch, Beat, Duty, Message, PLANES, Plane, is_large, planes_of, size};
+use super::message::{Batch, Duty, Message, PLANES, Plane, is_large, planes_of, size};
 use super::routes::{Route, first_of};
 use super::timing::{READINESS, WORTH_RESENDING};
-use super::{Errand, Goal, Push, local, tree};
+use super::{Errand, Goal, Push, local};
 use crate::ids::{Micros, SECOND};
 use crate::overlay::directory::Directory;
 use crate::txn::Piece;
@@ -101,11 +101,7 @@ impl Push {
                     links.out.push((from, Message::NoWay(cut)));
                 }
             }
-            Duty::Down { beat, number, mut rest } => {
-                let missing = number.map(|it| self.mending.on_batch(from, it)).unwrap_or_default();
-                self.links
-                    .out
-                    .extend((!missing.is_empty()).then_some((from, Message::Missing(missing))));
+            Duty::Down { beat, mut rest } => {
                 if batch.is_empty() {
                     return;
                 }
@@ -173,26 +169,6 @@ impl Push {
                 abroad.enter(now, &errand, |route| route.region == *region, links);
             }
             Goal::Nodes(beat, nodes) => self.send_down(now, (*beat, nodes), &errand, directory),
-        }
-    }
-
-    pub(super) fn send_down(
-        &mut self,
-        now: Micros,
-        (beat, nodes): (Beat, &[SocketAddr]),
-        errand: &Errand,
-        directory: &Directory,
-    ) {
-        let (doubted, trusted): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|addr| self.links.is_doubted(**addr));
-        if let Some(addr) = self.retries.pick(now, &doubted) {
-            self.links.probe(now, local(directory, addr));
-        }
-        for branch in tree::branches(&trusted, &doubted) {
-            let (head, batch) = (branch[0], errand.batch.clone());
-            let duty = self.mending.duty(now, head, (beat, branch[1..].to_vec()), &batch);
-            let fallback = errand.fallback(|| Goal::Nodes(beat, branch));
-            self.links.send(now, local(directory, head), duty, batch, fallback);
         }
     }
 }

@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use super::message::{Batch, Duty, Message, Offer, is_bulk};
+use super::mending::{Receiving, Sending};
+use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::smooth;
 
@@ -41,9 +42,12 @@ struct Link<T> {
     answered: bool,
     doubted: bool,
     offer: Offer,
+    tick_millis: u8,
     round_trip: Option<Micros>,
     /// The most that an answer has lately taken beyond `round_trip`.
     jitter: Micros,
+    sending: Sending,
+    receiving: Receiving,
 }
 
 impl<T> Default for Link<T> {
@@ -58,6 +62,9 @@ impl<T> Default for Link<T> {
             offer: Offer::Willing,
             round_trip: None,
             jitter: 0,
+            tick_millis: 0,
+            sending: Sending::default(),
+            receiving: Receiving::default(),
         }
     }
 }
@@ -84,13 +91,15 @@ pub struct Links<T> {
     me: SocketAddr,
     /// This node's own.
     pub offer: Offer,
+    /// The tick that this node would like.
+    pub tick_millis: u8,
     pub out: Vec<(SocketAddr, Message)>,
 }
 
 impl<T> Links<T> {
     pub fn new(me: SocketAddr) -> Self {
         let (links, timers, offer, out) = Default::default();
-        Self { links, timers, me, offer, out }
+        Self { links, timers, me, offer, tick_millis: 0, out }
     }
 
     /// The latest offer of a peer, or of this node.
@@ -99,6 +108,11 @@ impl<T> Links<T> {
             _ if addr == self.me => self.offer,
             link => link.map(|link| link.offer).unwrap_or_default(),
         }
+    }
+
+    /// The tick that a peer would like, if it answers.
+    pub fn tick_millis_of(&self, addr: SocketAddr) -> Option<u8> {
+        self.links.get(&addr).filter(|link| link.answered).map(|link| link.tick_millis)
     }
 
     /// Whether the peer failed to answer, and has not answered since.
@@ -123,7 +137,7 @@ impl<T> Links<T> {
     pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
         if is_bulk(&batch) {
             // It may wait long in its lane, so the ask goes by itself.
-            self.out.push((to.addr, Message::Work { ask: None, duty, batch }));
+            self.out.push((to.addr, Message::Work { ask: None, number: 0, duty, batch }));
             return self.send(now, to, Duty::Probe, Batch::default(), fallback);
         }
         let link = self.links.entry(to.addr).or_default();
@@ -138,7 +152,30 @@ impl<T> Links<T> {
                 self.timers.push(Reverse((link.wait(now, 1), to.addr)));
             }
         }
-        self.out.push((to.addr, Message::Work { ask: asks.then_some(now as u32), duty, batch }));
+        let is_numbered = !matches!(duty, Duty::Probe) && fits_datagrams(&duty, &batch);
+        let number =
+            if is_numbered { link.sending.keep(now, duty.clone(), batch.clone()) } else { 0 };
+        self.out.push((
+            to.addr,
+            Message::Work { ask: asks.then_some(now as u32), number, duty, batch },
+        ));
+    }
+
+    /// Asks a peer for what its numbered batch shows to be missing.
+    pub fn on_numbered(&mut self, from: SocketAddr, number: u16) {
+        let missing = self.links.entry(from).or_default().receiving.on_batch(number);
+        self.out.extend((!missing.is_empty()).then_some((from, Message::Missing(missing))));
+    }
+
+    pub fn on_missing(&mut self, now: Micros, from: SocketAddr, numbers: &[u16]) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        for &number in numbers {
+            if let Some((duty, batch)) =
+                link.sending.recall(now, number, link.round_trip.unwrap_or(0))
+            {
+                self.out.push((from, Message::Work { ask: None, number, duty, batch }));
+            }
+        }
     }
 
     pub fn probe(&mut self, now: Micros, to: Target) {
@@ -146,15 +183,23 @@ impl<T> Links<T> {
     }
 
     pub fn answer(&mut self, to: SocketAddr, ask: u32) {
-        self.out.push((to, Message::Answer(ask, self.offer)));
+        self.out
+            .push((to, Message::Answer { ask, offer: self.offer, tick_millis: self.tick_millis }));
     }
 
-    pub fn on_answer(&mut self, now: Micros, from: SocketAddr, ask: u32, offer: Offer) {
+    pub fn on_answer(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        ask: u32,
+        (offer, tick_millis): (Offer, u8),
+    ) {
         let sample = Micros::from((now as u32).wrapping_sub(ask));
         let Some(link) = self.links.get_mut(&from).filter(|_| sample <= MAX_ROUND_TRIP) else {
             return;
         };
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
+        link.tick_millis = tick_millis;
         while link.unconfirmed.pop_front_if(|(sent, _)| *sent + sample <= now).is_some() {}
         let round_trip = smooth(link.round_trip, sample);
         link.jitter = (link.jitter - link.jitter / 16).max(sample - round_trip).min(MAX_JITTER);

@@ -43,17 +43,20 @@ pub enum Plane {
 
 pub const PLANES: [Plane; 3] = [Plane::First, Plane::Second, Plane::Third];
 
-/// The planes that a batch takes. The pieces of a large transaction take turns, so the exits share
-/// the copying. A fine piece crosses in datagrams, which need not wait for TCP to widen its window,
-/// and on a second plane by TCP, in case they are lost.
+/// The planes that a batch takes. The pieces of a large transaction take one each, in turn, so the
+/// exits share the copying.
 pub fn planes_of(batch: &[Piece]) -> &'static [Plane] {
-    static RING: [Plane; 4] = [Plane::First, Plane::Second, Plane::Third, Plane::First];
     match batch {
-        [piece] if piece.count() > 1 => {
-            &RING[piece.index as usize % PLANES.len()..][..1 + usize::from(piece.is_fine())]
-        }
+        [piece] if piece.count() > 1 => &PLANES[piece.index as usize % PLANES.len()..][..1],
         _ => &PLANES,
     }
+}
+
+/// Whether a batch fits datagrams, which may be lost. Fine pieces take them between regions, where
+/// TCP would first have to widen its window.
+pub fn fits_datagrams(duty: &Duty, batch: &[Piece]) -> bool {
+    size(batch) <= DATAGRAM_BATCH_BYTES
+        && (!is_large(batch) || batch[0].is_fine() && matches!(duty, Duty::Enter(_)))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,12 +70,7 @@ pub enum Duty {
     /// Bring it to these regions, which the sender cannot reach.
     Detour(Plane, Vec<String>),
     /// Apply it, and bring it to the `rest`, who are in your region.
-    Down {
-        beat: Beat,
-        /// Counts the datagrams from this sender to this receiver, so that a lost one shows.
-        number: Option<u16>,
-        rest: Vec<SocketAddr>,
-    },
+    Down { beat: Beat, rest: Vec<SocketAddr> },
     /// Only answer.
     Probe,
 }
@@ -92,7 +90,8 @@ impl Duty {
             Self::Probe => 0,
             Self::Down { rest, .. } if !rest.is_empty() => 50 * MILLI,
             Self::Spread(_) | Self::Share(_) => 100 * MILLI,
-            Self::Enter(_) | Self::Detour(..) | Self::Down { .. } => 500 * MILLI,
+            Self::Enter(Plane::First) | Self::Detour(..) | Self::Down { .. } => 500 * MILLI,
+            Self::Enter(_) => 1000 * MILLI,
         }
     }
 }
@@ -113,11 +112,19 @@ pub enum Message {
     Work {
         /// The low bits of the sender's timer, if it wants them back in an answer.
         ask: Option<u32>,
+        /// Counts the datagrams from this sender to this receiver, so that a lost one shows. It is
+        /// zero if the loss of this one would not matter, or cannot happen.
+        #[serde(with = "postcard::fixint::le")]
+        number: u16,
         duty: Duty,
         batch: Batch,
     },
-    Answer(u32, Offer),
-    /// The numbers of a region's batches that did not come.
+    Answer {
+        ask: u32,
+        offer: Offer,
+        tick_millis: u8,
+    },
+    /// The numbers of batches that did not come.
     Missing(Vec<u16>),
     /// Answers a detour: the sender cannot reach these regions either.
     NoWay(Vec<String>),
@@ -131,12 +138,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Work { batch, .. } if is_bulk(batch) => Lane::Bulk,
-            Self::Work { duty: Duty::Enter(plane), batch, .. }
-                if is_large(batch) && *plane == planes_of(batch)[0] =>
-            {
-                Lane::Datagram
-            }
-            Self::Work { batch, .. } if is_large(batch) => Lane::Live,
+            Self::Work { duty, batch, .. } if !fits_datagrams(duty, batch) => Lane::Live,
             _ => Lane::Datagram,
         }
     }

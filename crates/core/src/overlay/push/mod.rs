@@ -9,6 +9,7 @@
 mod abroad;
 mod duties;
 mod exits;
+mod home;
 mod links;
 mod mending;
 mod message;
@@ -22,13 +23,15 @@ use std::sync::Arc;
 
 use self::abroad::Abroad;
 use self::exits::Exits;
+use self::home::Tail;
 use self::links::{Links, Target};
-use self::mending::Mending;
 pub use self::message::Message;
 use self::message::{Batch, Beat, Offer, PLANES, Plane, is_large};
 use self::queues::{Arrival, Batcher, Served, Spares};
 use self::routes::{Retries, Route, first_of, passed_over};
-use self::timing::{LEAVE, ORIGIN_CREDIT, ORIGIN_GAP_PER_REGION, REVIEW_GAP, TICK};
+use self::timing::{
+    EXIT_GAPS, LEAVE, LOSSY, ORIGIN_CREDIT, ORIGIN_GAP_PER_REGION, REVIEW_GAP, TICK, tick_for,
+};
 use super::directory::Directory;
 use super::members::Members;
 use super::{Health, Relay};
@@ -68,9 +71,14 @@ impl Errand {
         self.plane != Plane::First && !is_large(&self.batch)
     }
 
-    /// What to do if the next node turns out to be silent. One plane's effort is enough.
+    /// What to do if the next node turns out to be silent. One plane's effort is enough, except
+    /// on the way to an exit, whose silence is noticed long before an entry's.
     fn fallback(&self, goal: impl FnOnce() -> Goal) -> Option<Self> {
-        (!self.is_spare()).then(|| Self { goal: goal(), batch: self.batch.clone(), ..*self })
+        (!self.is_spare() || matches!(self.goal, Goal::Exit)).then(|| Self {
+            goal: goal(),
+            batch: self.batch.clone(),
+            ..*self
+        })
     }
 }
 
@@ -85,7 +93,6 @@ pub struct Push {
     abroad: Option<Abroad>,
     exits: Exits,
     own: Batcher,
-    /// These wait for nothing. They only join what one wake-up has read.
     to_abroad: [Batcher; 3],
     /// Until when this node stays ready to be each plane's exit, having been asked to.
     exit_until: [Micros; 3],
@@ -98,9 +105,10 @@ pub struct Push {
     /// What `to_home` holds, for this node. Handing it over with the batch, and not as it trickles
     /// in, spares an entry a commit for every transaction.
     with_home: Vec<Arrival>,
-    /// How late this node's batches have lately been, for want of CPU.
-    lateness: Micros,
-    mending: Mending,
+    /// When this node will have sent its region's batches so far, at the rate that it allows itself.
+    home_busy_until: Micros,
+    helper_turn: usize,
+    tail: Tail,
     arrivals: Vec<Arrival>,
     retries: Retries,
     review_at: Micros,
@@ -118,7 +126,7 @@ impl Push {
             abroad: None,
             exits: Exits::default(),
             own: Batcher::new(0, ORIGIN_CREDIT),
-            to_abroad: Default::default(),
+            to_abroad: EXIT_GAPS.map(|gap| Batcher::new(gap, 0)),
             exit_until: [0; 3],
             entered_at: [None; 3],
             spares: Spares::for_each_plane(),
@@ -126,8 +134,9 @@ impl Push {
             to_home: Batcher::new(*TICK.start(), *TICK.start()),
             serving: Plane::First,
             with_home: Vec::new(),
-            lateness: 0,
-            mending: Mending::default(),
+            home_busy_until: 0,
+            helper_turn: 0,
+            tail: Tail::default(),
             arrivals: Vec::new(),
             retries: Retries::default(),
             review_at: 0,
@@ -143,17 +152,18 @@ impl Push {
         self.own.gap = ORIGIN_GAP_PER_REGION * (directory.regions().len() as Micros - 1);
         self.links.retain(|addr| directory.is_member(addr));
         self.exits.retain(|addr| directory.is_member(addr));
-        self.mending.retain(|addr| directory.is_member(addr));
     }
 
     /// A worn first entry steps down only for an understudy that is well, so a region always keeps
-    /// one, and a load that slows every node moves nothing.
+    /// one, and a load that slows every node moves nothing. In a small region it has little to
+    /// give up, and two planes would have to share a node.
     pub fn set_health(&mut self, now: Micros, health: Health, members: &Members) {
         if health == Health::Worn && self.is_entry(now, Plane::First) {
             let (home, links) = self.home(&members.directory);
             let is_well =
                 |addr| links.proven(addr).is_some() && links.offer_of(addr) == Offer::Willing;
             if home.entry(Plane::First, links) == Some(members.directory.me())
+                && !home.is_small()
                 && home.understudy(links).is_some_and(is_well)
             {
                 self.on_leave_until = now + LEAVE;
@@ -165,6 +175,10 @@ impl Push {
             Health::Behind | Health::Worn => Offer::Reluctant,
             Health::Well => Offer::Willing,
         };
+    }
+
+    pub fn set_commit_time(&mut self, time: Micros) {
+        self.links.tick_millis = (tick_for(time) / MILLI) as u8;
     }
 
     /// Queues a piece of this node's own until the next tick.
@@ -188,22 +202,26 @@ impl Push {
     ) {
         let directory = &members.directory;
         match message {
-            Message::Work { ask, duty, batch } => {
+            Message::Work { ask, number, duty, batch } => {
                 // A node without the roster cannot pass anything on, so it lets itself be doubted.
                 if let Some(ask) = ask.filter(|_| directory.is_listed()) {
                     self.links.answer(from, ask);
+                }
+                if number != 0 && directory.is_member(from) {
+                    self.links.on_numbered(from, number);
                 }
                 // Duties never lead in a circle, so they need no check for repeats.
                 self.carry_out(now, from, duty, batch, directory);
                 self.release_spares(now);
             }
-            Message::Answer(ask, offer) => self.links.on_answer(now, from, ask, offer),
+            Message::Answer { ask, offer, tick_millis } => {
+                self.links.on_answer(now, from, ask, (offer, tick_millis));
+            }
             Message::Missing(numbers) => {
-                for (duty, batch) in
-                    numbers.iter().filter_map(|it| self.mending.recall(now, from, *it))
-                {
-                    self.links.send(now, local(directory, from), duty, batch, None);
+                if directory.region_of(from) == Some(directory.region()) {
+                    self.tail.prompt_until = now + LOSSY;
                 }
+                self.links.on_missing(now, from, &numbers);
             }
             Message::NoWay(regions) => {
                 if let (Some(abroad), Some(helper)) = (&mut self.abroad, directory.region_of(from))
@@ -218,7 +236,7 @@ impl Push {
         let batchers = self.to_abroad.iter().chain([&self.own, &self.to_home]);
         (batchers.map(Batcher::deadline))
             .chain(self.spares.iter().map(Spares::deadline))
-            .chain([self.links.deadline(), self.mending.deadline()])
+            .chain([self.links.deadline(), self.tail.deadline()])
             .flatten()
             .fold(self.review_at, Micros::min)
     }
@@ -250,11 +268,7 @@ impl Push {
         }
         self.release_spares(now);
         self.serve_home(now, directory);
-        for (to, beat) in self.mending.take_tails(now) {
-            let batch = Batch::default();
-            let duty = self.mending.duty(now, to, (beat, Vec::new()), &batch);
-            self.links.send(now, local(directory, to), duty, batch, None);
-        }
+        self.send_tail(now, directory);
         if now >= self.review_at {
             self.review_at = now + REVIEW_GAP;
             self.review(now, directory);
@@ -268,20 +282,6 @@ impl Push {
             {
                 self.serve(now, plane, from, &piece);
             }
-        }
-    }
-
-    fn serve_home(&mut self, now: Micros, directory: &Directory) {
-        let Some(due) = self.to_home.deadline().filter(|due| *due <= now) else { return };
-        // A node that cannot keep its own time has no CPU to spare, and nor may its neighbours.
-        self.lateness = (15 * self.lateness + (now - due).min(*TICK.end())) / 16;
-        self.to_home.gap = (8 * self.lateness).clamp(*TICK.start(), *TICK.end());
-        let tick_millis = self.to_home.gap.div_ceil(MILLI) as u8;
-        let (beat, nodes) = (Beat { plane: self.serving, tick_millis }, self.locals(directory));
-        self.arrivals.append(&mut self.with_home);
-        for batch in self.to_home.take(now) {
-            let errand = Errand { goal: Goal::Home, plane: Plane::First, batch, since: now };
-            self.send_down(now, (beat, &nodes), &errand, directory);
         }
     }
 
@@ -308,8 +308,10 @@ impl Push {
         let successor = home.successor(wall);
         let is_exit = PLANES.map(|plane| {
             let mut terms = [&*home].into_iter().chain(&successor);
+            let mut next = home.exits(plane).iter().filter(|addr| links.is_available(**addr));
             now < exit_until[plane as usize]
                 || terms.any(|route| first_of(route.exits(plane), links) == Some(me))
+                || !home.is_small() && next.nth(1) == Some(&me)
         });
         let locals = &directory.regions()[directory.region()];
         if locals.len() <= CLOSE_KNIT || open.contains(&me) {
@@ -329,12 +331,12 @@ impl Push {
     }
 
     pub fn relay(&self, members: &Members) -> Option<Relay> {
-        let (directory, region) = (&members.directory, members.directory.region());
-        let mut home = Route::new(region.clone(), &directory.regions()[region], false);
+        let (directory, me) = (&members.directory, members.directory.me());
+        let mut home = Route::new(directory, directory.region());
         home.rank(self.wall);
-        let is_mine = |plane: &Plane| home.entry(*plane, &self.links) == Some(directory.me());
-        let plane = PLANES.into_iter().find(is_mine).filter(|_| directory.is_listed())?;
-        Some(if plane == Plane::First { Relay::Main } else { Relay::Spare })
+        let main = (home.entry(Plane::First, &self.links) == Some(me)).then_some(Relay::Main);
+        let spare = home.spare_entries(&self.links).contains(&me).then_some(Relay::Spare);
+        main.or(spare).filter(|_| directory.is_listed())
     }
 
     pub fn spare_exit(&mut self, directory: &Directory) -> Option<SocketAddr> {
@@ -359,28 +361,8 @@ impl Push {
         std::mem::take(&mut self.open.1).then(|| self.open.0.clone())
     }
 
-    /// The other members of this region, first those that should have no work in its tree.
-    fn locals(&mut self, directory: &Directory) -> Vec<SocketAddr> {
-        let (home, links) = self.home(directory);
-        let entries = PLANES.map(|plane| home.entry(plane, links));
-        let exits = PLANES.map(|plane| first_of(home.exits(plane), links));
-        let understudy = home.understudy(links);
-        let is_spared = |addr: SocketAddr| {
-            entries.contains(&Some(addr))
-                || exits.contains(&Some(addr))
-                || understudy == Some(addr)
-                || links.offer_of(addr) == Offer::Declining
-        };
-        let mut nodes = directory.regions()[directory.region()].clone();
-        nodes.retain(|addr| *addr != directory.me());
-        nodes.sort_by_cached_key(|addr| !is_spared(*addr));
-        nodes
-    }
-
     fn home(&mut self, directory: &Directory) -> (&mut Route, &mut Links<Errand>) {
-        let region = directory.region();
-        let build = || Route::new(region.clone(), &directory.regions()[region], true);
-        let home = self.home.get_or_insert_with(build);
+        let home = self.home.get_or_insert_with(|| Route::new(directory, directory.region()));
         home.rank(self.wall);
         (home, &mut self.links)
     }

@@ -148,7 +148,7 @@ impl Spares {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        let step = self.ahead.1 + SPARE_MARGIN + 2 * self.round_trip;
+        let step = self.ahead.1 * 3 / 2 + SPARE_MARGIN + 2 * self.round_trip;
         let hold = if self.leads { 0 } else { self.plane as Micros * step };
         self.kept.front().map(|(came, _)| came + hold)
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use super::links::Links;
 use super::message::{PLANES, Plane};
 use crate::ids::{MILLI, Micros, SECOND};
-use crate::overlay::directory::{mix, scatter};
+use crate::overlay::directory::{Directory, mix, scatter};
 
 /// How long an entry serves. Terms end at different times in each region and on each plane.
 const TERM: Micros = 900 * SECOND;
@@ -23,6 +23,9 @@ const RETRY_GAP: Micros = 500 * MILLI;
 const SUSPICIOUS: usize = 2;
 /// How long a region that had no way into another is not asked again.
 const REFUSAL_LIFE: Micros = 20 * SECOND;
+
+/// From this size on, a region has two entries on each later plane.
+const HALVED: usize = 12;
 
 /// Each plane's candidates, best first.
 type Ranks = [Vec<SocketAddr>; PLANES.len()];
@@ -56,16 +59,19 @@ fn hash(region: &str) -> u64 {
     region.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte)))
 }
 
-/// Sorts the ranks by `key`, but so that the planes begin with different nodes as far as there are
-/// enough, and turn to each other's last.
+/// Sorts the ranks by `key`, but so that the planes begin with different nodes, and go on with
+/// different ones, as far as there are enough. They turn to each other's first nodes last.
 fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, SocketAddr) -> K) {
-    let mut heads = Vec::new();
     for (plane, rank) in ranks.iter_mut().enumerate() {
         rank.sort_by_cached_key(|addr| key(plane, *addr));
-        heads.push(*rank.iter().find(|addr| !heads.contains(*addr)).unwrap_or(&rank[0]));
     }
-    for (rank, head) in ranks.iter_mut().zip(&heads) {
-        rank.sort_by_key(|addr| (addr != head, heads.contains(addr)));
+    let mut dealt = Vec::new();
+    for rank in ranks.iter().chain(ranks.iter()) {
+        dealt.push(*rank.iter().find(|addr| !dealt.contains(*addr)).unwrap_or(&rank[0]));
+    }
+    let (heads, seconds) = dealt.split_at(PLANES.len());
+    for ((rank, head), second) in ranks.iter_mut().zip(heads).zip(seconds) {
+        rank.sort_by_key(|addr| (addr != head, heads.contains(addr), addr != second));
     }
 }
 
@@ -82,6 +88,8 @@ pub fn passed_over<'a, T>(rank: &'a [SocketAddr], links: &Links<T>) -> &'a [Sock
 
 pub struct Route {
     pub region: Arc<str>,
+    /// The region that this node is in.
+    from: Arc<str>,
     entries: Ranks,
     /// Known only for the node's own region.
     exits: Option<Ranks>,
@@ -95,13 +103,17 @@ pub struct Route {
 }
 
 impl Route {
-    /// `members` must not be empty.
-    pub fn new(region: Arc<str>, members: &[SocketAddr], is_home: bool) -> Self {
+    pub fn new(directory: &Directory, region: &Arc<str>) -> Self {
+        Self::between(directory.region().clone(), region.clone(), &directory.regions()[region])
+    }
+
+    fn between(from: Arc<str>, region: Arc<str>, members: &[SocketAddr]) -> Self {
         let ranks = || PLANES.map(|_| members.to_vec());
         Self {
-            region,
             entries: ranks(),
-            exits: is_home.then(ranks),
+            exits: (from == region).then(ranks),
+            from,
+            region,
             retries: Default::default(),
             valid: 0..0,
             refusals: BTreeMap::new(),
@@ -133,18 +145,40 @@ impl Route {
             mix(name.wrapping_add(plane as u64)) ^ ((step + plane as u64) / PLANES.len() as u64)
         };
         deal(&mut self.entries, |plane, addr| scatter(addr, salt(plane)));
+        let (first, spares) = (self.entries[0][0], self.spare_heads());
         if let Some(exits) = &mut self.exits {
-            let heads = self.entries.each_ref().map(|rank| rank[0]);
-            let load = |addr| (addr == heads[0], heads.contains(&addr));
+            let load = |addr| (addr == first, spares.contains(&addr));
             deal(exits, |plane, addr| (load(addr), scatter(addr, !salt(plane))));
         }
+        if self.is_halved() && hash(&self.from) % 2 == 1 {
+            self.entries[1..].iter_mut().for_each(|rank| rank.swap(0, 1));
+        }
+    }
+
+    /// Whether each later plane has an entry for each half of the fleet's regions. A spare entry
+    /// gets every write once more than other nodes do, and these get half of that.
+    fn is_halved(&self) -> bool {
+        self.entries[0].len() >= HALVED
+    }
+
+    fn spare_heads(&self) -> Vec<SocketAddr> {
+        let count = 1 + usize::from(self.is_halved());
+        self.entries[1..].iter().flat_map(|rank| &rank[..count]).copied().collect()
+    }
+
+    /// The entries of the later planes, for all regions' writes.
+    pub fn spare_entries<T>(&self, links: &Links<T>) -> Vec<SocketAddr> {
+        let ways = self.entries[1..]
+            .iter()
+            .flat_map(|rank| [Some(&rank[..]), rank.get(1..).filter(|_| self.is_halved())]);
+        ways.flatten().filter_map(|rank| first_of(rank, links)).collect()
     }
 
     /// The route as it will be in a moment, if a term is about to end. In a region of few nodes
     /// one change can move every plane.
     pub fn successor(&self, wall: Micros) -> Option<Self> {
         (self.valid.end < wall.saturating_add(HANDOVER) && !self.is_small()).then(|| {
-            let mut next = Self::new(self.region.clone(), &self.entries[0], self.exits.is_some());
+            let mut next = Self::between(self.from.clone(), self.region.clone(), &self.entries[0]);
             next.rank(self.valid.end);
             next
         })

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 /// The most copies that one node sends inside its region.
-const DEGREE: usize = 16;
+pub const DEGREE: usize = 16;
 
 /// Returns branches, each a head followed by the nodes that it is to serve.
 ///

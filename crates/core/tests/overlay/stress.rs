@@ -1,0 +1,85 @@
+//! Push when nodes are short of time, the rate is high, or all three planes fail at once.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::overlay::Relay;
+
+use crate::fleet::{Fleet, WAN_DELAY};
+use crate::push::{PROMPT, drive, with_role, worst_lag};
+
+/// Makes `count` writes in each millisecond of a second, and counts frames and copies afresh.
+fn flood(fleet: &mut Fleet, count: usize) {
+    fleet.nodes.iter_mut().for_each(|node| (node.frames_in, node.copies_sent) = (0, 0));
+    for _ in 0..1000 {
+        (0..count).for_each(|_| fleet.write(fleet.writes.len() % fleet.nodes.len()));
+        fleet.run(MILLI);
+    }
+}
+
+/// The frames a second that the median node gets, if commits take so long on these nodes.
+fn frames_with(commit: Micros, is_slow: impl Fn(usize, usize) -> bool) -> usize {
+    let mut fleet = Fleet::new(30, 2);
+    let entry = with_role(&fleet, Relay::Main)[0];
+    for (index, node) in fleet.nodes.iter_mut().enumerate() {
+        node.overlay.set_commit_time(if is_slow(index, entry) { commit } else { MILLI });
+    }
+    (0..2).for_each(|_| flood(&mut fleet, 1));
+    let region = fleet.nodes.iter().filter(|node| node.region == fleet.nodes[entry].region);
+    let mut frames: Vec<_> = region.map(|node| node.frames_in).collect();
+    frames.sort_unstable();
+    frames[3]
+}
+
+#[test]
+fn the_tick_grows_when_most_of_a_region_commits_slowly_and_not_for_its_entry_alone() {
+    assert!((490..550).contains(&frames_with(MILLI, |_, _| true)));
+    assert!((490..550).contains(&frames_with(SECOND, |node, entry| node == entry)));
+    assert!((50..120).contains(&frames_with(SECOND, |node, entry| node != entry)));
+}
+
+#[test]
+fn an_entry_shares_a_bursts_copying_with_its_region() {
+    let mut fleet = Fleet::new(15, 1);
+    (0..2).for_each(|_| flood(&mut fleet, 20));
+    // By itself the entry would send 280,000 copies a second.
+    let most = fleet.nodes.iter().map(|node| node.copies_sent).max().unwrap();
+    assert!(most < 60_000, "{most} copies");
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= 12 * MILLI);
+}
+
+#[test]
+fn a_write_whose_every_copy_is_lost_comes_a_round_trip_later() {
+    let (mut fleet, is_cut) = (Fleet::new(20, 2), Rc::new(Cell::new(false)));
+    let cut = is_cut.clone();
+    fleet.cut = Box::new(move |from, to| cut.get() && from % 2 != to % 2);
+    for is_lost in [false, true, false] {
+        is_cut.set(is_lost);
+        drive(&mut fleet, if is_lost { 30 * MILLI } else { SECOND }, |node| node % 2 == 0);
+    }
+    assert!(worst_lag(&mut fleet, 0, |_| true) <= 30 * MILLI + 2 * WAN_DELAY + PROMPT);
+}
+
+#[test]
+fn a_frozen_exit_on_the_only_plane_with_a_live_entry_is_replaced_over_open_links() {
+    let homes = || (0..20).step_by(2);
+    for exit in homes() {
+        let mut fleet = Fleet::new(20, 2);
+        drive(&mut fleet, 3 * SECOND, |_| true);
+        fleet.run(SECOND);
+        let open: Vec<_> = fleet.nodes.iter().map(|node| node.open.clone()).collect();
+        fleet.cut =
+            Box::new(move |from, to| !open[from].contains(&to) && !open[to].contains(&from));
+        let entries = [Relay::Main, Relay::Spare].map(|role| with_role(&fleet, role)).concat();
+        let abroad: Vec<_> = entries.into_iter().filter(|node| node % 2 == 1).collect();
+        let Some(&live) = abroad.iter().find(|it| fleet.nodes[exit].open.contains(it)) else {
+            continue;
+        };
+        abroad.into_iter().for_each(|entry| fleet.nodes[entry].frozen = entry != live);
+        fleet.nodes[exit].frozen = true;
+        let first = fleet.writes.len();
+        drive(&mut fleet, SECOND, |node| node % 2 == 0);
+        assert!(worst_lag(&mut fleet, first, |_| true) <= 400 * MILLI, "exit {exit}");
+    }
+}

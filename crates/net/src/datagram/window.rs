@@ -21,6 +21,8 @@ const QUEUEING: Duration = Duration::from_millis(100);
 /// more often a bad link, where TCP would do far worse.
 const SAMPLE: u64 = 64;
 const HEAVY_LOSS: f32 = 0.125;
+/// This many more may be lost by chance.
+const CHANCE: f32 = 3.0;
 /// The usual loss is the mean over about this many.
 const LONG_SAMPLE: f32 = 256.0;
 /// A frame that is likelier than this to be lost is sent twice, if the window has room to spare.
@@ -195,7 +197,8 @@ impl Window {
         }
         // One that was overtaken counts as lost here, and is made up for in the next sample.
         let loss = 1.0 - received.wrapping_sub(self.judged.1) as f32 / sent as f32;
-        (self.judged, self.is_lossy) = ((datagrams, received), loss > HEAVY_LOSS);
+        self.is_lossy = loss > HEAVY_LOSS + CHANCE / sent as f32;
+        self.judged = (datagrams, received);
         let weight = (sent as f32 / LONG_SAMPLE).min(1.0);
         self.usual_loss += (loss.clamp(-HEAVY_LOSS, HEAVY_LOSS) - self.usual_loss) * weight;
         true

@@ -95,11 +95,15 @@ impl Fleet {
     }
 
     pub fn write(&mut self, node: usize) {
+        self.write_bytes(node, 100);
+    }
+
+    pub fn write_bytes(&mut self, node: usize, bytes: usize) {
         let version = self.writes.len() as u64 + 1;
         self.writes.push(self.now);
         self.nodes[node].got.insert(version, self.now);
         let id = TxnId { origin: OriginId(node as u64), version };
-        for piece in Txn::of_rows(id, 1, Vec::new(), vec![7; 100].into()).pieces(0) {
+        for piece in Txn::of_rows(id, 1, Vec::new(), vec![7; bytes].into()).pieces(0) {
             self.nodes[node].overlay.broadcast(self.now, piece);
         }
         self.flush(node);

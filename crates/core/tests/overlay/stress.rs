@@ -83,3 +83,16 @@ fn a_frozen_exit_on_the_only_plane_with_a_live_entry_is_replaced_over_open_links
         assert!(worst_lag(&mut fleet, first, |_| true) <= 400 * MILLI, "exit {exit}");
     }
 }
+
+#[test]
+fn an_exit_spaces_the_pieces_of_a_bulk_edit() {
+    let mut fleet = Fleet::with_regions([0; 3].into_iter().chain(1..60));
+    fleet.write_bytes(0, 100_000);
+    let (mut sent, mut most) = (0, 0);
+    for _ in 0..80 {
+        fleet.run(MILLI);
+        let before = std::mem::replace(&mut sent, fleet.nodes[1].copies_sent);
+        most = most.max(sent - before);
+    }
+    assert!(sent >= 7 * 59 && most < 2 * 59, "{sent} copies, {most} at once");
+}

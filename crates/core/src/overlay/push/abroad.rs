@@ -14,7 +14,7 @@ use crate::overlay::directory::Directory;
 use crate::txn::Piece;
 
 /// The speed that a node's uplink is assumed to have, in bytes a microsecond: 240 Mbit/s.
-const UPLINK: u64 = 30;
+pub const UPLINK: u64 = 30;
 /// Sharing work costs a further crossing, so it must gain at least this.
 const WORTH_SHARING: Micros = 20 * MILLI;
 /// With this much queued, spare copies would come too late to help, and only delay the rest.

@@ -84,6 +84,9 @@ impl Push {
                 if std::mem::replace(until, now + READINESS) <= now {
                     self.review_at = now;
                 }
+                if batch.first().is_some_and(Piece::is_fine) {
+                    return self.pacer.push(now, plane, batch);
+                }
                 batch.iter().for_each(|it| self.to_abroad[plane as usize].push(now, it.clone()));
             }
             Duty::Share(plane) => {

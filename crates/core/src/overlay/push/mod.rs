@@ -27,7 +27,7 @@ use self::home::Tail;
 use self::links::{Links, Target};
 pub use self::message::Message;
 use self::message::{Batch, Beat, Offer, PLANES, Plane, is_large};
-use self::queues::{Arrival, Batcher, Served, Spares};
+use self::queues::{Arrival, Batcher, Pacer, Served, Spares};
 use self::routes::{Retries, Route, first_of, passed_over};
 use self::timing::{
     EXIT_GAPS, LEAVE, LOSSY, ORIGIN_CREDIT, ORIGIN_GAP_PER_REGION, REVIEW_GAP, TICK, tick_for,
@@ -94,6 +94,7 @@ pub struct Push {
     exits: Exits,
     own: Batcher,
     to_abroad: [Batcher; 3],
+    pacer: Pacer,
     /// Until when this node stays ready to be each plane's exit, having been asked to.
     exit_until: [Micros; 3],
     entered_at: [Option<Micros>; 3],
@@ -127,6 +128,7 @@ impl Push {
             exits: Exits::default(),
             own: Batcher::new(0, ORIGIN_CREDIT),
             to_abroad: EXIT_GAPS.map(|gap| Batcher::new(gap, 0)),
+            pacer: Pacer::default(),
             exit_until: [0; 3],
             entered_at: [None; 3],
             spares: Spares::for_each_plane(),
@@ -236,7 +238,7 @@ impl Push {
         let batchers = self.to_abroad.iter().chain([&self.own, &self.to_home]);
         (batchers.map(Batcher::deadline))
             .chain(self.spares.iter().map(Spares::deadline))
-            .chain([self.links.deadline(), self.tail.deadline()])
+            .chain([self.links.deadline(), self.tail.deadline(), self.pacer.deadline()])
             .flatten()
             .fold(self.review_at, Micros::min)
     }
@@ -265,6 +267,9 @@ impl Push {
             for batch in self.to_abroad[plane as usize].take(now) {
                 self.run(now, Errand { goal: Goal::Abroad, plane, batch, since: now }, directory);
             }
+        }
+        while let Some((plane, batch)) = self.pacer.take(now, directory.regions().len() - 1) {
+            self.run(now, Errand { goal: Goal::Abroad, plane, batch, since: now }, directory);
         }
         self.release_spares(now);
         self.serve_home(now, directory);

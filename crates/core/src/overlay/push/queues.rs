@@ -3,8 +3,9 @@
 use std::collections::{HashSet, VecDeque};
 use std::net::SocketAddr;
 
+use super::abroad::UPLINK;
 use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, PLANES, Plane, size};
-use super::timing::{SPARE_MARGIN, TICK};
+use super::timing::{LONGEST_PACING, SPARE_MARGIN, TICK};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::directory::mix;
 use crate::txn::{PIECE_BYTES, Piece};
@@ -73,6 +74,33 @@ impl Batcher {
         }
         batches.extend((!open.is_empty()).then(|| open.into()));
         batches
+    }
+}
+
+/// Spaces an exit's fine pieces by the time that its uplink needs for their copies. Sent at once,
+/// their datagrams would overflow the uplink's queue, and small batches would wait behind them.
+#[derive(Default)]
+pub struct Pacer {
+    /// Each with when it came.
+    waiting: VecDeque<(Micros, Plane, Batch)>,
+    next: Micros,
+}
+
+impl Pacer {
+    pub fn push(&mut self, now: Micros, plane: Plane, batch: Batch) {
+        self.waiting.push_back((now, plane, batch));
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        self.waiting.front().map(|(came, ..)| self.next.clamp(*came, came + LONGEST_PACING))
+    }
+
+    /// A batch that is due, of which this many copies will be sent.
+    pub fn take(&mut self, now: Micros, copies: usize) -> Option<(Plane, Batch)> {
+        self.deadline().filter(|due| *due <= now)?;
+        let (_, plane, batch) = self.waiting.pop_front()?;
+        self.next = now + (copies * size(&batch)) as Micros / UPLINK;
+        Some((plane, batch))
     }
 }
 

@@ -24,7 +24,7 @@ use std::{fs, thread};
 use clap::Parser;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{OriginId, TxnId};
-use meshrow_core::rows::{Effect, Op, encode};
+use meshrow_core::rows::{Effect, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Options};
 use meshrow_workload::Table;
@@ -56,6 +56,9 @@ struct Args {
     /// A second peer updates this many rows of `health` in one transaction, after a second.
     #[arg(long, default_value_t = 0)]
     bulk: u32,
+    /// Those rows are spread over `routes`, as in the workload's bulk edit.
+    #[arg(long)]
+    scattered: bool,
 }
 
 fn main() {
@@ -66,7 +69,7 @@ fn main() {
     let peer = Host::start(&args.dir, Options::default()).opened.origin;
     let second = Host::start(&args.dir, Options::default()).opened.origin;
     let host = Host::start(&args.dir, Options::default());
-    let bulk = bulk_update(&host, second, args.bulk);
+    let bulk = bulk_update(&host, second, args.bulk, args.scattered);
     let (first, clock) = host.disk.with_ledger(|it| (it.version(peer) + 1, it.clock()));
     let data = traffic::dataset(args.rows);
     let writes = traffic::writes(&data, args.seed, args.rate);
@@ -131,11 +134,15 @@ fn main() {
     }
 }
 
-fn bulk_update(host: &Host, origin: OriginId, rows: u32) -> Option<Txn> {
-    let select = "SELECT service_id, check_name FROM health LIMIT ?";
+fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {
+    let (table, select) = match is_scattered {
+        true => (Table::Routes, "SELECT hostname, path_prefix FROM routes ORDER BY random() LIMIT ?"),
+        false => (Table::Health, "SELECT service_id, check_name FROM health LIMIT ?"),
+    };
+    let value: Value = if is_scattered { 7.into() } else { 0.5.into() };
     let effect = |row: &rusqlite::Row| {
         let key = vec![row.get::<_, String>(0)?.into(), row.get::<_, String>(1)?.into()];
-        Ok(Effect::new(Table::Health as u32 + 1, Op::Update, key, vec![(3, 0.5.into())]))
+        Ok(Effect::new(table as u32 + 1, Op::Update, key, vec![(3, value.clone())]))
     };
     let read = |conn: &rusqlite::Connection| {
         Ok(encode(conn.prepare(select)?.query_map([rows], effect)?.map(Result::unwrap)))

@@ -159,7 +159,10 @@ impl Storage for Batch<'_> {
     }
 
     fn sync(&mut self) -> Result<(), Error> {
-        self.replica.sync()
+        match self.prepared {
+            Some(_) => Ok(self.replica.log.sync()?),
+            None => self.replica.sync(),
+        }
     }
 
     fn abandon(&mut self) -> bool {

@@ -76,7 +76,7 @@ fn save_ledger_from_its_tail(dir: &Directory, options: &Options) -> Result<bool,
     let applied = bookmarks.applied;
     let Some(ledger) = LedgerTail::beside(db.path()).read(bookmarks) else { return Ok(false) };
     db.begin()?;
-    Bookmarks::write_at(&mut db, &log, applied, &ledger)?;
+    Bookmarks::write_at(&mut db, log.id(), applied, &ledger)?;
     db.commit()?;
     Ok(db.make_durable().map(|()| true)?)
 }

@@ -45,16 +45,16 @@ impl Bookmarks {
 
     /// Says in the open transaction that `db` holds exactly `ledger`, and all of `log`.
     pub fn write(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
-        Self::write_at(db, log, log.end(), ledger)
+        Self::write_at(db, log.id(), log.end(), ledger)
     }
 
     pub fn write_at(
         db: &mut Database,
-        log: &Log,
+        log_id: u64,
         position: Position,
         ledger: &Ledger,
     ) -> Result<(), Error> {
-        let saved = SavedLedger { log_id: log.id(), position, ledger };
+        let saved = SavedLedger { log_id, position, ledger };
         db.put_meta(LEDGER, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)
     }
@@ -139,42 +139,49 @@ impl Replica {
         Ok(())
     }
 
+    /// Makes the batch durable. While the disk works, it does all of the commit that shows nothing.
     pub fn sync(&mut self) -> Result<(), Error> {
-        Ok(self.log.sync()?)
+        let (id, end) = (self.log.id(), self.log.end());
+        let saves = self.save || end - self.saved > SAVE_BYTES;
+        let Self { db, log, ledger, tail, applied, .. } = self;
+        log.sync_during(|| {
+            if saves {
+                Bookmarks::write_at(db, id, end, ledger)?;
+            } else if end != *applied {
+                tail.write(id, *applied, end);
+                db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
+            }
+            Ok::<_, Error>(db.write_ahead()?)
+        })?;
+        self.save = saves;
+        Ok(())
     }
 
     /// Shows the batch to readers. The log must be synced.
     pub fn commit(&mut self) -> Result<(), Error> {
-        assert_eq!(
-            self.log.reader().end(),
-            self.log.end(),
-            "a batch is shown only once it is synced"
-        );
-        match self.save || self.log.end() - self.saved > SAVE_BYTES {
-            true => self.commit_with_ledger(self.log.end()),
-            false => self.commit_through(self.log.end()),
+        let position = self.log.end();
+        assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
+        if !self.db.is_written_ahead() {
+            self.sync()?;
         }
+        self.commit_at(position)
     }
 
-    /// Like [`commit_through`](Self::commit_through), and saves the ledger.
+    /// Commits a batch that has applied the log up to `position`, and saves the ledger.
     pub fn commit_with_ledger(&mut self, position: Position) -> Result<(), Error> {
-        assert!(position >= self.applied, "the tables never go back");
-        Bookmarks::write_at(&mut self.db, &self.log, position, &self.ledger)?;
-        self.db.commit()?;
-        (self.applied, self.saved, self.save) = (position, position, false);
-        self.tail.clear();
-        Ok(())
+        Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.ledger)?;
+        self.save = true;
+        self.commit_at(position)
     }
 
-    /// Commits a batch that has applied the log up to `position`.
-    fn commit_through(&mut self, position: Position) -> Result<(), Error> {
+    fn commit_at(&mut self, position: Position) -> Result<(), Error> {
         assert!(position >= self.applied, "the tables never go back");
-        if position != self.applied {
-            self.tail.write(self.log.id(), self.applied, position);
-            self.db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?;
-        }
         self.db.commit()?;
         self.applied = position;
+        if std::mem::take(&mut self.save) {
+            self.saved = position;
+            self.tail.clear();
+        }
         Ok(())
     }
 
@@ -243,7 +250,7 @@ impl Replica {
                 self.log.append(txn.id(), &txn.encoded(), &[])?;
             }
         }
-        self.sync()?;
+        self.log.sync()?;
         self.save_ledger()
     }
 

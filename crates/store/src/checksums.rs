@@ -67,6 +67,11 @@ impl Table {
         self.0[part].get().map_or(0, |part| part[at].load(Acquire))
     }
 
+    fn prefetch(&self, index: u32) {
+        let (part, at) = Self::place(index);
+        self.0[part].get().inspect(|part| crate::mapped::prefetch(&part[at..=at]));
+    }
+
     fn set(&self, index: u32, value: u32) {
         let (part, at) = Self::place(index);
         let zeros = || (0..1u64 << Self::FIRST_BITS << part).map(|_| AtomicU32::new(0)).collect();
@@ -163,6 +168,12 @@ impl Checksums {
 
     pub fn stage(&self, page_size: usize) {
         self.staged_page_size.store(page_size, Relaxed);
+    }
+
+    /// Starts to load what a check of this page will need.
+    pub fn prefetch(&self, page: u32) {
+        self.latest.prefetch(page);
+        self.changed_in.prefetch(page);
     }
 
     /// Whether any read has failed its check.

@@ -94,6 +94,7 @@ pub struct Database {
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
+    is_written_ahead: bool,
     /// Of the effects that it has merged in bulk.
     bulk_bytes: usize,
     feed: Feed,
@@ -170,6 +171,7 @@ impl Database {
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
+            is_written_ahead: false,
             bulk_bytes: 0,
             feed: Feed::default(),
             lost_inserts: 0,
@@ -204,6 +206,7 @@ impl Database {
     #[track_caller]
     fn assert_in_batch(&self) {
         assert!(!self.conn.is_autocommit(), "tables change only inside a batch");
+        assert!(!self.is_written_ahead, "a batch that is written ahead changes no more");
     }
 
     pub fn begin(&mut self) -> Result<()> {
@@ -213,11 +216,28 @@ impl Database {
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
 
-    /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
-    pub fn commit(&mut self) -> Result<()> {
+    /// Does most of a commit's work, and shows nothing. Only the commit or a rollback may follow.
+    pub fn write_ahead(&mut self) -> Result<()> {
+        self.finish_batch()?;
+        self.is_written_ahead = true;
+        self.conn.cache_flush().map_err(|error| Error::from(error).blame_storage())
+    }
+
+    pub fn is_written_ahead(&self) -> bool {
+        self.is_written_ahead
+    }
+
+    fn finish_batch(&mut self) -> Result<()> {
         self.assert_in_batch();
         self.review.run(&self.conn, &self.catalog).map_err(Error::blame_storage)?;
-        self.replica.versions.flush().map_err(Error::blame_storage)?;
+        self.replica.versions.flush().map_err(Error::blame_storage)
+    }
+
+    /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
+    pub fn commit(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.is_written_ahead) {
+            self.finish_batch()?;
+        }
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.checkpointer.iter_mut().for_each(Checkpointer::reserve_growth);
@@ -230,6 +250,7 @@ impl Database {
     }
 
     pub fn rollback(&mut self) -> Result<()> {
+        self.is_written_ahead = false;
         self.batch.clear();
         self.abandon()
     }

@@ -138,6 +138,13 @@ impl Mapped {
         fits.then(|| self.0.start.load(Ordering::Acquire).wrapping_add(offset))
     }
 
+    /// Asks the processor for these bytes, if the file is known to have them.
+    pub fn prefetch(&self, offset: usize, len: usize) {
+        if offset + len <= self.0.len.load(Ordering::Acquire) {
+            prefetch_at(self.0.start.load(Ordering::Acquire).wrapping_add(offset), len);
+        }
+    }
+
     fn measure(&self) -> io::Result<usize> {
         let mut maps = self.0.maps.lock();
         let len = self.0.file.metadata()?.len() as usize;
@@ -207,14 +214,18 @@ fn overwrites_in_place(path: &Path) -> bool {
 }
 
 /// Asks for all of a page at once. Its reader would otherwise wait for memory at each step in turn.
-pub(crate) fn prefetch(page: &[u8]) {
+pub(crate) fn prefetch<T>(page: &[T]) {
+    prefetch_at(page.as_ptr().cast(), size_of_val(page));
+}
+
+#[allow(unused_variables)]
+fn prefetch_at(start: *const u8, len: usize) {
     #[cfg(target_arch = "x86_64")]
-    for line in page.chunks(64) {
+    for line in (0..len).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a hint changes nothing, and every x86-64 processor takes it.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+        // SAFETY: a hint changes nothing at any address, and every x86-64 processor takes it.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(line).cast()) };
     }
-    let _ = page;
 }
 
 impl Drop for Mapped {

@@ -41,6 +41,9 @@ impl State {
             return Ok(None);
         };
         let page = self.mapped.bytes(at - skip, size).map_err(|_| SQLITE_IOERR_READ)?;
+        if !self.is_wal {
+            checksums.prefetch(number);
+        }
         page.inspect(|page| prefetch(page));
         let is_sound = match self.is_wal {
             true => checksums.check_frame(number, page, self.began),
@@ -159,6 +162,11 @@ pub(super) unsafe extern "C" fn write_frames(
             bytes = first_page;
         }
         Some(Some((frame, _))) => checksums.on_frame(frame, bytes),
+    }
+    if bytes.len() > FRAME_HEADER {
+        // A later frame's place arrives from memory while SQLite sums the next page.
+        let frame = FRAME_HEADER + bytes.len();
+        mapped.prefetch(at as usize + 2 * frame, frame);
     }
     let write = |()| match mapped.place(at as usize, bytes.len()) {
         // SAFETY: the place is that long, and SQLite holds the write lock.

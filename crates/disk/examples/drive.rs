@@ -136,7 +136,9 @@ fn main() {
 
 fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {
     let (table, select) = match is_scattered {
-        true => (Table::Routes, "SELECT hostname, path_prefix FROM routes ORDER BY random() LIMIT ?"),
+        true => {
+            (Table::Routes, "SELECT hostname, path_prefix FROM routes ORDER BY random() LIMIT ?")
+        }
         false => (Table::Health, "SELECT service_id, check_name FROM health LIMIT ?"),
     };
     let value: Value = if is_scattered { 7.into() } else { 0.5.into() };

@@ -37,6 +37,7 @@ mod snapshot;
 mod staging;
 mod stranded;
 mod supervisor;
+mod trim;
 mod vote;
 mod writer;
 

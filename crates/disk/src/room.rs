@@ -53,7 +53,7 @@ impl Writer<'_> {
             // Each try costs the writer a sync.
             self.room.next_look += 2 * LOOK_EVERY;
         } else if log_bytes / 2 > share {
-            self.trim()?;
+            self.trim_now()?;
         }
         // Its end needs room too, for the page journal.
         let must_wait = is_held && usage.wal > left;

@@ -12,6 +12,7 @@ use crate::identity::Identity;
 use crate::replica::Replica;
 use crate::room::{self, Room};
 use crate::shared::Shared;
+use crate::trim::Trim;
 use crate::{Directory, Error, aside};
 
 /// The ledger and the identity are saved, and the log is trimmed, this long after a change.
@@ -37,6 +38,7 @@ pub struct Writer<'a> {
     /// Set by a task to end this origin and open the directory again.
     pub restart: bool,
     pub room: Room,
+    pub trim: Trim,
     author: Author,
     save_at: Option<Instant>,
     /// The furthest that the ledger has allowed pruning to go.
@@ -62,6 +64,7 @@ impl<'a> Writer<'a> {
             replica,
             restart: false,
             room: Room::default(),
+            trim: Trim::default(),
             author,
             save_at: None,
             prunable: 0,
@@ -152,7 +155,7 @@ impl<'a> Writer<'a> {
         if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_ledger()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
-            self.trim()?;
+            self.trim_later()?;
             self.measure();
         }
         Ok(())
@@ -163,26 +166,6 @@ impl<'a> Writer<'a> {
         self.shared.shown.set(&self.replica.ledger);
         self.shared.advance(|committed| committed.clone_from(&self.replica.ledger));
         self.measure();
-    }
-
-    /// Cuts the log back once it is a quarter over its bound, since each cut costs several syncs.
-    pub fn trim(&mut self) -> Result<(), Error> {
-        let Some(_alone) = self.shared.trimming.try_write() else { return Ok(()) };
-        let by_size = (self.shared.stats.lock().db_bytes / 4).clamp(64 << 20, 1 << 30);
-        let bound = self.shared.options.log_bytes.unwrap_or(by_size).min(self.room.share);
-        let log = &mut self.replica.log;
-        if log.excess(bound).is_none() && (log.end() - log.reader().start()) / 2 > self.room.share {
-            // It is all in the last segment, which is otherwise never removed.
-            let end = log.seal()?;
-            Identity::save(self.dir, self.member, &mut self.replica)?;
-            return self.replica.trim(end);
-        }
-        let log = &self.replica.log;
-        if let Some(position) = log.excess(bound + bound / 4).and(log.excess(bound)) {
-            Identity::save(self.dir, self.member, &mut self.replica)?;
-            self.replica.trim(position)?;
-        }
-        Ok(())
     }
 
     fn measure(&self) {

@@ -308,15 +308,23 @@ impl Log {
 
     /// Removes the sealed segments that end at or before `position`.
     pub fn trim(&mut self, position: Position) -> io::Result<()> {
-        let mut parts = self.reader.parts_mut();
-        let count = parts[..parts.len() - 1].partition_point(|part| part.end() <= position);
-        let removed: Vec<_> = parts.drain(..count).collect();
-        drop(parts);
-        let kept = self.reader.start();
-        for start in segment::list(&self.dir)?.into_iter().take_while(|&start| start < kept) {
-            fs::remove_file(segment::path(&self.dir, start))?;
+        self.trim_later(position)()
+    }
+
+    /// The same, as work for another thread. It must be over before the log is trimmed or opened again.
+    pub fn trim_later(&self, position: Position) -> impl FnOnce() -> io::Result<()> + use<> {
+        let (dir, reader) = (self.dir.clone(), self.reader.clone());
+        move || {
+            let mut parts = reader.parts_mut();
+            let count = parts[..parts.len() - 1].partition_point(|part| part.end() <= position);
+            let removed: Vec<_> = parts.drain(..count).collect();
+            drop(parts);
+            let kept = reader.start();
+            for start in segment::list(&dir)?.into_iter().take_while(|&start| start < kept) {
+                fs::remove_file(segment::path(&dir, start))?;
+            }
+            drop(removed);
+            Ok(())
         }
-        drop(removed);
-        Ok(())
     }
 }

@@ -29,7 +29,8 @@ const CACHE_KIB: usize = 512;
 pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
 
 /// Replacing the row would change its index as well.
-pub(crate) const PUT_META: &str = "INSERT INTO _meshrow_meta VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value";
+pub(crate) const PUT_META: &str =
+    "INSERT INTO _meshrow_meta VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value";
 
 /// Where the whole process's SQLite puts what overflows its memory, such as a large sort. Call it
 /// before any other thread uses SQLite.

@@ -13,6 +13,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
@@ -177,6 +178,20 @@ impl Mapped {
             return Err(io::Error::other("an earlier sync of the file failed"));
         }
         self.synced(self.0.file.sync_data())
+    }
+
+    /// Syncs what has been written so far, a part at a time. A disk that is driven to its limit would
+    /// hold up the log's syncs too.
+    pub fn sync_gently(&self) -> io::Result<()> {
+        const STEP: u64 = 256 << 10;
+        const PAUSE: Duration = Duration::from_millis(5);
+        const LONGEST: Duration = Duration::from_secs(1);
+        let steps = self.file().metadata()?.len().div_ceil(STEP);
+        for step in 0..steps {
+            self.synced(crate::copy::write_out(self.file(), step * STEP, STEP, true))?;
+            std::thread::sleep(PAUSE.min(LONGEST / steps as u32));
+        }
+        self.sync_written_out()
     }
 
     /// Makes durable what [`write_out`](crate::copy::write_out) has waited for, and perhaps no more.

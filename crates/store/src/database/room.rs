@@ -23,6 +23,11 @@ impl Database {
         self.checkpointer.as_mut().map_or(Ok(()), Checkpointer::tend)
     }
 
+    /// Gives work for another thread, which does what [`make_durable`](Self::make_durable) would now.
+    pub fn make_durable_later(&self) -> Result<impl FnOnce() -> Result<()> + use<>> {
+        Ok(self.live()?.make_durable_later())
+    }
+
     pub fn usage(&self) -> Result<Usage> {
         self.checkpointer.as_ref().map_or(Ok(Usage::default()), |it| it.usage(&self.conn))
     }

@@ -38,8 +38,7 @@ impl Flush {
     pub fn start(job: Job) -> io::Result<Self> {
         let (hurry, told) = mpsc::sync_channel(1);
         let thread = std::thread::Builder::new().name("flush".into()).spawn(move || {
-            job.sync_main(&told)?;
-            job.wal.sync()?;
+            job.sync(&told)?;
             job.folder.remove_before(job.current)
         })?;
         Ok(Self { thread, hurry })
@@ -60,7 +59,7 @@ impl Flush {
 }
 
 impl Job {
-    fn sync_main(&self, hurry: &Receiver<()>) -> io::Result<()> {
+    fn sync(&self, hurry: &Receiver<()>) -> io::Result<()> {
         let (main, len, began) = (&self.main, self.main.file().metadata()?.len(), Instant::now());
         let time = LONGEST.min(self.filled_in / TIME_DIVISOR);
         let mut unsynced = self.unsynced.iter().copied().peekable();
@@ -70,13 +69,14 @@ impl Job {
                 != Err(RecvTimeoutError::Timeout)
             {
                 main.synced(write_again(main, unsynced))?;
-                return main.sync();
+                return main.sync().and_then(|()| self.wal.sync());
             }
             let is_in_step = |page: &u32| u64::from(*page) * self.page_size <= offset + STEP;
             main.synced(write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step))))?;
             main.synced(crate::copy::write_out(main.file(), offset, STEP, true))?;
         }
         // A whole sync would write, all at once, every page that has changed again since its step.
-        main.sync_written_out()
+        main.sync_written_out()?;
+        self.wal.sync_gently()
     }
 }

@@ -167,6 +167,12 @@ impl Checkpointer {
         Ok(self.wal.sync()?)
     }
 
+    /// The same, as work for another thread. Frames that are overwritten meanwhile have left the log.
+    pub fn make_durable_later(&self) -> impl FnOnce() -> Result<()> + use<> {
+        let wal = self.wal.clone();
+        move || Ok(wal.sync_gently()?)
+    }
+
     pub fn set_hidden(&self, writer: &Connection, is_hidden: bool) -> Result<()> {
         let was_hidden = self.main.checksums().is_hidden.swap(is_hidden, Ordering::Relaxed);
         if was_hidden == is_hidden { Ok(()) } else { commit_nothing(writer) }

@@ -126,6 +126,11 @@ impl<'a> EffectReader<'a> {
         Self { input, len: input.len(), effect, knew, started: false }
     }
 
+    /// Goes on with another transaction, in the same buffers.
+    pub fn restart(&mut self, input: &'a [u8]) {
+        (self.input, self.len, self.knew, self.started) = (input, input.len(), Knew::Own, false);
+    }
+
     pub fn read(&mut self) -> Result<Option<&Effect>, DecodeError> {
         Ok(self.read_with_body()?.map(|(effect, _)| &*effect))
     }
@@ -160,6 +165,19 @@ impl<'a> EffectReader<'a> {
         }
         Some(())
     }
+}
+
+/// Encodes a transaction of this one effect. Gives the length of all but its values: updates that
+/// agree in that much assign the same columns of one table.
+pub fn put_alone(out: &mut Vec<u8>, effect: &Effect) -> usize {
+    let start = out.len();
+    if effect.op != Op::Update {
+        put_knew(out, effect.knew);
+    }
+    put_shape(out, effect);
+    let head = out.len() - start;
+    values(effect).for_each(|value| put_value(out, value));
+    head
 }
 
 /// Says what the inserts and deletes from here on knew. An effect must follow.

@@ -14,7 +14,7 @@ mod tables;
 mod value;
 mod varint;
 
-pub use codec::{DecodeError, EffectReader, EffectWriter, decode, encode, put_knew};
+pub use codec::{DecodeError, EffectReader, EffectWriter, decode, encode, put_alone, put_knew};
 pub use effect::{Cell, ColumnId, Effect, Knew, Op, TableId};
 pub use merge::{Life, RowVersions, Write};
 pub use tables::{Row, RowKey, Tables};

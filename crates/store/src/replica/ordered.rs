@@ -3,32 +3,69 @@
 //! Transactions commute, so any order gives the same tables. In this one, neighbours share their
 //! way down the tree, and an update that the next one overwrites need not be run at all.
 
-use std::ops::Range;
-
 use meshrow_core::ids::Stamp;
-use meshrow_core::rows::{Effect, EffectReader, Op, Value};
+use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone};
 use rusqlite::Connection;
 
 use super::Replica;
 use crate::Result;
 
 /// About how much memory the changes that are sorted together may take.
-const WINDOW_BYTES: usize = 2 << 20;
+const WINDOW_BYTES: usize = 1 << 20;
 /// A larger change is merged where it stands, and not copied.
 const CHANGE_BYTES: usize = 64 << 10;
 
 struct Change {
-    /// In `Window::keys`.
-    key: Range<usize>,
+    /// The key's first bytes, which settle most comparisons.
+    prefix: u128,
     stamp: Stamp,
-    effect: Effect,
+    /// Where its key, its encoded effect and that one's values begin in the window, and where they end.
+    marks: [u32; 4],
+    is_update: bool,
 }
 
+/// Changes lie encoded in one buffer, which is quicker than allocating for each value.
 #[derive(Default)]
 struct Window {
     changes: Vec<Change>,
-    keys: Vec<u8>,
-    bytes: usize,
+    bytes: Vec<u8>,
+}
+
+impl Window {
+    fn push(&mut self, key: &[u8], stamp: Stamp, effect: &Effect) {
+        let (start, mut prefix) = (self.bytes.len(), [0; size_of::<u128>()]);
+        prefix.iter_mut().zip(key).for_each(|(to, byte)| *to = *byte);
+        self.bytes.extend_from_slice(key);
+        let head = put_alone(&mut self.bytes, effect);
+        let marks = [start, start + key.len(), start + key.len() + head, self.bytes.len()];
+        self.changes.push(Change {
+            prefix: u128::from_be_bytes(prefix),
+            stamp,
+            marks: marks.map(|at| at as u32),
+            is_update: effect.op == Op::Update,
+        });
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes.len() + size_of_val(&self.changes[..]) > WINDOW_BYTES
+    }
+}
+
+impl Change {
+    /// Its bytes between two of its marks.
+    fn part<'a>(&self, bytes: &'a [u8], from: usize, to: usize) -> &'a [u8] {
+        &bytes[self.marks[from] as usize..self.marks[to] as usize]
+    }
+
+    fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        self.part(bytes, 0, 1)
+    }
+
+    /// Whether both update the same columns of the same row.
+    fn is_like(&self, other: &Self, bytes: &[u8]) -> bool {
+        (self.is_update && self.prefix == other.prefix && self.key(bytes) == other.key(bytes))
+            && self.part(bytes, 1, 2) == other.part(bytes, 1, 2)
+    }
 }
 
 impl Replica {
@@ -58,20 +95,14 @@ impl Replica {
         stamp: Stamp,
         effect: &Effect,
     ) -> Result<()> {
-        let bytes = size(effect);
-        if bytes > CHANGE_BYTES {
+        if size(effect) > CHANGE_BYTES {
             self.drain(conn, window)?;
             return self.merge(conn, stamp, effect);
         }
-        if !self.encode_key(effect)? {
-            return Ok(());
+        if self.encode_key(effect)? {
+            window.push(&self.key, stamp, effect);
         }
-        let start = window.keys.len();
-        window.keys.extend_from_slice(&self.key);
-        let key = start..window.keys.len();
-        window.changes.push(Change { key, stamp, effect: effect.clone() });
-        window.bytes += bytes;
-        if window.bytes > WINDOW_BYTES {
+        if window.is_full() {
             self.drain(conn, window)?;
             // Changed pages would in the end push every other out of the cache.
             conn.cache_flush()?;
@@ -80,17 +111,21 @@ impl Replica {
     }
 
     fn drain(&mut self, conn: &Connection, window: &mut Window) -> Result<()> {
-        let Window { changes, keys, .. } = std::mem::take(window);
-        let mut order: Vec<_> = changes.iter().map(|it| (&keys[it.key.clone()], it)).collect();
-        // It is stable, which keeps the order of one transaction's changes to one key.
-        order.sort_by(|a, b| a.0.cmp(b.0).then(a.1.stamp.cmp(&b.1.stamp)));
-        for (at, (key, change)) in order.iter().enumerate() {
-            let next = order.get(at + 1).filter(|next| next.0 == *key);
-            if !next.is_some_and(|(_, next)| overwrites(&next.effect, &change.effect)) {
-                self.key.clear();
-                self.key.extend_from_slice(key);
-                self.merge_encoded(conn, change.stamp, &change.effect)?;
+        let Window { mut changes, bytes } = std::mem::take(window);
+        // One transaction's changes to one key keep their order.
+        changes.sort_unstable_by(|a, b| {
+            let rest = |it: &Change| (it.key(&bytes), it.stamp, it.marks[0]);
+            a.prefix.cmp(&b.prefix).then_with(|| rest(a).cmp(&rest(b)))
+        });
+        let mut reader = EffectReader::new(&[]);
+        for (at, change) in changes.iter().enumerate() {
+            if changes.get(at + 1).is_some_and(|next| change.is_like(next, &bytes)) {
+                continue;
             }
+            change.key(&bytes).clone_into(&mut self.key);
+            reader.restart(change.part(&bytes, 1, 3));
+            let effect = reader.read()?.expect("it was just encoded");
+            self.merge_encoded(conn, change.stamp, effect)?;
         }
         Ok(())
     }
@@ -98,11 +133,5 @@ impl Replica {
 
 fn size(effect: &Effect) -> usize {
     let values = effect.key.iter().chain(effect.cells.iter().map(|cell| &cell.1));
-    let each = |value: &Value| size_of::<Value>() + value.as_ref().identity().2.len();
-    size_of::<Change>() + values.map(each).sum::<usize>()
-}
-
-fn overwrites(later: &Effect, earlier: &Effect) -> bool {
-    (later.op, earlier.op, later.key.len()) == (Op::Update, Op::Update, earlier.key.len())
-        && later.cells.iter().map(|cell| cell.0).eq(earlier.cells.iter().map(|cell| cell.0))
+    values.map(|value: &Value| value.as_ref().identity().2.len()).sum()
 }

@@ -53,9 +53,12 @@ struct Args {
     /// Statements that another client runs meanwhile, a second apart.
     #[arg(long)]
     large: Vec<String>,
-    /// A second peer updates this many rows of `health` in one transaction, after a second.
+    /// A second peer updates this many rows of `health` in one transaction.
     #[arg(long, default_value_t = 0)]
     bulk: u32,
+    /// After this many seconds.
+    #[arg(long, default_value_t = 1)]
+    bulk_at: u64,
     /// Those rows are spread over `routes`, as in the workload's bulk edit.
     #[arg(long)]
     scattered: bool,
@@ -96,7 +99,7 @@ fn main() {
         });
         scope.spawn(|| run_large(disk, &args.large));
         scope.spawn(|| {
-            thread::sleep(Duration::from_secs(1));
+            thread::sleep(Duration::from_secs(args.bulk_at));
             run.apply(bulk.clone());
         });
         let own = scope.spawn(|| write_own(disk, args.own, &is_over));
@@ -109,7 +112,7 @@ fn main() {
             lags.extend(peers.map(|txn| now - txns[(txn.id().version - first) as usize].0));
             commits += 1;
             if done.iter().any(|txn| txn.id().origin == second) {
-                println!("  {:.2?} for the bulk update", now - Duration::from_secs(1));
+                println!("  {:.2?} for the bulk update", now - Duration::from_secs(args.bulk_at));
             }
         }
         is_over.store(true, Relaxed);

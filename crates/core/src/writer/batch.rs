@@ -82,7 +82,7 @@ type Outcome<S> =
 /// Does waiting jobs.
 pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     let mut batch = Committed { txns: Vec::new(), replies: Vec::new(), has_skipped: false };
-    if let Err(error) = fill(storage, &mut batch).and_then(|()| storage.sync()) {
+    if let Err(error) = fill(storage, &mut batch).and_then(|()| sync(storage)) {
         return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
     }
     if let Err(error) = storage.commit(&batch.txns) {
@@ -91,6 +91,14 @@ pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     let large = storage.schedule(|schedule| schedule.large.start());
     large.iter().for_each(|txn| storage.prepare(txn));
     Ok(batch)
+}
+
+fn sync<S: Storage>(storage: &mut S) -> Result<(), S::Error> {
+    let since = storage.now();
+    storage.sync()?;
+    let time = storage.now() - since;
+    storage.schedule(|schedule| schedule.sync_time = time);
+    Ok(())
 }
 
 /// A batch of one large transaction.

@@ -19,9 +19,10 @@ const BYTES_PER_MILLI: u32 = 4000;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
-/// A batch stops taking jobs after a quarter of the time for which the writer has been behind,
-/// within these bounds. Nothing in it is visible or acknowledged before it ends.
-const LONGEST: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(80));
+/// A batch stops taking jobs after this many times as long as the last sync took, within the bounds
+/// below. A longer one spares syncs, but its pages outgrow the processor's cache.
+const SYNC_TIMES: u32 = 3;
+const LONGEST: (Duration, Duration) = (Duration::from_millis(12), Duration::from_millis(80));
 
 pub struct Schedule<W> {
     /// Each with the bytes that it counts for.
@@ -39,14 +40,14 @@ pub struct Schedule<W> {
     pub(super) trial_lead: f64,
     /// How much longer the writer may idle before replication counts as having caught up.
     pub(super) grace: Duration,
-    /// When the writer began its first batch since it last idled.
-    behind_since: Option<Duration>,
+    /// How long the last batch's sync took.
+    pub(super) sync_time: Duration,
 }
 
 impl<W> Default for Schedule<W> {
     fn default() -> Self {
         let (writes, held, replication, grace) = Default::default();
-        let (client_lead, trial_lead, behind_since) = (0.0, 0.0, None);
+        let (client_lead, trial_lead, sync_time) = (0.0, 0.0, Duration::ZERO);
         Self {
             writes,
             write_bytes: 0,
@@ -56,7 +57,7 @@ impl<W> Default for Schedule<W> {
             client_lead,
             trial_lead,
             grace,
-            behind_since,
+            sync_time,
         }
     }
 }
@@ -141,7 +142,7 @@ impl<W: Write> Schedule<W> {
 
     /// Counts time in which the writer had nothing to do.
     pub fn idled(&mut self, time: Duration) {
-        (self.grace, self.behind_since) = (self.grace.saturating_sub(time), None);
+        self.grace = self.grace.saturating_sub(time);
     }
 
     pub(super) fn is_offloaded(&self) -> bool {
@@ -159,9 +160,8 @@ impl<W: Write> Schedule<W> {
     }
 
     /// When a batch that begins now stops taking jobs.
-    pub(super) fn deadline(&mut self, now: Duration) -> Duration {
-        let behind_for = now - *self.behind_since.get_or_insert(now);
-        now + (behind_for / 4).clamp(LONGEST.0, LONGEST.1)
+    pub(super) fn deadline(&self, now: Duration) -> Duration {
+        now + (self.sync_time * SYNC_TIMES).clamp(LONGEST.0, LONGEST.1)
     }
 
     /// The next job of the side that has had less time, but a long one of replication's only if

@@ -28,3 +28,4 @@ pub use meshrow_disk::{Reading, check_backup};
 pub use node::{MigrationOptions, Node, ReadOptions, WaitOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;
+pub use threads::bring_along;

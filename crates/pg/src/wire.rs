@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use meshrow_api::ApiError;
+use meshrow_node::bring_along;
 use meshrow_store::budget::{self, Reservation};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -103,6 +104,11 @@ impl Wire {
     }
 
     async fn read(&mut self) -> Result<()> {
+        match &mut self.socket {
+            MaybeTls::Plain(socket) => bring_along(socket),
+            MaybeTls::Tls(socket) => bring_along(socket.get_mut().0),
+            _ => {}
+        }
         self.input.reserve(READ_BYTES);
         match self.socket.read_buf(&mut self.input).await? {
             0 => Err(Error::fatal(state::CONNECTION_FAILURE, "the client closed the connection")),

@@ -38,4 +38,5 @@ mod space;
 mod spread;
 mod stranded;
 mod strict;
+mod threads;
 mod unit;

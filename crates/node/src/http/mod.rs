@@ -29,6 +29,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Node;
+use crate::threads::Socket;
 
 /// How long requests in progress get to finish at shutdown.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
@@ -54,6 +55,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
         let watcher = connections.watcher();
         node.attend(arrival, move |stream, refusal| async move {
+            let stream = Socket(stream);
             let Some(tls) = tls else { return attend(stream, own, router, watcher, refusal).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
                 attend(stream, own, router, watcher, refusal).await;

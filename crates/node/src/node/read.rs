@@ -93,6 +93,7 @@ impl Node {
         options: &ReadOptions,
         new_sink: impl Fn(Spool) -> S,
     ) -> Result<S, ApiError> {
+        crate::threads::note_read();
         self.wait_for(&options.after, options.timeout).await?;
         let (reads, readers) = (&self.0.reads, self.readers()?);
         let shape = Shape::of(&statement.sql);

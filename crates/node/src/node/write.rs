@@ -98,6 +98,7 @@ impl Node {
         submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
+        crate::threads::note_write();
         self.wait_for(&options.after, options.timeout).await?;
         self.admit(Gate::admits_writes)?;
         let slot = self.strict_slot(options)?;

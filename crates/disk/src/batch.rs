@@ -47,6 +47,8 @@ pub struct Batch<'a> {
     /// it takes time in proportion to the fleet.
     found: Option<Position>,
     prepared: Option<PreparedRows>,
+    /// Whether it has a transaction that no client of this node made.
+    has_recorded: bool,
 }
 
 impl Storage for Batch<'_> {
@@ -97,7 +99,7 @@ impl Storage for Batch<'_> {
     }
 
     fn record(&mut self, txn: &Txn) -> Result<(), Error> {
-        self.found = None;
+        (self.found, self.has_recorded) = (None, true);
         self.replica.record(txn, &[])
     }
 
@@ -112,6 +114,9 @@ impl Storage for Batch<'_> {
         replies: &mut Vec<Answer>,
     ) -> Result<Option<Txn>, Error> {
         let Some(Write { work, terms, reply, since }) = self.admit(write) else { return Ok(None) };
+        // A batch that holds nothing yet makes nobody wait for its end.
+        let is_alone = !is_trial && !self.has_recorded && replies.is_empty();
+        self.replica.db.set_rivals(is_alone.then(|| self.shared.clone() as _));
         match self.run_write(work, &terms, is_trial) {
             Ok(Done::Written(written, txn)) => {
                 replies.push((reply, Ok(written)));
@@ -194,6 +199,7 @@ impl<'a> Batch<'a> {
             together: Vec::new(),
             found: None,
             prepared: None,
+            has_recorded: false,
         }
     }
 

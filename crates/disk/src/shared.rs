@@ -140,6 +140,17 @@ impl Shared {
     }
 }
 
+impl meshrow_store::Rivals for Shared {
+    /// Other clients' writes do not count, since they would wait for a slow one on any thread.
+    fn are_waiting(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.schedule.jobs() > queue.schedule.waiting_writes()
+            || !queue.tasks.is_empty()
+            || queue.failure.is_some()
+            || !matches!(queue.status, Status::Running(_))
+    }
+}
+
 impl Committed {
     pub fn note_unappliable(&mut self, stamp: Stamp, why: &str) {
         let complaint = format!("transaction {stamp} cannot be applied: {why}");

@@ -17,6 +17,7 @@ use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Null, ValueRef};
 
 use crate::budget::Appetite;
+use crate::cache::Cache;
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
@@ -47,6 +48,7 @@ struct Recorder {
     appetite: Appetite,
     writer: EffectWriter,
     rows: u64,
+    rows_to_widen: Option<u64>,
     /// The changes being made will be rolled back.
     paused: bool,
     facts: Facts,
@@ -66,8 +68,17 @@ impl Capture {
         let state = Arc::new(Mutex::new(State::default()));
         let shared = state.clone();
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
+        let cache = Cache::of(conn);
         // rusqlite panics if SQLite is denied the memory to hand over an argument.
-        let take = move |call: &mut Context| crate::budget::unconfined(|| shared.lock().take(call));
+        let take = move |call: &mut Context| {
+            crate::budget::unconfined(|| {
+                let has_filled_cache = shared.lock().take(call)?;
+                if has_filled_cache {
+                    cache.widen();
+                }
+                Ok(Null)
+            })
+        };
         conn.create_scalar_function(FUNCTION, -1, flags, take)?;
         let shared = state.clone();
         let refuse =
@@ -124,13 +135,15 @@ impl Capture {
         ))
     }
 
-    pub fn start(&self, limits: Limits, spool_dir: Arc<Path>) {
+    /// The connection's cache is widened after `rows_to_widen` row changes.
+    pub fn start(&self, limits: Limits, spool_dir: Arc<Path>, rows_to_widen: Option<u64>) {
         self.0.lock().recorder = Some(Recorder {
             limits,
             appetite: Appetite::new(spool_dir.clone()),
             out: Spool::new(spool_dir),
             writer: EffectWriter::default(),
             rows: 0,
+            rows_to_widen,
             paused: false,
             facts: Facts::default(),
             assigned: Vec::new(),
@@ -233,15 +246,17 @@ impl State {
         Err(stop())
     }
 
-    fn take(&mut self, call: &Context<'_>) -> rusqlite::Result<Null> {
+    /// Says whether it is time to widen the cache.
+    fn take(&mut self, call: &Context<'_>) -> rusqlite::Result<bool> {
         let layout = self.layouts.get(&call.get(0)?).ok_or_else(stop)?;
         let (op, _) = *EVENTS.get(usize::from(call.get::<u8>(1)?)).ok_or_else(stop)?;
         let recorder = self.recorder.as_mut().ok_or_else(stop)?;
         let values = (2..call.len()).map(|index| call.get_raw(index));
-        recorder.take(layout, op, values).map(|()| Null).map_err(|error| {
+        recorder.take(layout, op, values).map_err(|error| {
             recorder.failure = Some(error);
             stop()
-        })
+        })?;
+        Ok(recorder.rows_to_widen.take_if(|rows| *rows <= recorder.rows).is_some())
     }
 }
 

@@ -32,6 +32,7 @@ use crate::prepared::Prepared;
 use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
+use crate::turn::Rivals;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
 use crate::{Error, Limits, Result, copy, file, seal, structure};
@@ -97,6 +98,9 @@ pub struct Database {
     is_written_ahead: bool,
     /// Of the effects that it has merged in bulk.
     bulk_bytes: usize,
+    /// The row changes that clients have made or tried in this batch.
+    own_rows: u64,
+    rivals: Option<Arc<dyn Rivals>>,
     feed: Feed,
     lost_inserts: u64,
 }
@@ -173,6 +177,8 @@ impl Database {
             batch: Vec::new(),
             is_written_ahead: false,
             bulk_bytes: 0,
+            own_rows: 0,
+            rivals: None,
             feed: Feed::default(),
             lost_inserts: 0,
         };
@@ -271,6 +277,11 @@ impl Database {
         self.run_client(stamp, limits, None, |runner| runner.statements(statements))
     }
 
+    /// Lets the next client's statements outlast their turn while none of these waits.
+    pub fn set_rivals(&mut self, rivals: Option<Arc<dyn Rivals>>) {
+        self.rivals = rivals;
+    }
+
     /// Like [`run_local`](Self::run_local), for either kind of request.
     pub fn run_request(
         &mut self,
@@ -317,11 +328,13 @@ impl Database {
     ) -> Result<Local> {
         self.assert_in_batch();
         self.own("SAVEPOINT client", &[])?;
-        self.capture.start(*limits, self.dir.clone());
+        self.capture.start(*limits, self.dir.clone(), self.rows_to_widen());
         let cancel = request.and_then(Request::cancel);
+        let (conn, rivals) = (&self.conn, self.rivals.take());
         let runner =
-            Runner::new(&mut self.sandbox, &self.conn, &self.capture, limits, cancel, None);
+            Runner::new(&mut self.sandbox, conn, &self.capture, limits, cancel, None, rivals);
         let results = runner.and_then(|mut runner| run(&mut runner));
+        self.count_own_rows(self.capture.rows());
         let captured = self.capture.finish();
         let results = results.and_then(|results| match &captured {
             Ok((rows, _)) => self

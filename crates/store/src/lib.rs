@@ -9,6 +9,7 @@
 
 mod alarm;
 pub mod budget;
+mod cache;
 mod capture;
 mod cells;
 mod changes;
@@ -81,5 +82,6 @@ pub use script::{Input, Line, Record, Script, Seen, Step};
 pub use spool::Spool;
 pub use staged::StagedFile;
 pub use structure::{check_structure, check_trees};
+pub use turn::Rivals;
 pub use unreadable::{allow_restart, prepare_restart};
 pub use workspace::{Rehearsal, Rehearsals, Workspace, fork};

@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use crate::capture::Capture;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
-use crate::turn::Turn;
+use crate::turn::{Rivals, Turn};
 use crate::{Collected, Error, Limits, Line, Result, RowSink, Script, Seen, Step, pitfalls};
 
 /// A client's transaction.
@@ -77,6 +77,7 @@ impl<'a> Runner<'a> {
         limits: &Limits,
         cancel: Option<&Arc<AtomicBool>>,
         progress: Option<Arc<AtomicU64>>,
+        rivals: Option<Arc<dyn Rivals>>,
     ) -> Result<Self> {
         let interrupt = cancel.cloned().map(|cancel| {
             let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
@@ -88,7 +89,9 @@ impl<'a> Runner<'a> {
         let mut visit = sandbox.enter(conn, Instant::now() + limits.run_time, interrupt)?;
         if let Some(length) = limits.turn {
             let capture = capture.clone();
-            visit.take_turn(Turn::new(length, Box::new(move || capture.rows())));
+            visit.take_turn(
+                Turn::new(length, Box::new(move || capture.rows())).unless_alone(rivals),
+            );
         }
         Ok(Self { visit, capture, result_bytes: limits.result_bytes })
     }

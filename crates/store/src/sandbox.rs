@@ -300,7 +300,7 @@ impl Watch {
             let skip = in_trigger && context.action == AuthAction::Select;
             return if skip { Authorization::Ignore } else { Authorization::Allow };
         }
-        if in_trigger {
+        if in_trigger || crate::cache::is_widening(context.action) {
             return Authorization::Allow;
         }
         if let Some(reason) = policy::refusal(context) {

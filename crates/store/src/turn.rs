@@ -1,6 +1,7 @@
 //! How long a client's statements may keep a thread that others are waiting for.
 
 use std::mem::replace;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::Statement;
@@ -13,6 +14,10 @@ const TIME_FOR_BYTE: Duration = Duration::from_nanos(50);
 const LIST_BYTES: usize = 16 << 10;
 const TIME_FOR_LISTED_BYTE: Duration = Duration::from_micros(1);
 const MOST_FOR_LIST: Duration = Duration::from_millis(250);
+
+/// While no rival waits, a turn goes on for this much longer. SQLite finds all of a large
+/// statement's rows before it changes one, and running it elsewhere does all of its work twice.
+const OVERTIME: Duration = Duration::from_secs(1);
 
 /// Nothing can stop a function call, so during a turn values are kept this small.
 const VALUE_BYTES: usize = 1 << 20;
@@ -41,6 +46,11 @@ pub(crate) fn value_bytes(size: usize, quadratic: bool) -> usize {
     if quadratic { QUADRATIC_VALUE_BYTES } else { VALUE_BYTES + size }
 }
 
+/// Whoever else wants the thread.
+pub trait Rivals: Send + Sync {
+    fn are_waiting(&self) -> bool;
+}
+
 /// Time that runs out unless rows are changed.
 pub(crate) struct Turn {
     length: Duration,
@@ -48,12 +58,26 @@ pub(crate) struct Turn {
     last_look: Instant,
     rows: Box<dyn Fn() -> u64 + Send>,
     rows_counted: u64,
+    /// With what is left of the overtime.
+    rivals: Option<(Arc<dyn Rivals>, Duration)>,
 }
 
 impl Turn {
     /// `rows` tells how many have been changed so far.
     pub fn new(length: Duration, rows: Box<dyn Fn() -> u64 + Send>) -> Self {
-        Self { length, left: length, last_look: Instant::now(), rows, rows_counted: 0 }
+        Self {
+            length,
+            left: length,
+            last_look: Instant::now(),
+            rows,
+            rows_counted: 0,
+            rivals: None,
+        }
+    }
+
+    /// Lets it go into overtime while none of these waits.
+    pub fn unless_alone(self, rivals: Option<Arc<dyn Rivals>>) -> Self {
+        Self { rivals: rivals.map(|rivals| (rivals, OVERTIME)), ..self }
     }
 
     /// Allows for the size of a statement that is about to run, and gives that size.
@@ -74,12 +98,15 @@ impl Turn {
         let most = self.left.max(self.length);
         self.left = (self.left + earned).saturating_sub(spent).min(most);
         self.left.is_zero()
+            && self.rivals.as_mut().is_none_or(|(rivals, overtime)| {
+                *overtime = overtime.saturating_sub(spent);
+                overtime.is_zero() || rivals.are_waiting()
+            })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
     use super::*;
@@ -92,6 +119,27 @@ mod tests {
             turn.admit(&Statement::new("", ["k".repeat(bytes).into()]));
             let start = turn.last_look;
             assert!(steps.contains(&(1..).find(|n| turn.is_over(start + step * *n)).unwrap()));
+        }
+    }
+
+    impl Rivals for AtomicU64 {
+        fn are_waiting(&self) -> bool {
+            self.load(Relaxed) > 0
+        }
+    }
+
+    #[test]
+    fn a_turn_goes_on_for_a_second_more_unless_a_rival_comes() {
+        let step = Duration::from_millis(1);
+        for (rival_comes, ends) in [(5, 20), (300, 300), (5000, 1019)] {
+            let rivals = Arc::new(AtomicU64::new(0));
+            let mut turn = Turn::new(20 * step, Box::new(|| 0)).unless_alone(Some(rivals.clone()));
+            let start = turn.last_look;
+            let is_over = |n: &u32| {
+                rivals.store(u64::from(*n >= rival_comes), Relaxed);
+                turn.is_over(start + step * *n)
+            };
+            assert_eq!((1..).find(is_over), Some(ends));
         }
     }
 

@@ -73,6 +73,11 @@ impl<W: Write> Schedule<W> {
         self.writes.len() + self.replication.len() + self.large.jobs()
     }
 
+    /// How many of those are clients' writes.
+    pub fn waiting_writes(&self) -> usize {
+        self.writes.len()
+    }
+
     /// Whether all jobs wait for a large transaction that is being prepared.
     pub fn is_idle(&self) -> bool {
         self.jobs() == self.large.jobs() && !self.large.is_prepared()

@@ -20,5 +20,5 @@ pub use self::heap::{
 };
 pub(crate) use self::heap::{count, weight};
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
-pub(crate) use self::statement::{forget, may_allocate, may_descend, refusal};
+pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;

@@ -134,7 +134,7 @@ pub fn unconfined<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-pub(super) fn is_confined() -> bool {
+pub(crate) fn is_confined() -> bool {
     RUNNING.with(|running| running.floor.get() != 0)
 }
 

@@ -5,6 +5,7 @@ use meshrow_core::ids::Stamp;
 use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
+use crate::cache::ROWS_TO_WIDEN;
 use crate::{Error, Result, file};
 
 /// About one and a half pages for each row.
@@ -46,8 +47,21 @@ impl Database {
         file::set_extra_cache(&self.conn, extra)
     }
 
+    /// How many more row changes of clients make the cache widen, unless it has.
+    pub(super) fn rows_to_widen(&self) -> Option<u64> {
+        ROWS_TO_WIDEN.checked_sub(self.own_rows).filter(|rows| *rows > 0)
+    }
+
+    pub(super) fn count_own_rows(&mut self, rows: u64) {
+        self.own_rows += rows;
+        if self.own_rows >= ROWS_TO_WIDEN {
+            self.bulk_bytes = self.bulk_bytes.max(MOST_CACHE_BYTES);
+        }
+    }
+
     /// A large cache makes small commits slower.
     pub(super) fn narrow_cache(&mut self) -> Result<()> {
+        self.own_rows = 0;
         match std::mem::take(&mut self.bulk_bytes) {
             0 => Ok(()),
             _ => file::set_extra_cache(&self.conn, 0),

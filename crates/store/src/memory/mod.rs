@@ -40,7 +40,7 @@ pub fn configure() {
         xShutdown: None,
         pAppData: std::ptr::null_mut(),
     };
-    // SAFETY: each option gets the one argument that it takes, and SQLite copies the methods.
+    // SAFETY: each option gets the arguments that it takes, and SQLite copies the methods.
     unsafe {
         mi::mi_option_set_default(mi::mi_option_purge_delay, PURGE_MILLIS);
         if ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &methods) != ffi::SQLITE_OK {
@@ -48,6 +48,8 @@ pub fn configure() {
         }
         // Counting allocations takes a lock that all threads share.
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
+        // Each temporary table of each statement would otherwise begin by taking room for 20 pages.
+        ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, ptr::null_mut::<c_void>(), 0, 0);
     }
     budget::limit_temporary_files();
 }

@@ -21,6 +21,7 @@ pub use self::fork::fork;
 pub(crate) use self::fork::fork_with_pages;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
+use crate::cache::Cache;
 use crate::capture::Capture;
 use crate::layout::Layout;
 use crate::runner::{Request, Runner};
@@ -65,6 +66,7 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
+        Cache::of(&self.conn).widen();
         let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
         Ok(Local { alone_since: request.alone_since(), locks: request.locks().to_vec(), ..local })
     }
@@ -88,7 +90,7 @@ impl Workspace {
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
         self.own("BEGIN")?;
-        self.capture.start(*limits, self.dir.clone());
+        self.capture.start(*limits, self.dir.clone(), None);
         let runner = Runner::new(
             &mut self.sandbox,
             &self.conn,
@@ -96,6 +98,7 @@ impl Workspace {
             limits,
             Some(cancel),
             self.progress.take(),
+            None,
         );
         let results = runner.and_then(|mut runner| run(&mut runner));
         let captured = self.capture.finish();

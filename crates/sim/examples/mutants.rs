@@ -19,7 +19,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("one-strict-copy", "engine/strict.rs", "holders >= STRICT_COPIES", "true"),
     ("confirm-before-sync", "engine/strict.rs", "self.txn.is_none_or(|id| durable.contains(id))", "true"),
-    ("show-before-sync", "writer/batch.rs", "storage.sync()?;", ""),
+    ("show-before-sync", "writer/batch.rs", "storage.sync()", "Ok(())"),
     ("reply-before-commit", "writer/batch.rs", "storage.commit(&batch.txns)", "Ok(())"),
     ("newest-job-first", "writer/schedule.rs", "self.replication.pop_front_if(is_wanted)", "self.replication.pop_back_if(is_wanted)"),
     ("any-region", "engine/strict.rs", "waiting.holders.iter().any(|it| it.elsewhere)", "true"),

@@ -1,5 +1,6 @@
 //! The store through its public interface.
 
+mod ahead;
 mod capture;
 mod changes;
 mod damage;

@@ -24,6 +24,8 @@ struct Disk {
     dir: PathBuf,
     rng: Rng,
     synced: Image,
+    /// Parts of files that are in the disk's own cache: which file, where, and the bytes.
+    sent: Vec<(usize, usize, Vec<u8>)>,
     cuts: Vec<TempDir>,
 }
 
@@ -38,12 +40,34 @@ extern "C" fn fdatasync(fd: libc::c_int) -> libc::c_int {
     unsafe { libc::syscall(libc::SYS_fdatasync, fd) as libc::c_int }
 }
 
+/// The same. What it has waited for is in the disk's own cache.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+extern "C" fn sync_file_range(fd: libc::c_int, at: i64, len: i64, flags: u32) -> libc::c_int {
+    if flags & libc::SYNC_FILE_RANGE_WAIT_AFTER != 0 {
+        let send = |disk: &mut Disk| disk.on_sent(fd, at as usize, len as usize);
+        let _ = WATCHED.try_with(|disk| disk.borrow_mut().iter_mut().for_each(send));
+    }
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::syscall(libc::SYS_sync_file_range, fd, at, len, flags) as libc::c_int }
+}
+
+/// The same. It empties that cache.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+extern "C" fn msync(start: *mut libc::c_void, len: usize, flags: libc::c_int) -> libc::c_int {
+    let _ = WATCHED.try_with(|disk| disk.borrow_mut().iter_mut().for_each(Disk::empty_cache));
+    // SAFETY: the caller's arguments are passed on as they came.
+    unsafe { libc::syscall(libc::SYS_msync, start, len, flags) as libc::c_int }
+}
+
 impl Disk {
     /// Reopening leaves the node's files synced.
     fn under(node: &mut Node, rng: &mut Rng) -> Self {
         node.reopen();
         let dir = node.path().with_file_name("");
-        Self { synced: image(&dir), dir, rng: rng.fork(), cuts: Vec::new() }
+        Self { synced: image(&dir), sent: Vec::new(), dir, rng: rng.fork(), cuts: Vec::new() }
     }
 
     /// Cuts the power before each sync that `work` makes, and gives what the cuts left.
@@ -55,10 +79,29 @@ impl Disk {
         (disk, cuts)
     }
 
-    fn on_sync(&mut self, fd: libc::c_int) {
+    fn file_of(&self, fd: libc::c_int) -> Option<usize> {
         let inode = |path: PathBuf| path.metadata().unwrap().ino();
         let file = inode(format!("/proc/self/fd/{fd}").into());
-        if let Some(at) = UNSYNCED.iter().position(|name| inode(self.dir.join(name)) == file) {
+        UNSYNCED.iter().position(|name| inode(self.dir.join(name)) == file)
+    }
+
+    fn on_sent(&mut self, fd: libc::c_int, at: usize, len: usize) {
+        if let Some(file) = self.file_of(fd) {
+            let bytes = fs::read(self.dir.join(UNSYNCED[file])).unwrap();
+            self.sent.push((file, at, bytes.into_iter().skip(at).take(len).collect()));
+        }
+    }
+
+    fn empty_cache(&mut self) {
+        for (file, at, bytes) in self.sent.drain(..) {
+            let file = &mut self.synced[file];
+            file.resize(file.len().max(at + bytes.len()), 0);
+            file[at..][..bytes.len()].copy_from_slice(&bytes);
+        }
+    }
+
+    fn on_sync(&mut self, fd: libc::c_int) {
+        if let Some(at) = self.file_of(fd) {
             let cuts = self.cut();
             self.cuts.extend(cuts);
             self.synced[at] = fs::read(self.dir.join(UNSYNCED[at])).unwrap();
@@ -145,6 +188,16 @@ fn pages(node: &mut Node) -> Vec<u8> {
     let mut pages = vec![0; still.bytes() as usize];
     still.read(0, &mut pages).unwrap();
     pages
+}
+
+#[test]
+fn the_sync_that_goes_a_part_at_a_time_saves_every_commit() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(1), fleet(T));
+    let disk = Disk::under(&mut node, rng);
+    (1..8).for_each(|time| churn(&mut node, rng, time));
+    let (work, last) = (node.db.make_durable_later().unwrap(), [contents(node.db.connection())]);
+    let (mut disk, _) = disk.watch(|| work().unwrap());
+    disk.cut().iter().for_each(|cut| _ = reopen(cut.path(), rng, &last));
 }
 
 #[test]

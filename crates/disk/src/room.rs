@@ -13,6 +13,8 @@ use crate::writer::Writer;
 
 /// How often the writer looks, while it has work or is waiting for room.
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// With this much to each share it looks an eighth as often, since a look costs as much as a few rows.
+const AMPLE_SHARE: u64 = 1 << 30;
 /// Each of the three may take this part of the room that is left beside the tables.
 const SHARE_DIVISOR: u64 = 6;
 /// None is cut below this, which a busy node writes in a moment.
@@ -40,13 +42,13 @@ impl Writer<'_> {
         if now < self.room.next_look && self.room.waiting_since.is_none() {
             return Ok(true);
         }
-        self.room.next_look = now + LOOK_EVERY;
         let (usage, log) = (self.replica.db.usage()?, &self.replica.log);
         let log_bytes = log.end() - log.reader().start();
         let left = free_disk(self.dir.path()).saturating_sub(usage.growth);
         let share =
             (left.saturating_add(usage.wal_file + log_bytes) / SHARE_DIVISOR).max(LEAST_SHARE);
         self.room.share = share;
+        self.room.next_look = now + LOOK_EVERY * if share < AMPLE_SHARE { 1 } else { 8 };
         self.replica.db.limit_files(share);
         let is_held = usage.wal_file > 2 * share && !self.replica.db.cut_wal()?;
         if is_held {

@@ -127,3 +127,6 @@ One of the next 2,500 had a deleted row in the tables of a newcomer that was not
 disk, whose start was in line with the little that it knew, and then merged a snapshot in which the marker was pruned. It would have stepped
 down 8 s later, unless two peers held that insert, and two copies of one disk could be those two. A newcomer now merges no snapshot while
 it holds a branch that the donor lacks, and copies of a disk count as one peer.
+
+That refusal had a cost, which the next sweep found. The newcomer stepped down in the middle of its fetch, which went on refusing 23 donors
+in turn for 22 s. A fetch now judges each offer by the node's present state.

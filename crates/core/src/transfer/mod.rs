@@ -302,7 +302,9 @@ impl Transfer {
 
     fn on_offer(&mut self, now: Micros, from: SocketAddr, offer: Box<Manifest>, held: &Ledger) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
-        let plan = offer.plan(held, self.me, fetch.outcast);
+        // The node may have stepped down since the fetch began.
+        let outcast = fetch.outcast || self.state == State::Outcast;
+        let plan = offer.plan(held, self.me, outcast);
         if plan != Install::Replace {
             self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));
         }
@@ -311,7 +313,7 @@ impl Transfer {
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
             Install::Replace
-                if !fetch.outcast
+                if !outcast
                     && held.needs_second_opinion(&offer.ledger, self.me)
                     && !Accusation::is_upheld(
                         &mut self.accusation,

@@ -170,3 +170,20 @@ fn a_run_whose_admission_has_passed_to_another_writes_no_first_start() {
     let start = Control::Start { member: new.id, card: card(new.id) };
     assert!(new.author.control(&new.ledger, 0, start).is_none());
 }
+
+#[test]
+fn a_node_that_steps_down_during_a_fetch_takes_the_next_offer() {
+    use crate::engine::{Site, State};
+    use crate::transfer::{Budget, Message, Output, Transfer};
+
+    let [donor, node, _] = fleet();
+    let (from, address) = (card(donor.id).address, card(node.id).address);
+    let mut transfer = Transfer::new(node.id, Budget::default(), 0);
+    let site = Site { address, region: String::new(), neighbours: vec![from] };
+    transfer.start(0, vec![from], site, false, &node.ledger);
+    transfer.tick(0);
+    transfer.set_state(State::Outcast);
+    let image = Manifest { owner: donor.id, ..Manifest::of_pages(0, donor.ledger, 1, 1) };
+    transfer.on_message(0, from, Message::Offer(Box::new(image)), &node.ledger);
+    assert!(std::iter::from_fn(|| transfer.poll()).any(|it| matches!(it, Output::Receive(_))));
+}

@@ -108,7 +108,13 @@ pub struct Options {
     /// How many of them the cut-off nodes write [default: a sixtieth or a half]
     #[arg(long, value_name = "ROWS", value_parser = changes, help_heading = "Catch-up")]
     pub away_gap: Option<u64>,
-    /// Use the gap of an earlier `region` or `halves` run, whose nodes are still cut off
+    /// Join the gap's writes into transactions of this many row changes; 1 keeps their real size
+    #[arg(long, value_name = "ROWS", default_value = "1000", help_heading = "Catch-up")]
+    pub gap_batch: std::num::NonZeroUsize,
+    /// Write the gap and stop. With --url, send the nodes away yourself first
+    #[arg(long, requires = "skip_load", conflicts_with = "skip_gap", help_heading = "Catch-up")]
+    pub only_gap: bool,
+    /// Use the gap of an earlier run, whose nodes are still away
     #[arg(long, requires = "skip_load", help_heading = "Catch-up")]
     pub skip_gap: bool,
     /// When they come back

@@ -39,7 +39,7 @@ pub fn run(target: Target, options: &Options) -> Result<Report> {
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow!("terminated")),
         };
-        let undone = faults.undo().await;
+        let undone = if options.only_gap { Ok(()) } else { faults.undo().await };
         report.and_then(|report| undone.map(|()| report))
     })
 }
@@ -76,6 +76,10 @@ async fn scenario(fleet: &Arc<Fleet>, faults: &Injector, options: &Options) -> R
                 Some(sides) => sides.part(fleet, faults, &data, options, stream_seed).await?,
                 None => Gap::default(),
             };
+            if options.only_gap {
+                let figures = Figures::default();
+                return Ok(Report::new(fleet, &loaded.data, options, seed, Vec::new(), figures));
+            }
             let steady = sides.as_ref().map_or_else(|| fleet.all(), |sides| sides.home.clone());
             let run = Run::new(fleet.clone(), steady, data, options.clone(), stream_seed)?;
             workload(&Arc::new(run), faults, sides.as_ref(), &gap).await?

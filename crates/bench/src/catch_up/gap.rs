@@ -13,9 +13,9 @@ use tokio::time::Instant;
 use super::PATIENCE;
 use crate::fleet::{Fleet, unix_micros};
 
-/// A node's writes are joined into transactions of about this many row changes.
-const BATCH_ROWS: usize = 1000;
-const IN_FLIGHT: usize = 8;
+/// The transactions in flight have about this many row changes, within these bounds on their number.
+const ROWS_IN_FLIGHT: usize = 8000;
+const IN_FLIGHT: (usize, usize) = (8, 384);
 /// The stream's own pace only sets its timestamps, which must all lie in the past.
 const NOMINAL_RATE: f64 = 6000.0;
 
@@ -24,6 +24,8 @@ pub(super) struct Side<'a> {
     pub data: &'a Arc<Dataset>,
     pub nodes: &'a [usize],
     pub rows: u64,
+    /// A node's writes are joined into transactions of at least this many row changes.
+    pub batch_rows: usize,
     pub seed: u64,
     pub bar: &'a ProgressBar,
 }
@@ -49,7 +51,8 @@ impl Side<'_> {
                 sent.with_context(|| format!("writing the gap failed on {}", fleet.name(node)))
             })
         };
-        let sends = stream::iter(self.batches(for_all)).map(send).buffer_unordered(IN_FLIGHT);
+        let in_flight = (ROWS_IN_FLIGHT / self.batch_rows).clamp(IN_FLIGHT.0, IN_FLIGHT.1);
+        let sends = stream::iter(self.batches(for_all)).map(send).buffer_unordered(in_flight);
         sends.map(|joined| joined?).try_collect::<()>().await?;
         let marks = self.fleet.mark_all(self.nodes).await?;
         let deadline = Instant::now() + PATIENCE;
@@ -64,18 +67,21 @@ impl Side<'_> {
         let config = WriteConfig { start_micros, ..WriteConfig::new(self.seed, NOMINAL_RATE) };
         let mut writes = Writes::new(self.data, config);
         let (mut open, mut left) = (vec![(0, Vec::new()); everyone], self.rows);
+        let mut turns = self.nodes.iter().cycle();
         std::iter::from_fn(move || {
             while left > 0 {
                 let write = writes.next()?;
                 let node = match self.nodes.contains(&write.node) {
+                    false if !for_all => continue,
+                    // Only a deploy needs its owner, who may be the slowest writer by far.
+                    _ if write.kind() != WriteKind::Deploy => *turns.next()?,
                     true => write.node,
-                    false if for_all => self.nodes[write.node % self.nodes.len()],
-                    false => continue,
+                    false => self.nodes[write.node % self.nodes.len()],
                 };
                 left = left.saturating_sub(write.rows() as u64);
                 open[node].0 += write.rows();
                 open[node].1.push(write);
-                if open[node].0 >= BATCH_ROWS {
+                if open[node].0 >= self.batch_rows {
                     return Some((node, std::mem::take(&mut open[node]).1));
                 }
             }

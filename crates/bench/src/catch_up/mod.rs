@@ -84,8 +84,8 @@ impl Sides {
         };
         let (away, home): (Vec<_>, Vec<_>) = (0..count).partition(is_away);
         ensure!(
-            fleet.stand_in.is_some(),
-            "this scenario needs a stand-in fleet (--dir or --nodes)"
+            fleet.stand_in.is_some() || options.only_gap || options.start_at.is_some(),
+            "this scenario needs a stand-in fleet (--dir or --nodes), or --start-at if you bring the nodes back"
         );
         ensure!(!away.is_empty() && !home.is_empty(), "this scenario needs more nodes or regions");
         Ok(Some(Self { away, home, cut_off }))
@@ -113,7 +113,9 @@ impl Sides {
         };
         let started = Instant::now();
         let bar = crate::progress::stage("Writing the gap".into(), Some(options.gap));
-        let side = |nodes, rows, seed| gap::Side { fleet, data, nodes, rows, seed, bar: &bar };
+        let batch_rows = options.gap_batch.get();
+        let side =
+            |nodes, rows, seed| gap::Side { fleet, data, nodes, rows, batch_rows, seed, bar: &bar };
         let home = side(&self.home, options.gap - away_rows, seed ^ 1 << 62);
         let away = side(&self.away, away_rows, seed ^ 1 << 63);
         let (by_home, by_away) = tokio::try_join!(home.write(!self.cut_off), away.write(false))?;

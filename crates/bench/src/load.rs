@@ -66,7 +66,7 @@ pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) ->
         if !only_reads {
             record_run(fleet, &data).await?;
         }
-        if !only_reads && !options.skip_gap {
+        if !only_reads && !options.skip_gap && !options.only_gap {
             wait_for_rows(fleet, &data, options).await?;
         }
         return Ok(Loaded { data, earlier_runs: runs.len() as u64 / 2, figures: None });

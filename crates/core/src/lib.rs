@@ -8,6 +8,7 @@ pub mod engine;
 pub mod ids;
 pub mod ledger;
 pub mod overlay;
+pub mod replica;
 pub mod rows;
 pub mod timeline;
 pub mod token;

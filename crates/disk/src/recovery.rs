@@ -1,20 +1,18 @@
 //! Brings a directory back into step after a stop, a crash or a power cut, and decides whether it
-//! is still the same member.
+//! is still the same member. [`meshrow_core::replica::recovery`] says how the files fit together.
 
+use bytes::Bytes;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::Verdict;
+use meshrow_core::ledger::Ledger;
+use meshrow_core::replica::recovery::{self, Bookmark, Entry, LogExtent, Pairing, Replayed};
 use meshrow_core::txn::Txn;
-use meshrow_log::{Log, Options, Position, Record};
+use meshrow_log::{Log, Options, Position};
 use meshrow_store::Database;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::identity::Identity;
 use crate::replica::{Bookmarks, Replica};
-use crate::saved_ledger::SavedLedger;
 use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside};
-
-/// Replay commits after this much log, to bound the open transaction.
-const REPLAY_BATCH: u64 = 4 << 20;
 
 pub const IF_ALONE: &str =
     "(if no other member is left, stop it and run `meshrow init --from-existing`)";
@@ -98,86 +96,79 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
     let mut db = Database::open(&dir.db_path())?;
     replies::create_table(&mut db)?;
     let bookmarks = Bookmarks::read(&db)?;
-    let Some((log, findings)) = Log::open(&dir.log_path(), options.clone())? else {
-        return Ok((with_new_log(dir, options, db, bookmarks.unwrap_or_default())?, None));
-    };
-    if findings.torn {
+    let (log, findings) = Log::open(&dir.log_path(), options.clone())?.unzip();
+    if findings.as_ref().is_some_and(|findings| findings.torn) {
         tracing::info!("cut a half-written batch, never acknowledged, from the end of the log");
     }
-    let saved = SavedLedger { log_id: log.id(), ..SavedLedger::default() };
-    let bookmarks = bookmarks.unwrap_or(Bookmarks { applied: 0, saved });
-    if bookmarks.saved.log_id != log.id() {
-        let was_empty = log.reader().intact().next().is_none()
-            && Identity::load(dir)?.is_some_and(|it| !it.has_fleet());
-        if was_empty && bookmarks.applied == bookmarks.saved.position {
-            // An empty node stopped just as its first snapshot was committed.
-            Bookmarks::claim(&mut db, &log, &bookmarks.saved.ledger)?;
-            return Ok((Replica::tie(db, log, bookmarks.saved.ledger)?, None));
-        }
-        return Err(Error::Damaged("data.db and the log come from different directories".into()));
+    let is_new = Identity::load(dir)?.is_some_and(|identity| !identity.has_fleet());
+    let extent = log.as_ref().map(|log| LogExtent {
+        id: log.id(),
+        start: log.reader().start(),
+        end: log.end(),
+        is_unused: is_new && log.reader().intact().next().is_none(),
+    });
+    let bookmark = bookmarks.as_ref().map(|Bookmarks { applied, saved }| Bookmark {
+        log_id: saved.log_id,
+        saved: saved.position,
+        applied: *applied,
+    });
+    let pairing = recovery::pair(bookmark, extent).map_err(|why| Error::Damaged(why.into()))?;
+    let bookmarks = bookmarks.unwrap_or_default();
+    let log = match log {
+        Some(log) => log,
+        None => Log::create(&dir.log_path(), random_id()?, options.clone())?,
+    };
+    if pairing == Pairing::Continued {
+        let damage = findings.and_then(|findings| findings.damage.first().copied());
+        return Ok((Replica::new(db, log, bookmarks), damage));
     }
-    if bookmarks.applied > log.end() {
-        return Err(Error::Damaged("the log is older than data.db, or has lost its end".into()));
+    if pairing == Pairing::Unclaimed {
+        Bookmarks::claim(&mut db, &log, &bookmarks.saved.ledger)?;
     }
-    if bookmarks.saved.position < log.reader().start() {
-        return Err(Error::Damaged("data.db is missing, or older than the log's start".into()));
-    }
-    Ok((Replica::new(db, log, bookmarks), findings.damage.first().copied()))
-}
-
-/// A SQLite file can do without its log only if its saved ledger describes all that it holds.
-fn with_new_log(
-    dir: &Directory,
-    options: &Options,
-    db: Database,
-    bookmarks: Bookmarks,
-) -> Result<Replica, Error> {
-    if bookmarks.applied != bookmarks.saved.position {
-        return Err(Error::Damaged("the log is missing".into()));
-    }
-    let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
-    Replica::tie(db, log, bookmarks.saved.ledger)
+    Ok((Replica::tie(db, log, bookmarks.saved.ledger)?, None))
 }
 
 /// Brings the ledger, and then the tables, up to the end of the log.
 fn replay(replica: &mut Replica) -> Result<(), Error> {
-    let (records, mut reached) = (replica.log.reader().replay(replica.saved())?, replica.saved());
-    replica.begin()?;
-    for record in records {
-        if record.is_err() && reached >= replica.applied() {
-            // The tables can then do without this log.
-            replica.commit_with_ledger(reached)?;
-            replica.db.make_durable()?;
-        }
+    let (log_id, saved, applied) = (replica.log.id(), replica.saved(), replica.applied());
+    let entries = replica.log.reader().replay(saved)?.map(|record| {
         let (end, record) = record?;
-        reached = end;
-        replay_record(replica, record, end > replica.applied())?;
-        if end > replica.applied() + REPLAY_BATCH {
-            // A file without a saved ledger would be taken for an empty one after a crash.
-            replica.commit_with_ledger(end)?;
-            replica.begin()?;
-        }
-    }
+        let txn = Txn::decode(record.payload).map_err(|why| Replica::broken(&why.to_string()))?;
+        Ok(Entry { end, txn, note: record.note })
+    });
+    replica.begin()?;
+    recovery::replay(replica, Bookmark { log_id, saved, applied }, entries)?;
     replica.commit()
 }
 
-fn replay_record(replica: &mut Replica, record: Record, is_new: bool) -> Result<(), Error> {
-    let broken = |why: &dyn std::fmt::Display| {
+impl Replayed for Replica {
+    type Note = Bytes;
+    type Error = Error;
+
+    fn broken(why: &str) -> Error {
         Error::Damaged(format!("the log does not continue data.db: {why}"))
-    };
-    let txn = Txn::decode(record.payload).map_err(|error| broken(&error))?;
-    match replica.ledger.check(&txn) {
-        Verdict::Ready => {}
-        Verdict::Held => return Ok(()),
-        Verdict::Early | Verdict::Refused => return Err(broken(&"transactions are missing")),
     }
-    if is_new {
-        match replica.carry_out(&txn) {
-            Err(meshrow_store::Error::Unappliable(why)) => return Err(broken(&why)),
+
+    fn ledger(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    fn apply(&mut self, txn: &Txn, note: &Bytes) -> Result<(), Error> {
+        match self.carry_out(txn) {
+            Err(meshrow_store::Error::Unappliable(why)) => return Err(Self::broken(&why)),
             other => other?,
         };
-        replies::save(&mut replica.db, &record.note)?;
+        replies::save(&mut self.db, note)
     }
-    replica.ledger.apply(&txn);
-    Ok(())
+
+    fn commit(&mut self, position: Position) -> Result<(), Error> {
+        // A file without a saved ledger would be taken for an empty one after a crash.
+        self.commit_with_ledger(position)?;
+        self.begin()
+    }
+
+    fn settle(&mut self, position: Position) -> Result<(), Error> {
+        self.commit_with_ledger(position)?;
+        Ok(self.db.make_durable()?)
+    }
 }

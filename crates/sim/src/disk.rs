@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use meshrow_core::control::Decree;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::council::Vote;
 use meshrow_core::engine::{Found, Want};
 use meshrow_core::ids::{MemberId, Stamp};
-use meshrow_core::ledger::{Base, Ledger};
+use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{self, Tables};
 use meshrow_core::txn::Txn;
 
+use crate::file::File;
 use crate::history::Holdings;
 use crate::schema::{Change, Schema};
 
@@ -20,6 +21,7 @@ pub struct Disk {
     pub tables: Tables,
     pub schema: Schema,
     pub log: VecDeque<Txn>,
+    pub file: File,
     pub vote: Option<Vote>,
     pub stranded: BTreeSet<Stamp>,
     pub past: Past,
@@ -43,19 +45,37 @@ pub struct Past {
 impl Disk {
     /// Logs and applies a transaction that the ledger finds ready.
     pub fn commit(&mut self, txn: &Txn, log_limit: usize) {
-        let (mut stamp, mut effects) = (txn.stamp(), txn.rows());
-        if let Some((change, rows)) = self.ledger.apply(txn).and_then(Decree::schema_change)
+        self.carry_out(txn);
+        self.ledger.apply(txn);
+        self.note_logged(txn);
+        self.append([txn.clone()], log_limit);
+    }
+
+    pub(crate) fn carry_out(&mut self, txn: &Txn) {
+        match txn.control() {
+            None => self.merge_rows(txn.stamp(), txn.rows()),
+            Some(Control::Decree { number, decree }) => self.carry_out_decree(*number, decree),
+            Some(_) => {}
+        }
+    }
+
+    /// Does nothing if the ledger has the decree.
+    pub(crate) fn carry_out_decree(&mut self, number: u64, decree: &Decree) {
+        if number > self.ledger.decree_number()
+            && let Some((change, rows)) = decree.schema_change()
             && let Ok((_, change)) = postcard::from_bytes::<(u64, Change)>(change)
         {
             self.schema.apply(change);
             self.schema.trim(&mut self.tables);
-            (stamp, effects) = rows.map_or((stamp, effects), |rows| (rows.stamp, &rows.effects));
+            rows.into_iter().for_each(|rows| self.merge_rows(rows.stamp, &rows.effects));
         }
+    }
+
+    pub(crate) fn merge_rows(&mut self, stamp: Stamp, effects: &[u8]) {
         let effects = rows::decode(effects).unwrap_or_default();
         for effect in effects.into_iter().filter_map(|effect| self.schema.fit(effect)) {
             self.tables.merge(stamp, &effect);
         }
-        self.append([txn.clone()], log_limit);
     }
 
     pub fn append(&mut self, txns: impl IntoIterator<Item = Txn>, log_limit: usize) {
@@ -86,23 +106,5 @@ impl Disk {
             }
         }
         Found::Txns { txns, remaining_bytes, snapshot_bytes: 100 * self.tables.rows.len() as u64 }
-    }
-
-    /// Merges in what a donor remembers beyond `base`.
-    pub fn merge_changes(&mut self, donor: &Self, base: &Base, merged: Ledger) {
-        self.tables.absorb(&donor.tables, |stamp| base.holds(stamp) || self.ledger.holds(stamp));
-        self.schema.trim(&mut self.tables);
-        self.ledger = merged;
-    }
-
-    /// Takes a donor's state and merges in what only this disk holds.
-    pub fn merge(&mut self, donor: &Self, merged: Ledger) {
-        let mut tables = donor.tables.clone();
-        tables.absorb(&self.tables, |stamp| donor.ledger.holds(stamp));
-        if donor.ledger.schema_number() > self.ledger.schema_number() {
-            self.schema = donor.schema.clone();
-        }
-        self.schema.trim(&mut tables);
-        (self.tables, self.ledger) = (tables, merged);
     }
 }

@@ -1,6 +1,7 @@
 //! Meshrow's deterministic simulator. One seed decides a whole run, so a failure replays.
 
 pub mod disk;
+mod file;
 pub mod fuzz;
 pub mod history;
 pub mod network;

@@ -71,9 +71,15 @@ struct Contact {
 }
 
 enum Stage {
-    Canvassing { until: Micros, answers: BTreeMap<SocketAddr, Presence>, asked: usize },
+    Canvassing {
+        until: Micros,
+        answers: BTreeMap<SocketAddr, Presence>,
+        asked: usize,
+    },
     Asking(Contact),
     Downloading(Contact),
+    /// Every chunk is stored.
+    Whole,
     Installing,
     Exhausted,
 }
@@ -129,7 +135,7 @@ impl Fetch {
 
     pub fn presence(&self) -> Presence {
         match &self.stage {
-            Stage::Downloading(_) | Stage::Installing => Presence::Fetching,
+            Stage::Downloading(_) | Stage::Whole | Stage::Installing => Presence::Fetching,
             Stage::Asking(contact) if !contact.to.relay || contact.to.far => Presence::Asking,
             _ => Presence::Looking,
         }
@@ -354,11 +360,16 @@ impl Fetch {
         download.has_gained = download.have > download.kept;
         self.go_on(now, out);
         if is_whole {
-            self.stage = Stage::Installing;
-            out.push_back(Output::Install(image));
+            self.stage = Stage::Whole;
         } else if let Stage::Downloading(contact) = &mut self.stage {
             (contact.heard_at, contact.gained_at) = (now, now);
         }
+    }
+
+    /// Gives the image once, when it is whole.
+    pub fn begin_install(&mut self) -> Option<ImageId> {
+        matches!(self.stage, Stage::Whole).then(|| self.stage = Stage::Installing)?;
+        self.image()
     }
 
     /// The next chunk of `image`, if it is one that the host kept.
@@ -431,7 +442,7 @@ impl Fetch {
         match &self.stage {
             Stage::Canvassing { until, .. } => Some(*until),
             Stage::Asking(contact) | Stage::Downloading(contact) => Some(contact.repeat_at),
-            Stage::Installing => None,
+            Stage::Whole | Stage::Installing => None,
             Stage::Exhausted => Some(0),
         }
     }
@@ -450,7 +461,7 @@ impl Fetch {
                     .saturating_mul(download.chunks - download.have)
                     .checked_div(download.have),
             },
-            (Stage::Installing, Some(download)) => {
+            (Stage::Whole | Stage::Installing, Some(download)) => {
                 Progress::Installing { total: download.total_bytes }
             }
             _ => Progress::Looking,

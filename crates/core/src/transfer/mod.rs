@@ -71,8 +71,12 @@ pub enum Output {
     /// The same for an image of this node's changes, less the base. Call [`Transfer::on_last`]
     /// before its last chunk is stored, as must a node that fetches it.
     MakeChanges(ImageId, Base),
-    /// Get ready to store this image's chunks, or call [`Transfer::on_broken`].
-    Receive(Box<Manifest>),
+    /// Get ready to store this image's chunks, or call [`Transfer::on_broken`]. If it `replaces`
+    /// the node's state, nothing is to be merged.
+    Receive {
+        manifest: Box<Manifest>,
+        replaces: bool,
+    },
     /// Check and store the next chunk. Call [`Transfer::on_stored`], [`Transfer::on_bad_chunk`]
     /// or [`Transfer::on_broken`].
     Store {
@@ -140,6 +144,14 @@ impl Transfer {
 
     pub fn set_state(&mut self, state: State) {
         self.state = state;
+        self.offer_install();
+    }
+
+    /// What a replaced node has shown may vanish, so it must have stopped answering first.
+    fn offer_install(&mut self) {
+        let may_begin = |fetch: &&mut Fetch| !fetch.outcast || self.state == State::Outcast;
+        let whole = self.fetch.as_mut().filter(may_begin).and_then(Fetch::begin_install);
+        self.out.extend(whole.map(Output::Install));
     }
 
     /// The share of its machine that this node uses. It is rounded so that nodes which ask at about
@@ -351,7 +363,7 @@ impl Transfer {
             let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(*offer.clone(), &mut self.out);
             self.out.extend(self.fetched.replace(source).map(|old| Output::Drop(old.id)));
-            self.out.push_back(Output::Receive(offer));
+            self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.outcast });
         }
     }
 
@@ -374,6 +386,7 @@ impl Transfer {
         if let Some(fetch) = &mut self.fetch {
             fetch.on_stored(now, image, &mut self.out);
         }
+        self.offer_install();
         self.tick(now);
     }
 

@@ -205,7 +205,7 @@ impl Net {
                         .for_each(|n| self.plan(COPY + n * PACK, at, Happening::Packed(id)));
                 }
                 Output::MakeChanges(..) => unreachable!("the askers are empty"),
-                Output::Receive(_) => node.stored = 0,
+                Output::Receive { .. } => node.stored = 0,
                 Output::Store { image, index, data } if data.len() == CHUNK => {
                     assert_eq!(index, node.stored);
                     node.stored += 1;
@@ -411,7 +411,8 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
             let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
             transfer.on_message(now, address(0), Message::Offer(Box::new(offer)), held);
             let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
-            let is_taken = outputs.iter().any(|output| matches!(output, Output::Receive(_)));
+            let is_taken =
+                outputs.iter().any(|output| matches!(output, Output::Receive { .. }));
             let Some(author) = author else { return is_taken };
             for output in &outputs {
                 if let Output::Send(_, question @ Message::WillYouSend(_)) = output {

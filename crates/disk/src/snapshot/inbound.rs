@@ -22,8 +22,8 @@ impl Snapshots<'_, '_> {
             let image = self.add_image(id, Shelf::new(&context.dir.scratch())?);
             return self.receive_changes(manifest, image);
         }
-        let graft = if self.outcast { None } else { adopt::begin(context)? };
-        let merges = !self.outcast && graft.is_none();
+        let graft = if self.replaces { None } else { adopt::begin(context)? };
+        let merges = !self.replaces && graft.is_none();
         memory::give_back();
         self.receiving = Some(Receiving::new(context.dir, manifest.clone(), graft)?);
         let Some(Progress::Fetching { from, .. }) = self.transfer.progress(self.now()) else {
@@ -96,11 +96,6 @@ impl Snapshots<'_, '_> {
             (self.installing, self.phases.whole) = (Some(id), Instant::now());
             return;
         }
-        // What a replaced node has shown may vanish, so it must have stopped answering.
-        if self.outcast && self.state != State::Outcast {
-            self.awaits_outcast = Some(id);
-            return;
-        }
         let Some(receiving) = self.receiving.take() else { return };
         let (context, donor) = (self.context, receiving.donor().clone());
         self.installing = Some(id);
@@ -143,7 +138,8 @@ impl Snapshots<'_, '_> {
             }
             Err(error) => {
                 let shared = &self.context.run.shared;
-                if self.outcast || self.offered.is_ahead_anywhere(&shared.committed.lock().ledger) {
+                if self.replaces || self.offered.is_ahead_anywhere(&shared.committed.lock().ledger)
+                {
                     self.complain("install", &error);
                 } else {
                     tracing::info!("dropped a snapshot, since pulls had brought all of it");

@@ -1,18 +1,18 @@
-//! Makes a received image the node's state.
+//! The files and threads for [`meshrow_core::replica::install`], which decides.
 //!
-//! The slow part, merging in what only this node holds, happens in the staged file while the node
-//! runs on. The writer then adds the last moments' transactions and copies the staged pages over
-//! the live file in one synced SQLite transaction. A crash before that commit leaves the old state.
+//! The draft is a staged file, or a fork of the live one. The writer copies its pages over the live
+//! file in one synced SQLite transaction, so a crash before that commit leaves the old state.
 
 use std::io::{self, Read};
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use meshrow_core::control::Control;
+use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::{Install, Ledger};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::replica::install::{self, Direction, Draft, Failure, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
@@ -70,8 +70,10 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
     let local = Moment::take(context.run)?;
-    merged_ledger(&local.ledger, &image.manifest, context.run.member)?;
-    let (staged, recent) = if starts_from_local(&local.ledger, &image.manifest.ledger) {
+    let direction = install::direction(&local.ledger, &image.manifest, context.run.member);
+    let (staged, recent) = if let Direction::IntoImage { has_own } = direction.map_err(refused)? {
+        merge_into_image(context, local, &image, has_own)?
+    } else {
         let Moment { pages, ledger, .. } = local;
         drop(pages);
         let Received { staged, recent } = image.wait()?;
@@ -79,8 +81,6 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
         file.execute_batch("BEGIN")?;
         let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, theirs);
         (with_changes_of(context.dir, file, &ledger, image.cancel, merge)?, recent)
-    } else {
-        merge_into_image(context, local, &image)?
     };
     staged.finish(context, image.manifest, recent)
 }
@@ -99,29 +99,17 @@ pub fn merge_changes(
     staged.finish(context, manifest, recent)
 }
 
-fn merged_ledger(local: &Ledger, image: &Manifest, me: MemberId) -> Result<Ledger, Error> {
-    match image.plan(local, me, false) {
-        Install::Merge(ledger) => Ok(*ledger),
-        Install::Replace => Err(Error::Storage("this node's state can no longer be kept".into())),
-        Install::Refuse(why) => Err(Error::Storage(why.into())),
-    }
-}
-
-/// A merge starts from the file with the newer schema, or else from the one that leaves less to
-/// merge. The other must not have pruned anything that it alone holds.
-fn starts_from_local(local: &Ledger, donor: &Ledger) -> bool {
-    let lead = |a: &Ledger, b: &Ledger| (a.schema_number(), a.lead_over(b));
-    !local.is_empty()
-        && local.prune_point() == donor.prune_point()
-        && lead(local, donor) > lead(donor, local)
+fn refused(why: &str) -> Error {
+    Error::Storage(why.into())
 }
 
 fn merge_into_image(
     context: &Context,
     local: Moment,
     image: &Awaited,
+    has_own: bool,
 ) -> Result<(Staged, Vec<Txn>), Error> {
-    let (Moment { pages, ledger, position }, donor) = (local, &image.manifest.ledger);
+    let (Moment { pages, position, .. }, donor) = (local, &image.manifest.ledger);
     let open = |ours: Option<ChunkReader>| {
         let Received { staged, recent } = image.wait()?;
         let mut db = Database::open_scratch(staged.path())?;
@@ -130,7 +118,7 @@ fn merge_into_image(
         replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?, &mut db)?;
         Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position }, recent))
     };
-    if !ledger.is_ahead_anywhere(donor) {
+    if !has_own {
         drop(pages);
         return open(None);
     }
@@ -153,7 +141,7 @@ fn merge_into_local(
         Ok(())
     })?;
     let Moment { pages, ledger, position } = Moment::take(context.run)?;
-    merged_ledger(&ledger, image, context.run.member)?;
+    install::merged_ledger(&ledger, image, context.run.member).map_err(refused)?;
     let original = moment::read(pages.clone(), context.dir)?;
     let mut db = Database::fork(pages, &scratch)?;
     difference::merge(changes, &mut db, &ledger, Some(original))?;
@@ -191,13 +179,7 @@ impl Staged {
         for (count, record) in log.replay(self.position)?.enumerate() {
             let (end, record) = record?;
             let txn = Txn::decode(record.payload).map_err(|e| Error::Storage(e.to_string()))?;
-            match txn.control() {
-                None if !self.donor.contains(txn.id()) => {
-                    self.db.apply_rows(txn.stamp(), txn.rows())?;
-                }
-                Some(Control::Decree { decree, .. }) => _ = carry_out_decree(&mut self.db, decree)?,
-                _ => {}
-            }
+            install::follow(&mut Tables(&mut self.db), &self.donor, &txn)?;
             replies::save(&mut self.db, &record.note)?;
             self.position = end;
             if count % 4096 == 4095 {
@@ -209,25 +191,89 @@ impl Staged {
     }
 }
 
+struct Tables<'a>(&'a mut Database);
+
+impl Draft for Tables<'_> {
+    type Error = meshrow_store::Error;
+
+    fn apply_rows(&mut self, txn: &Txn) -> Result<(), Self::Error> {
+        self.0.apply_rows(txn.stamp(), txn.rows()).map(drop)
+    }
+
+    fn apply_decree(&mut self, _: u64, decree: &Decree) -> Result<(), Self::Error> {
+        carry_out_decree(self.0, decree).map(drop)
+    }
+}
+
+struct Files<'a, 'w> {
+    writer: &'a mut Writer<'w>,
+    staged: Staged,
+    /// The donor's latest transactions, which go into the log only to be served.
+    recent: &'a [Txn],
+}
+
+impl Handover for Files<'_, '_> {
+    type Error = Error;
+
+    fn member(&self) -> MemberId {
+        self.writer.member
+    }
+
+    fn ledger(&self) -> &Ledger {
+        &self.writer.replica.ledger
+    }
+
+    fn follow_log(&mut self) -> Result<(), Error> {
+        self.staged.follow(self.writer.replica.log.reader())
+    }
+
+    fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Error> {
+        let (dir, replica) = (self.writer.dir, &mut self.writer.replica);
+        let local = replica.freeze()?;
+        stranded::keep_from_replica(dir, (&local, replica.log.reader(), &replica.ledger), donor)?;
+        replies::copy(&local, &mut self.staged.db)
+    }
+
+    fn label(&mut self, ledger: &Ledger) -> Result<(), Error> {
+        self.writer.replica.prepare(&mut self.staged.db, ledger)
+    }
+
+    fn become_new_member(&mut self) -> Result<(), Error> {
+        let writer = &mut *self.writer;
+        (writer.member, writer.restart) = (MemberId(random_id()?), true);
+        Identity::save(writer.dir, writer.member, &mut writer.replica)?;
+        // Until it has caught up, it may lack writes of its own that the fleet has.
+        Ok(writer.replica.db.set_hidden(true)?)
+    }
+
+    fn swap(&mut self, ledger: Ledger) -> Result<(), Error> {
+        if !self.writer.restart {
+            self.writer.shared.shown.set(&ledger);
+        }
+        self.writer.replica.install(&self.staged.db, ledger, self.recent)
+    }
+}
+
 /// The outer error is the live file's, and the inner only the snapshot's.
+fn by_damage(failure: Failure<Error>) -> Result<Result<(), Error>, Error> {
+    match failure {
+        Failure::Refused(why) => Ok(Err(refused(why))),
+        Failure::Draft(error) => Ok(Err(error)),
+        Failure::Live(error) => Err(error),
+    }
+}
+
 fn go_live(
     writer: &mut Writer,
-    mut staged: Staged,
+    staged: Staged,
     image: &Manifest,
     recent: &[Txn],
 ) -> Result<Result<(), Error>, Error> {
-    let replica = &mut writer.replica;
-    let prepared = merged_ledger(&replica.ledger, image, writer.member).and_then(|ledger| {
-        staged.follow(replica.log.reader())?;
-        replica.prepare(&mut staged.db, &ledger)?;
-        Ok(ledger)
-    });
-    let ledger = match prepared {
-        Ok(ledger) => ledger,
-        Err(error) => return Ok(Err(error)),
-    };
-    writer.shared.shown.set(&ledger);
-    replica.install(&staged.db, ledger, recent)?;
+    let mut files = Files { writer, staged, recent };
+    if let Err(failure) = install::finish_merge(&mut files, image) {
+        return by_damage(failure);
+    }
+    let Files { writer, staged, .. } = files;
     announce(writer)?;
     // Freeing a large file's pages takes a while, and the writer has better things to do.
     std::thread::spawn(move || drop(staged));
@@ -242,36 +288,16 @@ pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
     Ok(())
 }
 
-/// Takes the donor's state as it is, and ends the run. The node is an outcast, so it answers
-/// nobody meanwhile.
+/// Ends the run, unless the snapshot is refused.
 fn replace(
     writer: &mut Writer,
-    mut staged: Staged,
+    staged: Staged,
     recent: &[Txn],
 ) -> Result<Result<(), Error>, Error> {
-    let replica = &mut writer.replica;
-    if let Install::Refuse(why) = replica.ledger.plan_install(&staged.donor, writer.member, true) {
-        return Ok(Err(Error::Storage(why.into())));
+    let donor = staged.donor.clone();
+    if let Err(failure) = install::replace(&mut Files { writer, staged, recent }, &donor) {
+        return by_damage(failure);
     }
-    let local = replica.freeze()?;
-    let prepared = stranded::keep_from_replica(
-        writer.dir,
-        (&local, replica.log.reader(), &replica.ledger),
-        &staged.donor,
-    )
-    .and_then(|()| replies::copy(&local, &mut staged.db))
-    .and_then(|()| replica.prepare(&mut staged.db, &staged.donor));
-    if prepared.is_err() {
-        return Ok(prepared);
-    }
-    drop(local);
-    // First, so that no crash can leave the old member with the new state.
-    writer.member = MemberId(random_id()?);
-    Identity::save(writer.dir, writer.member, replica)?;
-    // Until it has caught up, it may lack writes of its own that the fleet has.
-    replica.db.set_hidden(true)?;
-    replica.install(&staged.db, staged.donor, recent)?;
     writer.shared.stats.lock().snapshots_installed += 1;
-    writer.restart = true;
     Ok(Ok(()))
 }

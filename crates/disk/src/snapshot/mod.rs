@@ -103,9 +103,8 @@ struct Snapshots<'scope, 'env> {
     /// The merge that waits for the image being received.
     merge: Option<Sender<Received>>,
     state: State,
-    outcast: bool,
-    /// An image that waits for the node to stop answering.
-    awaits_outcast: Option<ImageId>,
+    /// Whether the image that is being taken replaces this node's state.
+    replaces: bool,
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
     offered: Ledger,
@@ -129,8 +128,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             incoming: None,
             merge: None,
             state: State::Waiting,
-            outcast: false,
-            awaits_outcast: None,
+            replaces: false,
             installing: None,
             offered: Ledger::default(),
             load: Load::new(),
@@ -173,7 +171,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (now, shared) = (self.now(), &self.context.run.shared);
         match input {
             Input::Start { donors, outcast, site } => {
-                (self.outcast, self.phases) = (outcast, Phases::new());
+                self.phases = Phases::new();
                 self.leftover.iter().for_each(|leftover| self.transfer.resume(leftover.partial));
                 self.transfer.start(now, donors, site, outcast, &shared.committed.lock().ledger);
             }
@@ -209,9 +207,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             let context = self.context;
             self.spawn("salvage", move || stranded::salvage(context));
         }
-        if let Some(image) = self.awaits_outcast.take() {
-            self.install(image);
-        }
     }
 
     fn carry_out(&mut self, output: Output) {
@@ -233,18 +228,16 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 let begun = self.make_changes(image, base);
                 begun.unwrap_or_else(|error| self.give_up(image, "make", &error));
             }
-            Output::Receive(manifest) => {
+            Output::Receive { manifest, replaces } => {
                 let image = manifest.id;
+                self.replaces = replaces;
                 self.receive(*manifest).unwrap_or_else(|error| self.give_up(image, "keep", &error));
             }
             Output::Store { image, index, data } => {
                 let stored = self.store(image, index, &data);
                 stored.unwrap_or_else(|error| self.give_up(image, "keep", &error));
             }
-            Output::LeftOut => {
-                self.outcast = true;
-                self.context.run.emit(Event::LeftOut);
-            }
+            Output::LeftOut => self.context.run.emit(Event::LeftOut),
             Output::Install(image) => self.install(image),
             Output::Failed => {
                 if self.receiving.is_some() {

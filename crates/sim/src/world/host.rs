@@ -50,6 +50,12 @@ impl World {
     /// Starts the node, unless it is running or destroyed.
     pub fn boot(&mut self, host: Host) {
         self.note_forgotten_decrees();
+        let machine = &mut self.machines[host];
+        if let (Some(disk), None) = (&mut machine.disk, &machine.run)
+            && let Err(why) = disk.recover()
+        {
+            self.violate(Check::Saved, format!("n{host} cannot recover: {why}"));
+        }
         let machine = &self.machines[host];
         let (Some(disk), None) = (&machine.disk, &machine.run) else { return };
         let origin = OriginId(self.rng.u64(..));

@@ -6,6 +6,7 @@ mod clients;
 mod faults;
 mod forgetting;
 mod host;
+mod install;
 pub(crate) mod spread;
 pub mod tokens;
 mod transfer;

@@ -1,29 +1,23 @@
 //! Snapshots. The real transfer protocol decides who sends what; an image is a copy of a disk,
 //! and its chunks are only tokens.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Site, State};
 use meshrow_core::ids::{MemberId, Micros};
-use meshrow_core::ledger::{Base, Install, Ledger};
+use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
+use super::install::Inbound;
 use super::{Step, World, trace};
-use crate::disk::Disk;
-use crate::history::{End, holdings};
 use crate::network::Host;
 
 /// The model of a node's snapshot thread.
 pub struct Snapshots {
     pub transfer: Transfer,
-    outcast: bool,
-    /// An image that waits for the node to stop answering.
-    awaits_outcast: Option<ImageId>,
     tick_at: Micros,
-    /// The image that is being fetched.
-    offer: Option<Box<Manifest>>,
+    pub inbound: Option<Inbound>,
 }
 
 /// The end of some slow work of that thread.
@@ -31,13 +25,13 @@ pub enum Chore {
     Tick(Micros),
     Made(Box<Manifest>),
     Packed { image: ImageId, is_last: bool },
-    Install { image: ImageId, outcast: bool },
+    Install(ImageId),
 }
 
 impl Snapshots {
     pub fn new(member: MemberId, seed: u64) -> Self {
         let transfer = Transfer::new(member, Budget::default(), seed);
-        Self { transfer, outcast: false, awaits_outcast: None, tick_at: Micros::MAX, offer: None }
+        Self { transfer, tick_at: Micros::MAX, inbound: None }
     }
 }
 
@@ -50,7 +44,6 @@ impl World {
         site: Site,
     ) {
         trace!(self, 1, host, "asks {donors:?} for a snapshot");
-        self.run_mut(host).snapshots.outcast = outcast;
         self.with_transfer(host, |transfer, now, held| {
             transfer.start(now, donors, site, outcast, held)
         });
@@ -70,11 +63,7 @@ impl World {
     }
 
     pub(super) fn tell_transfer(&mut self, host: Host, state: State) {
-        let snapshots = &mut self.run_mut(host).snapshots;
-        snapshots.transfer.set_state(state);
-        if let Some(image) = snapshots.awaits_outcast.take() {
-            self.begin_install(host, image);
-        }
+        self.with_transfer(host, |transfer, _, _| transfer.set_state(state));
     }
 
     pub(super) fn on_chore(&mut self, host: Host, chore: Chore) {
@@ -93,14 +82,10 @@ impl World {
                 }
                 transfer.on_stored(now, image, CHUNK_BYTES)
             }),
-            Chore::Install { image, outcast } => {
+            Chore::Install(image) => {
                 self.with_transfer(host, |transfer, _, _| transfer.on_finished(image));
-                if !self
-                    .images
-                    .get(&image)
-                    .cloned()
-                    .is_some_and(|copy| self.install(host, &copy, outcast))
-                {
+                let inbound = self.run_mut(host).snapshots.inbound.take();
+                if !inbound.is_some_and(|inbound| self.install(host, inbound)) {
                     self.count("snapshot: overtaken before its install");
                     self.notify(host, Event::SnapshotFailed);
                 }
@@ -135,11 +120,19 @@ impl World {
             }
             Output::Make(image) => self.make_image(host, image, None),
             Output::MakeChanges(image, base) => self.make_image(host, image, Some(base)),
-            Output::Receive(offer) => self.run_mut(host).snapshots.offer = Some(offer),
+            Output::Receive { manifest, replaces } => {
+                let image = manifest.id;
+                let begun = self.begin_draft(host, manifest, replaces).ok();
+                let Snapshots { transfer, inbound, .. } = &mut self.run_mut(host).snapshots;
+                *inbound = begun;
+                if inbound.is_none() {
+                    transfer.on_broken(image);
+                }
+            }
             Output::Store { image, index, data } if data == chunk(image, index) => {
-                let Snapshots { transfer, offer, .. } = &mut self.run_mut(host).snapshots;
-                if offer.as_ref().is_some_and(|it| it.base.is_some()) && index + 1 == chunks(image)
-                {
+                let Snapshots { transfer, inbound, .. } = &mut self.run_mut(host).snapshots;
+                let is_open = inbound.as_ref().is_some_and(|it| it.offer.base.is_some());
+                if is_open && index + 1 == chunks(image) {
                     transfer.on_last(image);
                 }
                 transfer.on_stored(now, image, CHUNK_BYTES);
@@ -148,14 +141,15 @@ impl World {
                 self.count("snapshot: damaged chunk");
                 self.run_mut(host).snapshots.transfer.on_bad_chunk(now, image);
             }
-            Output::LeftOut => {
-                self.run_mut(host).snapshots.outcast = true;
-                self.notify(host, Event::LeftOut);
+            Output::LeftOut => self.notify(host, Event::LeftOut),
+            Output::Install(image) => {
+                let delay = self.rng.u64(..=self.settings.transfer / 3);
+                self.later(host, delay, Step::Snapshots(Chore::Install(image)));
             }
-            Output::Install(image) => self.begin_install(host, image),
             Output::Failed => {
                 trace!(self, 1, host, "got no snapshot");
                 self.count("snapshot: failed");
+                self.run_mut(host).snapshots.inbound = None;
                 self.notify(host, Event::SnapshotFailed);
             }
             Output::Drop(_) => {}
@@ -187,83 +181,6 @@ impl World {
             let packed = Chore::Packed { image: id, is_last: is_open && count == chunks };
             self.later(host, delay, Step::Snapshots(packed));
         }
-    }
-
-    fn begin_install(&mut self, host: Host, image: ImageId) {
-        let run = self.run_mut(host);
-        let outcast = run.state == State::Outcast;
-        if run.snapshots.outcast && !outcast {
-            run.snapshots.awaits_outcast = Some(image);
-            return;
-        }
-        let delay = self.rng.u64(..=self.settings.transfer / 3);
-        self.later(host, delay, Step::Snapshots(Chore::Install { image, outcast }));
-    }
-
-    /// Says whether the snapshot was taken.
-    fn install(&mut self, host: Host, copy: &Disk, outcast: bool) -> bool {
-        let Some(offer) = self.run_mut(host).snapshots.offer.take() else { return false };
-        let disk = self.disk(host);
-        let before = holdings(&disk.tables, End::First);
-        match offer.plan(&disk.ledger, disk.member, outcast) {
-            Install::Merge(ledger) => {
-                trace!(self, 1, host, "merges the snapshot of {}", copy.member);
-                let ours = disk.ledger.is_ahead_anywhere(&copy.ledger);
-                let missed_a_seal = copy.ledger.prune_point() < disk.ledger.prune_point();
-                self.count(match offer.base {
-                    Some(_) if missed_a_seal => "snapshot: changes of a donor that missed a seal",
-                    Some(_) => "snapshot: changes",
-                    None if ours => "snapshot: merged with own changes",
-                    None => "snapshot: taken whole",
-                });
-                match &offer.base {
-                    Some(base) => self.disk_mut(host).merge_changes(copy, base, *ledger.clone()),
-                    None => self.disk_mut(host).merge(copy, *ledger.clone()),
-                }
-                self.notify(host, Event::Installed(ledger));
-                self.later(host, 0, Step::Prune);
-            }
-            Install::Replace if outcast => {
-                trace!(self, 1, host, "is replaced by the snapshot of {}", copy.member);
-                self.replace(host, copy);
-            }
-            refusal => {
-                trace!(
-                    self,
-                    1, host, "cannot install the snapshot of {}: {refusal:?}", copy.member
-                );
-                return false;
-            }
-        }
-        self.note_copies(host, &before);
-        if self.settings.log_travels_with_snapshot {
-            let limit = self.settings.log_limit;
-            let disk = self.disk_mut(host);
-            let logged: BTreeSet<_> = disk.log.iter().map(|txn| txn.id()).collect();
-            disk.append(copy.log.iter().filter(|txn| !logged.contains(&txn.id())).cloned(), limit);
-        }
-        self.check_contents(host);
-        self.boot(host);
-        true
-    }
-
-    /// Makes the host a new member with the donor's state, keeping what the donor lacks as stranded.
-    fn replace(&mut self, host: Host, copy: &Disk) {
-        self.count("snapshot: replaced an outcast");
-        self.machines[host].run = None;
-        let fresh = self.empty_disk();
-        let Disk { ledger, tables, schema, .. } = copy.clone();
-        let old = std::mem::replace(self.disk_mut(host), Disk { ledger, tables, schema, ..fresh });
-        self.history.lost.insert(old.past.lineage);
-        let left_out = self
-            .history
-            .writes
-            .values()
-            .filter(|w| old.ledger.contains(w.id) && !copy.ledger.contains(w.id));
-        let left_out: BTreeSet<_> = left_out.map(|write| write.stamp).collect();
-        *self.counts.entry("writes stranded").or_default() += left_out.len() as u64;
-        self.disk_mut(host).stranded = &old.stranded | &left_out;
-        self.check_stranded(host, &old);
     }
 }
 

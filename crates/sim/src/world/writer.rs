@@ -353,6 +353,8 @@ impl World {
         let (limit, number) = (self.settings.log_limit, self.disk(host).ledger.decree_number());
         let planted = self.planted_in_commit(host, txn);
         self.disk_mut(host).commit(planted.as_ref().unwrap_or(txn), limit);
+        let inbound = self.run_mut(host).snapshots.inbound.as_mut();
+        inbound.into_iter().for_each(|inbound| inbound.logged.push(txn.clone()));
         if let Some(Control::Decree { decree, .. }) = txn.control()
             && self.disk(host).ledger.decree_number() > number
         {

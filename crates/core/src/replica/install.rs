@@ -1,0 +1,120 @@
+//! How a snapshot becomes a node's state.
+//!
+//! The slow work is done on a *draft*, a file that nobody reads, while the node runs on:
+//!
+//! 1. The host notes the node's state at one moment, and merges it with the image in the
+//!    [`direction`] given.
+//! 2. It lets the draft [`follow`] what the node has logged since that moment.
+//! 3. Between two of the writer's batches, it calls [`finish_merge`].
+//!
+//! An outcast keeps nothing, so its draft is the image as it came, and it calls [`replace`].
+
+use crate::control::{Control, Decree};
+use crate::ids::MemberId;
+use crate::ledger::{Install, Ledger};
+use crate::transfer::Manifest;
+use crate::txn::Txn;
+
+/// Which file becomes the draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// A copy of the node's own, which takes what only the donor holds.
+    IntoLocal,
+    /// The image, which takes what only the node holds, if there is any.
+    IntoImage { has_own: bool },
+}
+
+/// A merge starts from the file with the newer schema, or else from the one that leaves less to
+/// merge. The other must not have pruned anything that it alone holds.
+pub fn direction(
+    local: &Ledger,
+    image: &Manifest,
+    me: MemberId,
+) -> Result<Direction, &'static str> {
+    merged_ledger(local, image, me)?;
+    let donor = &image.ledger;
+    let lead = |a: &Ledger, b: &Ledger| (a.schema_number(), a.lead_over(b));
+    let is_ahead = !local.is_empty()
+        && local.prune_point() == donor.prune_point()
+        && lead(local, donor) > lead(donor, local);
+    if image.base.is_some() || is_ahead {
+        return Ok(Direction::IntoLocal);
+    }
+    Ok(Direction::IntoImage { has_own: local.is_ahead_anywhere(donor) })
+}
+
+/// The ledger of a node that holds `local`, once it has merged the image.
+pub fn merged_ledger(
+    local: &Ledger,
+    image: &Manifest,
+    me: MemberId,
+) -> Result<Ledger, &'static str> {
+    match image.plan(local, me, false) {
+        Install::Merge(ledger) => Ok(*ledger),
+        Install::Replace => Err("this node's state can no longer be kept"),
+        Install::Refuse(why) => Err(why),
+    }
+}
+
+pub trait Draft {
+    type Error;
+
+    fn apply_rows(&mut self, txn: &Txn) -> Result<(), Self::Error>;
+    /// Does nothing unless the decree is the next change to the draft's schema.
+    fn apply_decree(&mut self, number: u64, decree: &Decree) -> Result<(), Self::Error>;
+}
+
+/// Gives the draft one transaction of the node's log. It may have pruned the markers that hid the
+/// rows of one that `donor` holds, so those are not applied again.
+pub fn follow<D: Draft>(draft: &mut D, donor: &Ledger, txn: &Txn) -> Result<(), D::Error> {
+    match txn.control() {
+        None if !donor.contains(txn.id()) => draft.apply_rows(txn),
+        Some(Control::Decree { number, decree }) => draft.apply_decree(*number, decree),
+        _ => Ok(()),
+    }
+}
+
+/// A node's storage and its draft, while the writer waits.
+pub trait Handover {
+    type Error;
+
+    fn member(&self) -> MemberId;
+    fn ledger(&self) -> &Ledger;
+    /// Lets the draft [`follow`] the log to its end.
+    fn follow_log(&mut self) -> Result<(), Self::Error>;
+    /// Saves the transactions that the node holds and `donor` lacks, for the operator.
+    fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Self::Error>;
+    /// Writes in the draft that it holds exactly `ledger`, and that this node's log continues it.
+    fn label(&mut self, ledger: &Ledger) -> Result<(), Self::Error>;
+    /// Makes the directory a new member for good, and hides its file from other programs.
+    fn become_new_member(&mut self) -> Result<(), Self::Error>;
+    /// Puts the draft in place of the live file, in one step that a crash cannot divide.
+    fn swap(&mut self, ledger: Ledger) -> Result<(), Self::Error>;
+}
+
+#[derive(Debug)]
+pub enum Failure<E> {
+    Refused(&'static str),
+    /// Only the snapshot is lost.
+    Draft(E),
+    /// The node's own storage must be recovered.
+    Live(E),
+}
+
+/// The node has gone on since the merge began, so the image is judged again.
+pub fn finish_merge<H: Handover>(node: &mut H, image: &Manifest) -> Result<(), Failure<H::Error>> {
+    let ledger = merged_ledger(node.ledger(), image, node.member()).map_err(Failure::Refused)?;
+    node.follow_log().and_then(|()| node.label(&ledger)).map_err(Failure::Draft)?;
+    node.swap(ledger).map_err(Failure::Live)
+}
+
+/// Takes the donor's state as it is. The node must have stopped answering, and must start again.
+pub fn replace<H: Handover>(node: &mut H, donor: &Ledger) -> Result<(), Failure<H::Error>> {
+    if let Install::Refuse(why) = node.ledger().plan_install(donor, node.member(), true) {
+        return Err(Failure::Refused(why));
+    }
+    node.keep_stranded(donor).and_then(|()| node.label(donor)).map_err(Failure::Draft)?;
+    // First, so that no crash can leave the old member with the new state.
+    node.become_new_member().map_err(Failure::Live)?;
+    node.swap(donor.clone()).map_err(Failure::Live)
+}

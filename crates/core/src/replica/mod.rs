@@ -1,0 +1,8 @@
+//! How a node's tables, log and ledger are brought back into step, and how a snapshot takes their
+//! place. The data directory and the simulator each supply the storage.
+
+pub mod install;
+pub mod recovery;
+
+/// A place in the log. It grows with each record.
+pub type Position = u64;

@@ -18,8 +18,15 @@ const SERVING_SLOWDOWN: u64 = 12;
 const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
 /// A replay may end this long after the last live write. Copies must match after 30 s.
 const PATIENCE: Micros = 20 * SECOND;
+/// Until writes have paused for the first of these, it may take the second. A snapshot would hold up
+/// this node's writes, and then put it so far ahead of its peers that they must hold up its next.
+const PAUSE: Micros = 2 * SECOND;
+const LIVE_PATIENCE: Micros = 120 * SECOND;
 /// A speed counts once it has been measured for this long, and forgets what is much older.
 const SAMPLE: Micros = 2 * SECOND;
+/// A writer is slow at first, while it reads in what old changes must be compared with, and after
+/// an install. So no replay is judged before it has run for this long.
+const TRIAL: Micros = 5 * SECOND;
 /// A replay is over once it has neither had an answer nor kept the writer busy for this long.
 const LAPSE: Micros = 12 * SECOND;
 /// A snapshot takes this long, plus the time for its file at [`INSTALL`] and for its transfer.
@@ -125,8 +132,8 @@ impl Forecast {
     }
 
     /// Gives a donor if the replay would end too late, and later than a snapshot. `live_at` is
-    /// when the last live write came.
-    pub fn donor(&self, now: Micros, live_at: Micros) -> Option<SocketAddr> {
+    /// when the last live write came, and `last_took` how long a snapshot lately took this node.
+    pub fn donor(&self, now: Micros, live_at: Micros, last_took: Micros) -> Option<SocketAddr> {
         // A replay of one answer has not shown how large a snapshot is.
         let Left { log_bytes, file_bytes } = self.left;
         let file_bytes = (file_bytes > 0).then_some(file_bytes)?;
@@ -137,8 +144,11 @@ impl Forecast {
         let image = file_bytes / 2 + SNAPSHOT_LOG_BYTES;
         let transfer = self.link.time_for(image).max(BUDGET.time_for(image));
         let snapshot = transfer.saturating_add(SNAPSHOT_OVERHEAD + INSTALL.time_for(file_bytes));
-        let allowed = (self.began.max(live_at) + PATIENCE).saturating_sub(now);
-        (replay > allowed.max(snapshot)).then_some(self.peer)
+        let patience = if now < live_at + PAUSE { LIVE_PATIENCE } else { PATIENCE };
+        let allowed = (self.began.max(live_at) + patience).saturating_sub(now);
+        // Speeds may mislead, and one snapshot must not lead to the next for ever.
+        let is_late = replay > allowed.max(snapshot).max(2 * last_took);
+        (is_late && now >= self.began + TRIAL).then_some(self.peer)
     }
 }
 
@@ -162,7 +172,7 @@ mod tests {
         (1..).find_map(|second| {
             it.set_loaded((second - 1) * SECOND, true);
             it.on_committed(second * SECOND, rate(second), true);
-            let turns = it.donor(second * SECOND, live_until.min(second) * SECOND).is_some();
+            let turns = it.donor(second * SECOND, live_until.min(second) * SECOND, 0).is_some();
             (turns || it.is_over(second * SECOND)).then_some(turns.then_some(second))
         })?
     }
@@ -171,14 +181,17 @@ mod tests {
     fn a_replay_gives_way_when_it_would_end_late_and_a_snapshot_sooner() {
         let fast = || forecast(100 * MB, 60 * MB, 850 * MB);
         assert_eq!(turns_at(fast(), 0, |_| 4 * MB), None);
-        assert_eq!(turns_at(fast(), 0, |_| MB), Some(2));
+        assert_eq!(turns_at(fast(), 0, |_| MB), Some(5));
         assert_eq!(turns_at(fast(), 0, |second| if second < 6 { 4 * MB } else { MB }), Some(7));
+        assert_eq!(turns_at(fast(), 10, |_| MB), Some(12));
+        assert_eq!(turns_at(fast(), 99, |_| MB / 4), Some(5));
         // It takes 21.4 s, which is late only if writes stop at once.
-        assert_eq!(turns_at(fast(), 0, |_| 2_800_000), Some(2));
+        assert_eq!(turns_at(fast(), 0, |_| 2_800_000), Some(5));
         assert_eq!(turns_at(fast(), 2, |_| 2_800_000), None);
         // On a thin link the smaller of the two wins.
         assert_eq!(turns_at(forecast(MB, 60 * MB, 850 * MB), 0, |_| MB), None);
-        assert!(forecast(MB / 4, 15 * MB, MB).donor(0, 0).is_some());
+        let thin = forecast(MB / 4, 15 * MB, MB);
+        assert!(thin.donor(TRIAL, 0, 0).is_some() && thin.donor(TRIAL, 0, 31 * SECOND).is_none());
     }
 
     #[test]
@@ -190,7 +203,7 @@ mod tests {
             paced.on_committed(now, MB / 10, true);
             passed.set_loaded(now - 100 * MILLI, true);
             passed.on_committed(now, 1000, false);
-            assert_eq!((paced.donor(now, now), passed.donor(now, now)), (None, None));
+            assert_eq!((paced.donor(now, now, 0), passed.donor(now, now, 0)), (None, None));
         }
     }
 }

@@ -32,6 +32,8 @@ const DONOR_GRACE: Micros = 50 * MILLI;
 /// How long pulls may bring a node no nearer to the fleet's prune point.
 const TRAILING_PATIENCE: Micros = 3 * SECOND;
 const SNAPSHOT_RETRY: Micros = SECOND;
+/// For this long, the time that a snapshot took counts against taking another.
+const SNAPSHOT_MEMORY: Micros = 60 * SECOND;
 /// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
 const SHORT_GAP: u64 = 64;
 /// The most ranges that one pull asks for, besides the first of each origin.
@@ -55,6 +57,8 @@ pub struct Repair {
     urgent: Vec<(TxnId, SocketAddr)>,
     pulls: Pulls,
     forecast: Option<Forecast>,
+    /// When the last snapshot began and ended.
+    last_snapshot: (Micros, Micros),
     snapshot: Snapshot,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
@@ -87,12 +91,9 @@ enum Snapshot {
     /// None is asked for before this time.
     Unneeded(Micros),
     /// Unless all of `unless` make progress first.
-    Due {
-        at: Micros,
-        ahead: SocketAddr,
-        unless: Vec<Want>,
-    },
-    Running,
+    Due { at: Micros, ahead: SocketAddr, unless: Vec<Want> },
+    /// Since this time.
+    Running(Micros),
 }
 
 impl Repair {
@@ -103,6 +104,7 @@ impl Repair {
             urgent: Vec::new(),
             pulls: Pulls::default(),
             forecast: None,
+            last_snapshot: (0, 0),
             snapshot: Snapshot::Unneeded(0),
             donors: None,
             trailing: None,
@@ -121,7 +123,7 @@ impl Repair {
     }
 
     pub fn is_snapshot_running(&self) -> bool {
-        matches!(self.snapshot, Snapshot::Running)
+        matches!(self.snapshot, Snapshot::Running(_))
     }
 
     /// The most transactions that any peer lately showed and this node still lacks.
@@ -248,7 +250,9 @@ impl Repair {
         self.forecast.take_if(|forecast| forecast.is_over(now));
         let forecast = self.forecast.as_mut()?;
         forecast.set_loaded(now, inbox.is_writer_loaded());
-        let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 })?;
+        let (began, ended) = self.last_snapshot;
+        let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
+        let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
         self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()).then_some(donor)
     }
 
@@ -263,6 +267,9 @@ impl Repair {
     }
 
     pub fn on_snapshot_ended(&mut self, now: Micros) {
+        if let Snapshot::Running(began) = self.snapshot {
+            self.last_snapshot = (began, now);
+        }
         self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
         (self.pulls, self.forecast) = (Pulls::default(), None);
         self.gaps.clear();
@@ -281,7 +288,7 @@ impl Repair {
         let sooner = match self.snapshot {
             Snapshot::Unneeded(until) => until <= now,
             Snapshot::Due { at: planned, .. } => at < planned,
-            Snapshot::Running => false,
+            Snapshot::Running(_) => false,
         };
         if sooner {
             self.snapshot = Snapshot::Due { at, ahead, unless };
@@ -439,7 +446,7 @@ impl Repair {
         let donors = others.map(|(peer, _)| *peer).chain([*ahead]).collect();
         let donors = by_distance(donors, around.nearest);
         self.donors = Some(donors);
-        self.snapshot = Snapshot::Running;
+        self.snapshot = Snapshot::Running(now);
     }
 }
 

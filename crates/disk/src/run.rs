@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
+use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
-use meshrow_core::ids::{MemberId, OriginId};
+use meshrow_core::ids::{FleetId, MemberId, OriginId};
 use meshrow_core::txn::Txn;
+use meshrow_core::wire::{Envelope, Message};
 use meshrow_core::writer::Replication;
+use parking_lot::RwLock;
 use serde::Serialize;
 
 use crate::queue::Queue;
@@ -17,6 +20,15 @@ use crate::shared::Shared;
 use crate::writer::Writer;
 use crate::{Error, audit, set_aside, snapshot};
 
+/// Hands a frame to the transport's bulk lane, from any thread.
+pub type SendBulk = Box<dyn Fn(SocketAddr, Bytes) + Send + Sync>;
+
+/// The transport, and whom this run's envelopes name.
+pub(crate) struct Direct {
+    sender: (FleetId, MemberId),
+    send: SendBulk,
+}
+
 /// Takes one engine's actions. It ignores them once the directory has been opened again.
 #[derive(Clone)]
 pub struct Run {
@@ -24,6 +36,7 @@ pub struct Run {
     pub(crate) member: MemberId,
     pub(crate) origin: OriginId,
     pub(crate) is_over: Arc<AtomicBool>,
+    pub(crate) direct: Arc<RwLock<Option<Direct>>>,
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) snapshots: mpsc::Sender<snapshot::Input>,
     pub(crate) audits: mpsc::SyncSender<audit::Input>,
@@ -80,6 +93,11 @@ impl Run {
         });
     }
 
+    /// Lets snapshots' chunks go straight to the transport. Call it again if `sender` changes.
+    pub fn connect(&self, sender: (FleetId, MemberId), send: SendBulk) {
+        *self.direct.write() = Some(Direct { sender, send });
+    }
+
     fn enqueue(&self, push: impl FnOnce(&mut Queue)) {
         let mut queue = self.shared.queue.lock();
         if queue.is_running(self.origin) {
@@ -131,8 +149,13 @@ impl Run {
         channel: Channel,
         what: &impl Serialize,
     ) {
-        if let Ok(payload) = postcard::to_stdvec(what) {
-            self.emit(Event::Carry { to, lane, channel, payload: payload.into() });
+        let Ok(payload) = postcard::to_stdvec(what).map(Bytes::from) else { return };
+        match &*self.direct.read() {
+            Some(Direct { sender: (fleet, member), send }) if lane == Lane::Bulk => {
+                let message = Message::Host(channel, payload);
+                send(to, Envelope { fleet: *fleet, member: *member, message }.encode());
+            }
+            _ => self.emit(Event::Carry { to, lane, channel, payload }),
         }
     }
 }

@@ -111,8 +111,9 @@ fn serve(
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
-    let is_over = Arc::default();
-    let run = Run { shared: shared.clone(), member, origin, is_over, errands, snapshots, audits };
+    let (is_over, direct) = Default::default();
+    let run =
+        Run { shared: shared.clone(), member, origin, is_over, direct, errands, snapshots, audits };
     let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
     let context = Context { dir, run: &run, log: &log };
     let mut writer = Writer::new(dir, shared, member, origin, replica);

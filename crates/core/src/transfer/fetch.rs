@@ -99,6 +99,8 @@ pub struct Fetch {
     referrers: Vec<Candidate>,
     /// Neighbours for detours.
     helpers: Vec<SocketAddr>,
+    /// It leaves one slow donor at most, since all of them may be slow.
+    has_left_slow: bool,
     stage: Stage,
     download: Option<Download>,
 }
@@ -128,6 +130,7 @@ impl Fetch {
             candidates: VecDeque::new(),
             tried: BTreeSet::new(),
             referrers: Vec::new(),
+            has_left_slow: false,
             stage: Stage::Canvassing { until: now + CANVASS, answers: BTreeMap::new(), asked },
             download: None,
         }
@@ -252,7 +255,15 @@ impl Fetch {
         let (to, asking) = (contact.to, self.is_asking(from));
         match reply {
             Message::No if asking => self.ask_next(now),
-            Message::No => self.lose_source(now, to),
+            Message::No => {
+                self.lose_source(to);
+                // A relay that has changed donors has another image, and is still the best placed.
+                if to.relay {
+                    self.candidates.push_front(to);
+                }
+                self.ask_next(now);
+            }
+            Message::Slow if !asking => self.leave_slow(now, to, out),
             Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
             Message::Chunk { image, index, data, route } if !asking => {
                 if let Some(download) = self.download.as_mut().filter(|it| it.image == image) {
@@ -285,7 +296,7 @@ impl Fetch {
     }
 
     /// Goes back up the chain for the rest of the image, and then to the donors for any.
-    fn lose_source(&mut self, now: Micros, lost: Candidate) {
+    fn lose_source(&mut self, lost: Candidate) {
         self.choose(&BTreeMap::new());
         self.candidates.retain(|candidate| candidate.address != lost.address);
         self.referrers.iter().for_each(|referrer| self.candidates.push_front(*referrer));
@@ -294,7 +305,22 @@ impl Fetch {
         if self.download.as_mut().is_some_and(|it| std::mem::take(&mut it.has_gained)) {
             self.tried.clear();
         }
-        self.ask_next(now);
+    }
+
+    /// Starts again from a donor that is no further away, if one has yet to be asked.
+    fn leave_slow(&mut self, now: Micros, slow: Candidate, out: &mut Outputs) {
+        let is_new = |address| self.tried.iter().all(|tried| tried.address != address);
+        let suits = |it: &Candidate| !it.relay && it.far <= slow.far && is_new(it.address);
+        if !self.has_left_slow
+            && let Some(image) = self.image()
+            && self.candidates.iter().any(suits)
+        {
+            self.candidates.retain(suits);
+            self.candidates.push_back(Candidate { insist: true, ..slow });
+            self.has_left_slow = true;
+            out.push_back(Output::Send(slow.address, Message::Leave(image)));
+            self.ask_next(now);
+        }
     }
 
     /// Adds a few of `members` to those who will be asked, for a second opinion on `donor`'s offer.
@@ -416,7 +442,8 @@ impl Fetch {
                 let spent = self.download.as_ref().map_or(0, |it| gained_at - it.began);
                 let silence = MOST_SILENCE.min(SOURCE_SILENCE + spent / SILENCE_SHARE);
                 if now >= (heard_at + silence).min(gained_at + SOURCE_STALL + spent) {
-                    self.lose_source(now, to);
+                    self.lose_source(to);
+                    self.ask_next(now);
                 } else if now >= repeat_at {
                     self.go_on(now, out);
                 }

@@ -218,7 +218,10 @@ impl Transfer {
                 let source = self.source(image);
                 let answer =
                     source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, &got));
-                self.out.extend(answer.map(|answer| Output::Send(from, answer)));
+                let is_slow =
+                    self.own.as_ref().is_some_and(|it| it.id == image && it.packs_slowly(now));
+                let answers = answer.into_iter().chain(is_slow.then_some(Message::Slow));
+                self.out.extend(answers.map(|answer| Output::Send(from, answer)));
             }
             Message::Helpers(image, theirs) => {
                 self.source(image).into_iter().for_each(|s| s.add_detours(from, &theirs));
@@ -362,7 +365,7 @@ impl Transfer {
             self.changes_failed = offer.base.is_some();
             let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(*offer.clone(), &mut self.out);
-            self.out.extend(self.fetched.replace(source).map(|old| Output::Drop(old.id)));
+            self.fetched.replace(source).into_iter().for_each(|old| old.give_up(&mut self.out));
             self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.outcast });
         }
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::pacer::Pacer;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
-use crate::ids::{Micros, SECOND};
+use crate::ids::{MILLI, Micros, SECOND};
 use crate::ledger::Base;
 
 /// Even those who insist are turned away past this many.
@@ -21,6 +21,11 @@ const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
 const CHECK: Micros = SECOND;
+/// A donor judges its packing after this long. It is slow if a chunk takes it four times as long as
+/// is usual, and the rest would take longer than all of a sound donor's 4M rows.
+const PACKING_TRIAL: Micros = 1500 * MILLI;
+const SLOW_CHUNK: Micros = 4 * MILLI;
+const SLOW_REST: Micros = 10 * SECOND;
 
 struct Client {
     address: SocketAddr,
@@ -34,6 +39,15 @@ struct Client {
     stream: Option<Stream>,
 }
 
+/// Whether a donor's clients wait for its packing, and not for their links.
+struct Packing {
+    /// When the first client began to fetch.
+    since: Micros,
+    receipts: u64,
+    /// How many of them came when every chunk that was packed had been sent.
+    starved: u64,
+}
+
 pub struct Source {
     pub id: ImageId,
     manifest: Option<Box<Manifest>>,
@@ -41,6 +55,7 @@ pub struct Source {
     pub base: Option<Base>,
     /// The compressed bytes before each stored chunk, and after the last.
     offsets: Vec<u64>,
+    packing: Option<Packing>,
     fresh_until: Micros,
     keep_until: Micros,
     ticked_at: Micros,
@@ -57,6 +72,7 @@ impl Source {
             manifest: None,
             base,
             offsets: vec![0],
+            packing: None,
             fresh_until: now + FRESH,
             keep_until: now + IDLE_LIFE,
             ticked_at: now,
@@ -193,7 +209,31 @@ impl Source {
         *heard_at = now;
         let stream = stream.get_or_insert_with(|| Stream::new(now, from, *far, detours, have));
         let gained = stream.on_fetch(now, have, got, &self.offsets);
+        let packing = self.packing.get_or_insert(Packing { since: now, receipts: 0, starved: 0 });
+        packing.receipts += 1;
+        packing.starved += u64::from(stream.is_starved(&self.offsets));
         (!gained && got.is_empty()).then_some(Message::Wait)
+    }
+
+    /// Whether a client of this node's own image would do better to start again elsewhere.
+    pub fn packs_slowly(&self, now: Micros) -> bool {
+        let (Some(packing), Some(manifest), None) = (&self.packing, &self.manifest, &self.base)
+        else {
+            return false;
+        };
+        let (spent, left) = (now - packing.since, manifest.chunks() - self.stored());
+        let each = spent / self.stored().max(1);
+        spent >= PACKING_TRIAL
+            && 2 * packing.starved > packing.receipts
+            && each > SLOW_CHUNK
+            && each.saturating_mul(left) > SLOW_REST
+            && left > 2 * self.stored()
+    }
+
+    /// Its clients hear at once, or a chain would take a second for each node to follow.
+    pub fn give_up(self, out: &mut Outputs) {
+        out.extend(self.clients.iter().map(|client| Output::Send(client.address, Message::No)));
+        out.push_back(Output::Drop(self.id));
     }
 
     pub fn leave(&mut self, peer: SocketAddr) {

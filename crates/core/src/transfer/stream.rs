@@ -128,6 +128,11 @@ impl Stream {
         self.paths.push(Path { detour: Some(detour), ..Path::default() });
     }
 
+    /// Whether it has sent every chunk that is stored.
+    pub fn is_starved(&self, offsets: &[u64]) -> bool {
+        self.lost.is_empty() && self.next + 1 >= offsets.len()
+    }
+
     /// The client lacks chunk `have`, though these have arrived. Says whether it is any further.
     pub fn on_fetch(&mut self, now: Micros, have: usize, got: &[u64], offsets: &[u64]) -> bool {
         got.iter().for_each(|serial| self.on_receipt(now, *serial, offsets));

@@ -56,6 +56,8 @@ struct Net {
     loss: f64,
     mangling: f64,
     made: usize,
+    /// The donors that pack a chunk ten times as slowly.
+    slow_packers: Vec<usize>,
     /// Whether the nodes have yet to hear of the other empty ones.
     strangers: bool,
     /// Each chunk that was sent: from whom, to whom and when.
@@ -97,6 +99,7 @@ impl Net {
             loss: 0.0,
             mangling: 0.0,
             made: 0,
+            slow_packers: Vec::new(),
             strangers: false,
             sent: Vec::new(),
             narrow: BTreeMap::new(),
@@ -201,8 +204,9 @@ impl Net {
                 Output::Make(id) => {
                     self.made += 1;
                     self.plan(COPY, at, Happening::Made(id));
+                    let pack = if self.slow_packers.contains(&at) { 10 * PACK } else { PACK };
                     (1..=CHUNKS)
-                        .for_each(|n| self.plan(COPY + n * PACK, at, Happening::Packed(id)));
+                        .for_each(|n| self.plan(COPY + n * pack, at, Happening::Packed(id)));
                 }
                 Output::MakeChanges(..) => unreachable!("the askers are empty"),
                 Output::Receive { .. } => node.stored = 0,
@@ -411,8 +415,7 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
             let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
             transfer.on_message(now, address(0), Message::Offer(Box::new(offer)), held);
             let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
-            let is_taken =
-                outputs.iter().any(|output| matches!(output, Output::Receive { .. }));
+            let is_taken = outputs.iter().any(|output| matches!(output, Output::Receive { .. }));
             let Some(author) = author else { return is_taken };
             for output in &outputs {
                 if let Output::Send(_, question @ Message::WillYouSend(_)) = output {

@@ -27,8 +27,8 @@ const AHEAD: u64 = 16;
 /// How many of the last are remembered. A receiver that is further behind has its own packed again.
 const REMEMBERED: usize = 96;
 
-/// Whom to send which chunk.
-pub type Order = (SocketAddr, u64, Route);
+/// Whom to send which chunk, or else a probe.
+pub type Order = (SocketAddr, Option<u64>, Route);
 
 /// An image before compression.
 struct Plain {
@@ -58,9 +58,9 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
     tracing::info!("made snapshot {id:016x} of {megabytes} MB in {:.1?}", began.elapsed());
     context.run.tell_snapshots(Input::Made(Box::new(manifest)));
 
-    let states = [(Packer::new()?, Vec::new()), (Packer::new()?, Vec::new())];
+    let state = || Ok((Packer::new()?, Vec::new()));
     let mut packing =
-        Spare::start(states, move |(packer, buffer), index| plain.pack(packer, buffer, index))?;
+        Spare::start(state, move |(packer, buffer), index| plain.pack(packer, buffer, index))?;
     // A donor's own clients come first even on a machine with no time to spare. On Linux this call
     // concerns only the calling thread.
     #[cfg(target_os = "linux")]
@@ -69,7 +69,7 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
     loop {
         let order = match orders.try_recv() {
             Err(TryRecvError::Empty) if packed < wanted.min(chunks) => {
-                let chunk = packing.run(packed)?;
+                let chunk = packing.run(packed..chunks)?;
                 context.run.tell_snapshots(Input::Packed(id, chunk.len()));
                 last.drain(..(last.len() + 1).saturating_sub(REMEMBERED));
                 last.push_back(chunk);
@@ -79,11 +79,15 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
             order => order.or_else(|_| orders.recv()),
         };
         let Ok((to, index, route)) = order else { return Ok(()) };
+        let Some(index) = index else {
+            context.send(to, &Message::Probe(route));
+            continue;
+        };
         wanted = wanted.max(index + 1 + AHEAD);
         let remembered = (index + last.len() as u64).checked_sub(packed);
         let chunk = match remembered.and_then(|at| last.get(at as usize)) {
             Some(chunk) => chunk.clone(),
-            None => packing.run(index)?,
+            None => packing.run(index..index + 1)?,
         };
         let client = route.ahead.last().copied().unwrap_or(to);
         context.send(to, &Message::Chunk { image: id, index, data: chunk, route });

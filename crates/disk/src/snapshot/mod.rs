@@ -211,10 +211,17 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
 
     fn carry_out(&mut self, output: Output) {
         match output {
+            // A probe that overtook the chunks which wait for their maker would show them as lost.
+            Output::Send(to, Message::Probe(route)) if route.source.is_none() => {
+                match self.own.values().next() {
+                    Some(orders) => drop(orders.send((to, None, route))),
+                    None => self.context.send(to, &Message::Probe(route)),
+                }
+            }
             Output::Send(to, message) => self.context.send(to, &message),
             Output::SendChunk { to, image, index, route } => {
                 // A maker that has failed says so itself.
-                self.own.get(&image).map(|orders| orders.send((to, index, route.clone())));
+                self.own.get(&image).map(|orders| orders.send((to, Some(index), route.clone())));
                 match self.images.get(&image).map(|kept| kept.shelf.get(index as usize)) {
                     Some(Ok(data)) => {
                         self.context.send(to, &Message::Chunk { image, index, data, route })

@@ -4,9 +4,14 @@
 //! core for milliseconds. But it starves on a busy machine, and may not raise its own priority
 //! again. So the caller waits for it only while it keeps a least pace, and otherwise does the job.
 //!
+//! The kernel wakes other threads on a core that runs only idle work, and seldom moves that work to a
+//! core that is free. So there are two such threads, each with its next job waiting.
+//!
 //! Nor is all idle time free. A virtual machine that never idles runs into its host's quota, and is
 //! stopped for tens of milliseconds. So a job that had to share the only core is followed by a rest.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -15,6 +20,8 @@ use rustix::time::ClockId;
 
 use super::load::{cores, cpu_time};
 
+const THREADS: usize = 2;
+const JOBS_EACH: usize = 4;
 /// The least pace. A job takes about a millisecond, so this is an eighth of a core.
 const EACH_JOB: Duration = Duration::from_millis(8);
 /// How far the idle thread may fall behind that, as when the node applies a large transaction.
@@ -27,11 +34,14 @@ const RESTED_JOB: Duration = Duration::from_micros(6500);
 const MOST_REST: Duration = Duration::from_millis(50);
 
 /// The reply also says for how long other threads had the core.
-type Job<T> = (u64, mpsc::Sender<(T, Duration)>);
+type Reply<T> = (T, Duration);
+type Job<T> = (u64, mpsc::Sender<Reply<T>>);
 
 pub struct Spare<T> {
     here: Box<dyn FnMut(u64) -> T>,
-    jobs: mpsc::Sender<Job<T>>,
+    threads: Vec<mpsc::Sender<Job<T>>>,
+    /// The jobs that they have been given.
+    given: BTreeMap<u64, mpsc::Receiver<Reply<T>>>,
     slack: Duration,
     alone_until: Instant,
     /// With more cores, one busy thread leaves the machine idle enough.
@@ -66,38 +76,54 @@ impl<T: Send + 'static> Spare<T> {
     /// `work` takes a job's number, and a state of which each thread has its own. A job may be done
     /// twice.
     pub fn start<S: Send + 'static>(
-        [mut ours, mut theirs]: [S; 2],
+        mut state: impl FnMut() -> io::Result<S>,
         work: impl Fn(&mut S, u64) -> T + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (work, (jobs, queue)) = (Arc::new(work), mpsc::channel::<Job<T>>());
-        let shared = work.clone();
-        // Nobody joins it, since it may be starving.
-        thread::Builder::new().name("snapshot-pack".into()).spawn(move || {
-            become_idle();
-            for (job, reply) in queue {
-                let (began, used) = (Instant::now(), thread_time());
-                let outcome = shared(&mut theirs, job);
-                let _ = reply.send((outcome, began.elapsed().saturating_sub(thread_time() - used)));
-            }
-        })?;
+        let (work, mut ours) = (Arc::new(work), state()?);
+        let spawn = |_| {
+            let (work, mut state, (jobs, queue)) =
+                (work.clone(), state()?, mpsc::channel::<Job<T>>());
+            // Nobody joins it, since it may be starving.
+            thread::Builder::new().name("snapshot-pack".into()).spawn(move || {
+                become_idle();
+                for (job, reply) in queue {
+                    let (began, used) = (Instant::now(), thread_time());
+                    let outcome = work(&mut state, job);
+                    let lost = began.elapsed().saturating_sub(thread_time() - used);
+                    let _ = reply.send((outcome, lost));
+                }
+            })?;
+            Ok(jobs)
+        };
+        let threads = (0..cores().min(THREADS)).map(spawn).collect::<io::Result<_>>()?;
         let here = Box::new(move |job| work(&mut ours, job));
-        let rest = (cores() == 1).then(Rest::default);
-        Ok(Self { here, jobs, slack: SLACK, alone_until: Instant::now(), rest })
+        let (given, rest) = (BTreeMap::new(), (cores() == 1).then(Rest::default));
+        Ok(Self { here, threads, given, slack: SLACK, alone_until: Instant::now(), rest })
     }
 
-    pub fn run(&mut self, job: u64) -> T {
-        let began = Instant::now();
+    /// Gives the outcome of the first of these jobs. It may begin a few more, which must be asked for
+    /// in turn.
+    pub fn run(&mut self, jobs: Range<u64>) -> T {
+        let (began, job) = (Instant::now(), jobs.start);
         if began >= self.alone_until {
-            // A channel for each reply, since the idle thread may lose the core with its lock held.
-            let ((reply, done), allowed) = (mpsc::channel(), self.slack + EACH_JOB);
-            let _ = self.jobs.send((job, reply));
-            if let Ok((outcome, lost)) = done.recv_timeout(allowed) {
+            let at_once = if self.rest.is_some() { 1 } else { JOBS_EACH * self.threads.len() };
+            for job in jobs.take(at_once) {
+                self.given.entry(job).or_insert_with(|| {
+                    // A channel for each reply, since an idle thread may lose the core with its lock held.
+                    let (reply, done) = mpsc::channel();
+                    let _ = self.threads[job as usize % self.threads.len()].send((job, reply));
+                    done
+                });
+            }
+            let (done, allowed) = (self.given.remove(&job), self.slack + EACH_JOB);
+            if let Some(Ok((outcome, lost))) = done.map(|done| done.recv_timeout(allowed)) {
                 self.slack = SLACK.min(allowed.saturating_sub(began.elapsed()));
                 let rest = self.rest.as_mut().map(|rest| rest.after(began.elapsed(), lost));
                 thread::sleep(rest.unwrap_or_default());
                 return outcome;
             }
             (self.slack, self.alone_until) = (SLACK, Instant::now() + ALONE);
+            self.given.clear();
         }
         (self.here)(job)
     }
@@ -136,7 +162,8 @@ mod tests {
             stuck.as_ref().map(mpsc::Receiver::recv);
             job * 2
         };
-        let mut spare = Spare::start([None, Some(stuck)], work).unwrap();
-        assert_eq!([1, 2, 3].map(|job| spare.run(job)), [2, 4, 6]);
+        let mut states = [None, Some(stuck)].into_iter();
+        let mut spare = Spare::start(|| Ok(states.next().flatten()), work).unwrap();
+        assert_eq!([1, 2, 3].map(|job| spare.run(job..4)), [2, 4, 6]);
     }
 }

@@ -210,9 +210,12 @@ impl Host {
             running.log_clock_warnings(now.steady);
             self.perform_all();
         }
-        let engine = &self.running.as_ref()?.engine;
+        let Running { engine, run, .. } = self.running.as_ref()?;
         if self.prefix.replace(engine.sender()) != Some(engine.sender()) {
             self.transport.set_prefix(&Envelope::prefix(engine.sender()));
+            let transport = self.transport.clone();
+            let send = move |to, frame| _ = transport.send(to, meshrow_net::Lane::Bulk, frame);
+            run.connect(engine.sender(), Box::new(send));
         }
         self.node.set_conditions(engine);
         Some((engine.deadline(), engine.rests_until(now.steady)))
@@ -289,6 +292,7 @@ impl Host {
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }
+        self.prefix = None;
         self.running = Some(Running {
             engine,
             member,

@@ -113,3 +113,21 @@ fn neighbours_that_start_after_the_transfer_has_begun_carry_their_share() {
     assert_eq!((net.made, far_copies(&net)), (1, 1.0));
     assert!((7..12).all(|node| net.copies(|from, to| from < 6 && to == node) > 0.1));
 }
+
+#[test]
+fn a_donor_that_packs_slowly_is_left_once_and_its_chain_follows() {
+    for regions in [[0; 8], [0, 0, 0, 1, 1, 1, 1, 1]] {
+        let run = |slow_packers: &[usize]| {
+            let mut net = Net::new(&regions, 3, 0, 1);
+            net.slow_packers = slow_packers.to_vec();
+            (net.finish(), net)
+        };
+        let (usual, sound) = run(&[]);
+        let donor = sound.sent[0].0;
+        let (took, net) = run(&[donor]);
+        assert!(took < usual + 4 * SECOND, "{took} µs, where {usual} is usual");
+        assert!(net.made == 2 && net.copies(|from, _| from == donor) < 0.1);
+        let (took, net) = run(&[0, 1, 2]);
+        assert!(net.made == 2 && took < CHUNKS * 10 * PACK + 6 * SECOND, "{took} µs");
+    }
+}

@@ -78,6 +78,8 @@ pub enum Message {
     AskPosition(freshness::Question),
     Position(freshness::Answer),
     Reach(reach::Message),
+    /// The paces at which some members would take a backlog.
+    Offers(Vec<crate::engine::offers::Offer>),
     /// Asks whether the receiver lacks this transaction of the sender's.
     AskBehind(TxnId),
     /// If it does, the last version of that origin which it holds.

@@ -68,6 +68,7 @@ impl Engine {
                     self.look_for_donors(steady, from);
                 }
             }
+            Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Join(candidate) => self.on_join(steady, member, candidate),
             Message::AskPosition(question) => {
                 if let Some(answer) = self.position_for(now, question) {

@@ -18,7 +18,7 @@ mod waits;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
-use self::backlog::{PACED_BYTES, Pace, is_old, is_paced};
+use self::backlog::{Pace, is_old, is_paced};
 pub use self::missing::Needs;
 use self::queue::{Queue, weight};
 use self::shares::Shares;
@@ -34,8 +34,11 @@ use crate::writer::LARGE_BYTES;
 
 pub use self::queue::OVERHEAD_BYTES;
 
-/// A pushed transaction may wait only while less than this does. Repair fetches the others.
+/// Pushed transactions may wait only while less than this of them does. Repair fetches the others.
 const MAX_PUSHED_BYTES: usize = 12 << 20;
+/// Even then an origin that is nearly up to date may have this many waiting, of this weight, so that
+/// origins which are far behind do not hold up the rest.
+const RESERVED: (u64, usize) = (256, 64 << 10);
 /// Past this the newest transactions are dropped, since nothing older can depend on them.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The most that the writer is given before it commits.
@@ -66,8 +69,6 @@ pub struct Inbox {
     pulled_bytes: usize,
     /// The length of what waits, which `waiting_bytes` counts by the memory that it takes.
     waiting_len: usize,
-    /// How many queues hold a backlog.
-    backlogs: usize,
     /// Each with its weight, and whether it is arrears.
     with_writer: VecDeque<(TxnId, usize, bool)>,
     writer_bytes: usize,
@@ -90,7 +91,6 @@ impl Inbox {
             waiting_bytes: 0,
             pulled_bytes: 0,
             waiting_len: 0,
-            backlogs: 0,
             with_writer: VecDeque::new(),
             writer_bytes: 0,
             arrears_bytes: 0,
@@ -129,7 +129,7 @@ impl Inbox {
 
     /// Whether the writer has so much to do that its own speed is what counts.
     pub fn is_writer_loaded(&self) -> bool {
-        self.writer_bytes >= PACED_BYTES
+        self.writer_bytes >= MAX_ARREARS_BYTES / 2
     }
 
     /// Whether the writer has all the work that it may be given.
@@ -144,7 +144,14 @@ impl Inbox {
 
     /// Whether pushed transactions are being dropped for want of room.
     pub fn is_full(&self) -> bool {
-        self.waiting_bytes >= MAX_PUSHED_BYTES
+        self.waiting_bytes - self.pulled_bytes >= MAX_PUSHED_BYTES
+    }
+
+    fn has_room_for_push(&self, piece: &Piece) -> bool {
+        let ahead = piece.id.version.saturating_sub(self.admitted.version(piece.id.origin));
+        let waiting = self.queues.get(&piece.id.origin).map_or(0, |queue| queue.bytes);
+        let is_reserved = ahead <= RESERVED.0 && waiting + piece.total as usize <= RESERVED.1;
+        !self.is_full() || ahead == 1 || is_reserved || self.assembly.has(piece.id)
     }
 
     /// Takes a piece, and says whether it was new and is kept.
@@ -160,8 +167,7 @@ impl Inbox {
         if self.admitted.contains(id) || self.queues.get(&id.origin).is_some_and(|q| q.has(id)) {
             return false;
         }
-        let is_next = || id.version == self.admitted.version(id.origin) + 1;
-        if way == Way::Pushed && self.is_full() && !is_next() && !self.assembly.has(id) {
+        if way == Way::Pushed && !self.has_room_for_push(piece) {
             return false;
         }
         if piece.count() > 1 {
@@ -191,10 +197,7 @@ impl Inbox {
         if queue.has(id) {
             return;
         }
-        if way == Way::Arrears && !queue.is_backlog && is_old(&txn, &self.admitted) {
-            queue.is_backlog = true;
-            self.backlogs += 1;
-        }
+        queue.is_backlog |= way == Way::Arrears && is_old(&txn, &self.admitted);
         self.waiting_bytes += weight(&txn);
         self.waiting_len += txn.encoded_len();
         self.pulled_bytes += if way == Way::Pushed { 0 } else { weight(&txn) };
@@ -398,7 +401,6 @@ impl Inbox {
     fn remove_queue(&mut self, origin: OriginId) {
         self.waits.remove(origin);
         if let Some(queue) = self.queues.remove(&origin) {
-            self.backlogs -= usize::from(queue.is_backlog);
             queue.into_txns().for_each(|(txn, way)| self.forget(&txn, way));
         }
     }

@@ -18,6 +18,7 @@ mod inbox;
 mod io;
 mod lifecycle;
 mod obstacle;
+pub(crate) mod offers;
 mod outbox;
 mod pulls;
 pub(crate) mod reach;
@@ -44,6 +45,7 @@ pub use self::io::{
     Action, Boot, Channel, Event, Found, Lane, MAX_DATAGRAM_FRAME, Now, Site, State, Status, Want,
 };
 pub use self::obstacle::Obstacle;
+use self::offers::Offers;
 use self::outbox::Outbox;
 use self::reach::Reach;
 pub use self::reach::{Goal, Reached};
@@ -95,6 +97,7 @@ pub struct Engine {
     pushes: u64,
     duplicate_pushes: u64,
     inbox: Inbox,
+    offers: Offers,
     repair: Repair,
     server: Server,
     strain: Strain,
@@ -152,6 +155,7 @@ impl Engine {
             pushes: 0,
             duplicate_pushes: 0,
             inbox: Inbox::new(ledger.clone()),
+            offers: Offers::default(),
             repair: Repair::new(rng.fork()),
             server: Server::default(),
             strain: Strain::default(),
@@ -507,6 +511,7 @@ impl Engine {
         }
         self.inbox.hold_seals(self.repair.is_snapshot_running());
         self.inbox.release(now, &mut self.out);
+        self.make_offer(now);
         if !self.inbox.is_empty() {
             self.repair.watch(now);
         }

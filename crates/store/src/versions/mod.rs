@@ -37,8 +37,8 @@ const PRUNED: &str = "pruned";
 pub(crate) const RECENT_BYTES: usize = 48 << 20;
 /// The open batch's entries go to the queue early when they are this large.
 const OPEN_BYTES: usize = 1 << 20;
-/// This part of a full queue spills at a time, which takes the writer about 10 ms.
-const SPILL_DIVISOR: usize = 16;
+/// This part of a full queue spills at a time, which takes the writer 3 to 12 ms.
+const SPILL_DIVISOR: usize = 64;
 /// For each byte that enters the queue, this many are joined if any wait. An entry is joined once
 /// each time that the runs treble.
 const JOIN_RATE: usize = 8;

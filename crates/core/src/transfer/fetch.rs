@@ -22,6 +22,7 @@ const REPEAT_FETCH: Micros = SECOND;
 /// A source is given up after this long without a word, or the longer time without a chunk.
 const SOURCE_SILENCE: Micros = 3 * SECOND;
 const SOURCE_STALL: Micros = 20 * SECOND;
+/// The longer one doubles whenever it runs out, since the link may be that slow.
 /// Another donor means starting again, so both limits grow with the time that would be lost: the
 /// second by all of it, and the first by this part, up to a minute.
 const SILENCE_SHARE: u64 = 8;
@@ -101,6 +102,7 @@ pub struct Fetch {
     helpers: Vec<SocketAddr>,
     /// It leaves one slow donor at most, since all of them may be slow.
     has_left_slow: bool,
+    stall: Micros,
     stage: Stage,
     download: Option<Download>,
 }
@@ -131,6 +133,7 @@ impl Fetch {
             tried: BTreeSet::new(),
             referrers: Vec::new(),
             has_left_slow: false,
+            stall: SOURCE_STALL,
             stage: Stage::Canvassing { until: now + CANVASS, answers: BTreeMap::new(), asked },
             download: None,
         }
@@ -441,7 +444,12 @@ impl Fetch {
                 let Contact { to, heard_at, gained_at, repeat_at } = *contact;
                 let spent = self.download.as_ref().map_or(0, |it| gained_at - it.began);
                 let silence = MOST_SILENCE.min(SOURCE_SILENCE + spent / SILENCE_SHARE);
-                if now >= (heard_at + silence).min(gained_at + SOURCE_STALL + spent) {
+                let is_stalled = now >= gained_at + self.stall + spent;
+                if is_stalled {
+                    self.stall *= 2;
+                    self.tried.remove(&to);
+                }
+                if is_stalled || now >= heard_at + silence {
                     self.lose_source(to);
                     self.ask_next(now);
                 } else if now >= repeat_at {

@@ -364,16 +364,16 @@ impl Transfer {
         if fetch.accept(now, &offer, &mut self.out) {
             self.changes_failed = offer.base.is_some();
             let mut source = Source::new(now, offer.id, offer.base.clone());
-            source.describe(*offer.clone(), &mut self.out);
+            source.describe(now, *offer.clone(), &mut self.out);
             self.fetched.replace(source).into_iter().for_each(|old| old.give_up(&mut self.out));
             self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.outcast });
         }
     }
 
     /// The image of an [`Output::Make`] has been copied, and its chunks follow.
-    pub fn on_made(&mut self, manifest: Manifest) {
+    pub fn on_made(&mut self, now: Micros, manifest: Manifest) {
         if let Some(own) = self.own.as_mut().filter(|own| own.id == manifest.id) {
-            own.describe(Manifest { owner: self.me, ..manifest }, &mut self.out);
+            own.describe(now, Manifest { owner: self.me, ..manifest }, &mut self.out);
         }
     }
 

@@ -21,6 +21,9 @@ const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
 const CHECK: Micros = SECOND;
+/// An offer has a whole ledger, which a thin link needs seconds for. So it is repeated only after
+/// this long, doubled each time.
+const REPEAT_OFFER: Micros = SECOND;
 /// A donor judges its packing after this long. It is slow if a chunk takes it four times as long as
 /// is usual, and the rest would take longer than all of a sound donor's 4M rows.
 const PACKING_TRIAL: Micros = 1500 * MILLI;
@@ -32,11 +35,25 @@ struct Client {
     region: String,
     far: bool,
     heard_at: Micros,
+    /// How many offers it has been sent since it last fetched, and when it may have another.
+    offers: u32,
+    offer_at: Micros,
     detours: Vec<Detour>,
     /// This node's neighbours that have no partner yet, the best last.
     unpaired: Vec<SocketAddr>,
     /// Once it has begun to fetch.
     stream: Option<Stream>,
+}
+
+impl Client {
+    fn offer(&mut self, now: Micros, manifest: &Option<Box<Manifest>>) -> Message {
+        let Some(manifest) = manifest.as_ref().filter(|_| now >= self.offer_at) else {
+            return Message::Wait;
+        };
+        self.offer_at = now + (REPEAT_OFFER << self.offers.min(5));
+        self.offers += 1;
+        Message::Offer(manifest.clone())
+    }
 }
 
 /// Whether a donor's clients wait for its packing, and not for their links.
@@ -82,13 +99,11 @@ impl Source {
         }
     }
 
-    pub fn describe(&mut self, manifest: Manifest, out: &mut Outputs) {
+    pub fn describe(&mut self, now: Micros, manifest: Manifest, out: &mut Outputs) {
         self.manifest = Some(Box::new(manifest));
-        out.extend(self.clients.iter().map(|client| Output::Send(client.address, self.offer())));
-    }
-
-    fn offer(&self) -> Message {
-        self.manifest.clone().map_or(Message::Wait, Message::Offer)
+        for client in &mut self.clients {
+            out.push_back(Output::Send(client.address, client.offer(now, &self.manifest)));
+        }
     }
 
     pub fn add_chunk(&mut self, bytes: usize) {
@@ -137,8 +152,11 @@ impl Source {
         helpers: &[SocketAddr],
     ) -> Message {
         if let Some(client) = self.clients.iter_mut().find(|client| client.address == from) {
-            (client.heard_at, client.stream) = (now, None);
-            return self.offer();
+            if client.stream.take().is_some() {
+                (client.offers, client.offer_at) = (0, now);
+            }
+            client.heard_at = now;
+            return client.offer(now, &self.manifest);
         }
         self.silent.retain(|client| client.address != from);
         self.finished.retain(|client| client.address != from);
@@ -162,17 +180,21 @@ impl Source {
         ours.sort_by_key(is_taken);
         let unpaired = ours.into_iter().take(MAX_DETOURS).rev().copied().collect();
         let (address, detours) = (from, Vec::new());
-        self.clients.push(Client {
+        let mut client = Client {
             address,
             region,
             far,
             heard_at: now,
+            offers: 0,
+            offer_at: now,
             detours,
             unpaired,
             stream: None,
-        });
+        };
+        let answer = client.offer(now, &self.manifest);
+        self.clients.push(client);
         self.add_detours(from, &theirs);
-        self.offer()
+        answer
     }
 
     /// Pairs a client's helpers with this node's.

@@ -56,6 +56,8 @@ struct Net {
     loss: f64,
     mangling: f64,
     made: usize,
+    /// What an offer weighs on a narrow link.
+    offer_bytes: u64,
     /// The donors that pack a chunk ten times as slowly.
     slow_packers: Vec<usize>,
     /// Whether the nodes have yet to hear of the other empty ones.
@@ -99,6 +101,7 @@ impl Net {
             loss: 0.0,
             mangling: 0.0,
             made: 0,
+            offer_bytes: 0,
             slow_packers: Vec::new(),
             strangers: false,
             sent: Vec::new(),
@@ -131,8 +134,11 @@ impl Net {
                 && far
                 && message.lane() == crate::engine::Lane::Bulk
             {
-                *free_at =
-                    self.now.max(*free_at) + u64::from(is_chunk) * CHUNK as u64 * SECOND / *rate;
+                let bytes = match message {
+                    Message::Offer(_) => self.offer_bytes,
+                    _ => u64::from(is_chunk) * CHUNK as u64,
+                };
+                *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }
             self.plan(delay, to, Happening::Message(from, message));
@@ -175,14 +181,17 @@ impl Net {
             Happening::Made(id) => {
                 let bytes = CHUNKS * CHUNK_BYTES as u64;
                 let ledger = held.clone();
-                transfer.on_made(Manifest {
-                    owner: MemberId::default(),
-                    id,
-                    ledger,
-                    db_bytes: bytes,
-                    total_bytes: bytes,
-                    base: None,
-                });
+                transfer.on_made(
+                    now,
+                    Manifest {
+                        owner: MemberId::default(),
+                        id,
+                        ledger,
+                        db_bytes: bytes,
+                        total_bytes: bytes,
+                        base: None,
+                    },
+                );
             }
             Happening::Packed(id) => transfer.on_stored(now, id, CHUNK),
             Happening::Tick => {

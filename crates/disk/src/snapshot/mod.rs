@@ -182,7 +182,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 Err(error) => tracing::debug!("{from} sent a malformed snapshot frame: {error}"),
             },
             Input::State(state) => self.on_state(state),
-            Input::Made(manifest) => self.transfer.on_made(*manifest),
+            Input::Made(manifest) => self.transfer.on_made(now, *manifest),
             Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
             Input::Ended(image, bytes) => {
                 self.transfer.on_last(image);

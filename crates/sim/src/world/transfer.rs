@@ -74,7 +74,7 @@ impl World {
                 self.with_transfer(host, |transfer, now, _| transfer.tick(now));
             }
             Chore::Made(manifest) => {
-                self.with_transfer(host, |transfer, _, _| transfer.on_made(*manifest))
+                self.with_transfer(host, |transfer, now, _| transfer.on_made(now, *manifest))
             }
             Chore::Packed { image, is_last } => self.with_transfer(host, |transfer, now, _| {
                 if is_last {

@@ -131,3 +131,15 @@ fn a_donor_that_packs_slowly_is_left_once_and_its_chain_follows() {
         assert!(net.made == 2 && took < CHUNKS * 10 * PACK + 6 * SECOND, "{took} µs");
     }
 }
+
+#[test]
+fn a_join_gains_at_the_speed_of_its_link_though_an_offer_or_a_chunk_outlasts_every_timer() {
+    for (rate, offer_bytes, time) in [(125_000, 400_000, 300), (2_000, 0, 9000)] {
+        let mut net = Net::new(&[0, 1], 1, 0, 1);
+        net.narrow.insert(0, (rate, 0));
+        net.offer_bytes = offer_bytes;
+        net.run_until(time * SECOND);
+        let (stored, limit) = (net.nodes[1].stored, time * rate / CHUNK as u64);
+        assert!(net.made == 1 && stored > limit * 9 / 10, "{stored} chunks of {limit}");
+    }
+}

@@ -16,8 +16,8 @@ use crate::wire::Message;
 const SAMPLE: usize = 16;
 const PERIOD: Micros = 250 * MILLI;
 const LIFE: Micros = 4 * SECOND;
-/// In row changes a second. At the floor, three hours of one region in sixty take 44 s.
-const FLOOR: u32 = 25_000;
+/// In row changes a second. At the floor, three hours of one region in sixty take 73 s.
+const FLOOR: u32 = 15_000;
 const CEILING: u32 = 100_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

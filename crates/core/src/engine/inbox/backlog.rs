@@ -91,8 +91,8 @@ impl Pace {
         let Review { since, rows, behind } = std::mem::replace(&mut self.review, fresh);
         let (percent, achieved) = (100 * behind / (now - since), rows * SECOND / (now - since));
         self.offer = Some(match percent {
-            _ if rate < self.rate() => self.rate(),
             _ if percent > BEHIND_PERCENT.0 => rate.min(achieved) * 9 / 10,
+            _ if rate < self.rate() => self.rate(),
             _ if percent < BEHIND_PERCENT.1 => rate * 11 / 10,
             _ => rate,
         });

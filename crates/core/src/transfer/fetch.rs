@@ -22,7 +22,8 @@ const REPEAT_FETCH: Micros = SECOND;
 /// A source is given up after this long without a word, or the longer time without a chunk.
 const SOURCE_SILENCE: Micros = 3 * SECOND;
 const SOURCE_STALL: Micros = 20 * SECOND;
-/// The longer one doubles whenever it runs out, since the link may be that slow.
+/// The longer time, while the source says that chunks are on their way: one chunk at 3.5 kbit/s.
+const LINK_STALL: Micros = 600 * SECOND;
 /// Another donor means starting again, so both limits grow with the time that would be lost: the
 /// second by all of it, and the first by this part, up to a minute.
 const SILENCE_SHARE: u64 = 8;
@@ -266,6 +267,8 @@ impl Fetch {
                 }
                 self.ask_next(now);
             }
+            Message::Wait => self.stall = SOURCE_STALL,
+            Message::Sending => self.stall = LINK_STALL,
             Message::Slow if !asking => self.leave_slow(now, to, out),
             Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
             Message::Chunk { image, index, data, route } if !asking => {
@@ -444,12 +447,7 @@ impl Fetch {
                 let Contact { to, heard_at, gained_at, repeat_at } = *contact;
                 let spent = self.download.as_ref().map_or(0, |it| gained_at - it.began);
                 let silence = MOST_SILENCE.min(SOURCE_SILENCE + spent / SILENCE_SHARE);
-                let is_stalled = now >= gained_at + self.stall + spent;
-                if is_stalled {
-                    self.stall *= 2;
-                    self.tried.remove(&to);
-                }
-                if is_stalled || now >= heard_at + silence {
+                if now >= (heard_at + silence).min(gained_at + self.stall + spent) {
                     self.lose_source(to);
                     self.ask_next(now);
                 } else if now >= repeat_at {

@@ -128,6 +128,8 @@ pub enum Message {
     Offer(Box<Manifest>),
     /// There is nothing to send yet.
     Wait,
+    /// Chunks are on their way to a client that says it has had none.
+    Sending,
     /// From a donor whose client keeps waiting for it to pack. Another donor is likely to be quicker.
     Slow,
     /// Get it from these nodes, which got it here: `near` in the asker's region, `far` outside.

@@ -234,7 +234,8 @@ impl Source {
         let packing = self.packing.get_or_insert(Packing { since: now, receipts: 0, starved: 0 });
         packing.receipts += 1;
         packing.starved += u64::from(stream.is_starved(&self.offsets));
-        (!gained && got.is_empty()).then_some(Message::Wait)
+        let excuse = if stream.is_sending() { Message::Sending } else { Message::Wait };
+        (!gained && got.is_empty()).then_some(excuse)
     }
 
     /// Whether a client of this node's own image would do better to start again elsewhere.

@@ -128,6 +128,10 @@ impl Stream {
         self.paths.push(Path { detour: Some(detour), ..Path::default() });
     }
 
+    pub fn is_sending(&self) -> bool {
+        self.paths.iter().any(|path| path.flying_bytes > 0)
+    }
+
     /// Whether it has sent every chunk that is stored.
     pub fn is_starved(&self, offsets: &[u64]) -> bool {
         self.lost.is_empty() && self.next + 1 >= offsets.len()

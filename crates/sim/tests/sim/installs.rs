@@ -1,0 +1,32 @@
+//! A node runs on while a snapshot is merged, and loses nothing that it takes meanwhile.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_sim::world::Settings;
+use meshrow_sim::world::Statement::Upsert;
+
+use crate::stage::{Stage, play_with};
+
+#[test]
+fn writes_from_before_a_snapshot_and_during_it_outlive_its_install_and_a_power_cut() {
+    let settings = Settings { log_limit: 20, transfer: 3 * SECOND, ..Settings::default() };
+    play_with(3, &settings, |world| {
+        let cut = world.isolate(&[2]);
+        let mut last = world.commit(2, Upsert(1, 0))?;
+        for key in 1..100 {
+            last = world.commit(0, Upsert(1, key))?;
+        }
+        world.must_change_schema(0)?;
+        world.network.heal(cut);
+        let (mut own, limit) = (Vec::new(), world.now() + 30 * SECOND);
+        while !world.disk(2).ledger.holds(last) {
+            assert!(world.now() < limit, "it took no snapshot");
+            own.push(world.commit(2, Upsert(1, 1000 + own.len() as i64))?);
+            world.run(100 * MILLI)?;
+        }
+        assert!(world.counts.contains_key("snapshot: followed the log"));
+        world.crash(2);
+        world.start(2)?;
+        assert!(own.iter().all(|write| world.disk(2).ledger.holds(*write)));
+        Ok(())
+    });
+}

@@ -185,5 +185,8 @@ fn a_node_that_steps_down_during_a_fetch_takes_the_next_offer() {
     transfer.set_state(State::Outcast);
     let image = Manifest { owner: donor.id, ..Manifest::of_pages(0, donor.ledger, 1, 1) };
     transfer.on_message(0, from, Message::Offer(Box::new(image)), &node.ledger);
-    assert!(std::iter::from_fn(|| transfer.poll()).any(|it| matches!(it, Output::Receive(_))));
+    assert!(
+        std::iter::from_fn(|| transfer.poll())
+            .any(|it| matches!(it, Output::Receive { replaces: true, .. }))
+    );
 }

@@ -130,3 +130,6 @@ it holds a branch that the donor lacks, and copies of a disk count as one peer.
 
 That refusal had a cost, which the next sweep found. The newcomer stepped down in the middle of its fetch, which went on refusing 23 donors
 in turn for 22 s. A fetch now judges each offer by the node's present state.
+
+It had a second cost. A retired disk served newcomers its old state, which they then kept, and their offers told it again and again that it
+was sound, against the one member left. Only a member that has started can now speak for a node.

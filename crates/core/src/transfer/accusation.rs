@@ -16,7 +16,7 @@ const PATIENCE: Micros = 10 * SECOND;
 pub struct Accusation {
     by: SocketAddr,
     image: ImageId,
-    /// The donor's other members.
+    /// The donor's other members that have started. A newcomer may have its state from this node.
     witnesses: Vec<MemberId>,
     /// When it was made, or one of those last gave an offer that says no such thing.
     at: Micros,
@@ -37,7 +37,7 @@ impl Accusation {
         first.take_if(|first| first.prune_point != prune_point);
         let witnesses = Vec::new();
         let first = first.get_or_insert(Self { by, image, witnesses, at: now, prune_point });
-        let members = offer.ledger.members().map(|(id, _)| id);
+        let members = offer.ledger.members().filter(|it| it.1.started.is_some()).map(|(id, _)| id);
         first.witnesses = members.filter(|id| *id != offer.owner).collect();
         // One image may come through several relays.
         first.by != by && first.image != image
@@ -56,7 +56,7 @@ impl Accusation {
 mod tests {
     use super::*;
     use crate::author::Author;
-    use crate::control::Card;
+    use crate::control::{Card, Control};
     use crate::ids::{FleetId, OriginId};
 
     #[test]
@@ -65,7 +65,11 @@ mod tests {
         let card =
             Card { name: "a".into(), region: "".into(), address: address(1), http: "".into() };
         let (witness, mut ledger) = (MemberId(1), Ledger::default());
-        ledger.apply(&Author::new(OriginId(1)).found(1, FleetId(1), witness, card));
+        let mut author = Author::new(OriginId(1));
+        ledger.apply(&author.clone().found(1, FleetId(1), witness, card.clone()));
+        let newcomer = MemberId(2);
+        let join = author.control(&ledger, 2, Control::Join { member: newcomer, card });
+        ledger.apply(&join.unwrap());
         let upheld = |(me, dissenter), offers: &[(Micros, u16, ImageId)]| {
             let mut first = None;
             let offer = |&(now, port, image)| {
@@ -83,6 +87,7 @@ mod tests {
         let repeated = [0, 1, 2].map(|step| (step * PATIENCE / 2, 1, 7));
         assert_eq!(upheld((outsider, outsider), &repeated), [false, false, true]);
         assert_eq!(upheld((outsider, witness), &repeated), [false; 3]);
+        assert_eq!(upheld((outsider, newcomer), &repeated), [false, false, true]);
         // Silence counts for nothing against a member in good standing.
         assert_eq!(upheld((witness, outsider), &repeated), [false; 3]);
     }

@@ -141,10 +141,9 @@ impl Shared {
 }
 
 impl meshrow_store::Rivals for Shared {
-    /// Other clients' writes do not count, since they would wait for a slow one on any thread.
     fn are_waiting(&self) -> bool {
         let queue = self.queue.lock();
-        queue.schedule.jobs() > queue.schedule.waiting_writes()
+        queue.schedule.has_pressing_job()
             || !queue.tasks.is_empty()
             || queue.failure.is_some()
             || !matches!(queue.status, Status::Running(_))

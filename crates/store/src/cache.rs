@@ -4,6 +4,7 @@
 //! every page from the root down again. Nothing says beforehand how many rows a statement changes.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ptr;
 
 use rusqlite::hooks::AuthAction;
@@ -15,6 +16,12 @@ use crate::budget;
 pub(crate) const ROWS_TO_WIDEN: u64 = 128;
 
 const WIDE_BYTES: usize = 32 << 20;
+
+thread_local! {
+    /// Whether this thread's writing connection has a wide cache. It then reads no page from the map,
+    /// since such a page is checked again at each use. Each comparison with a long row uses all of its pages.
+    pub(crate) static IS_WIDE: Cell<bool> = const { Cell::new(false) };
+}
 
 pub(crate) struct Cache(*mut ffi::sqlite3);
 
@@ -28,16 +35,16 @@ impl Cache {
         Self(unsafe { conn.handle() })
     }
 
-    /// Inside a client's statement, call it [`budget::unconfined`]. It does nothing while memory is short, and a failure only
-    /// costs time.
-    pub fn widen(&self) {
+    /// Inside a client's statement, call it [`budget::unconfined`]. It does nothing while memory is short, and says whether
+    /// it worked.
+    pub fn widen(&self) -> bool {
         if budget::check(WIDE_BYTES).is_err() {
-            return;
+            return false;
         }
         let sql = format!("PRAGMA cache_size = -{}\0", WIDE_BYTES >> 10);
         let (sql, none) = (sql.as_ptr().cast(), ptr::null_mut());
         // SAFETY: the connection is open, and a function that it calls may run statements.
-        unsafe { ffi::sqlite3_exec(self.0, sql, None, none, none.cast()) };
+        unsafe { ffi::sqlite3_exec(self.0, sql, None, none, none.cast()) == ffi::SQLITE_OK }
     }
 }
 

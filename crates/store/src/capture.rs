@@ -17,7 +17,7 @@ use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Null, ValueRef};
 
 use crate::budget::Appetite;
-use crate::cache::Cache;
+use crate::cache::{Cache, IS_WIDE};
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
@@ -74,7 +74,7 @@ impl Capture {
             crate::budget::unconfined(|| {
                 let has_filled_cache = shared.lock().take(call)?;
                 if has_filled_cache {
-                    cache.widen();
+                    IS_WIDE.set(cache.widen());
                 }
                 Ok(Null)
             })

@@ -17,7 +17,7 @@ const MOST_FOR_LIST: Duration = Duration::from_millis(250);
 
 /// While no rival waits, a turn goes on for this much longer. SQLite finds all of a large
 /// statement's rows before it changes one, and running it elsewhere does all of its work twice.
-const OVERTIME: Duration = Duration::from_secs(1);
+const OVERTIME: Duration = Duration::from_secs(5);
 
 /// Nothing can stop a function call, so during a turn values are kept this small.
 const VALUE_BYTES: usize = 1 << 20;
@@ -129,9 +129,9 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_goes_on_for_a_second_more_unless_a_rival_comes() {
+    fn a_turn_goes_on_for_five_seconds_more_unless_a_rival_comes() {
         let step = Duration::from_millis(1);
-        for (rival_comes, ends) in [(5, 20), (300, 300), (5000, 1019)] {
+        for (rival_comes, ends) in [(5, 20), (300, 300), (9000, 5019)] {
             let rivals = Arc::new(AtomicU64::new(0));
             let mut turn = Turn::new(20 * step, Box::new(|| 0)).unless_alone(Some(rivals.clone()));
             let start = turn.last_look;

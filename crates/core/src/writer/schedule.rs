@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::large::Large;
 use super::{Job, Replication, SORTED_BYTES, Stage, Write};
+use crate::control::{Control, Decree};
 
 /// Clients' writes are refused past any of these.
 pub(super) const MAX_WRITES: usize = 8192;
@@ -73,9 +74,19 @@ impl<W: Write> Schedule<W> {
         self.writes.len() + self.replication.len() + self.large.jobs()
     }
 
-    /// How many of those are clients' writes.
-    pub fn waiting_writes(&self) -> usize {
-        self.writes.len()
+    /// Whether a job waits that anyone would miss. Reports and seals only let markers go sooner.
+    pub fn has_pressing_job(&self) -> bool {
+        let is_pressing = |job: &Replication| {
+            let control = match job {
+                Replication::Apply(txn) => txn.control(),
+                Replication::Author(control) => Some(control),
+            };
+            !matches!(
+                control,
+                Some(Control::Report(_) | Control::Decree { decree: Decree::Seal(_), .. })
+            )
+        };
+        self.jobs() > self.replication.len() || self.replication.iter().any(is_pressing)
     }
 
     /// Whether all jobs wait for a large transaction that is being prepared.

@@ -5,7 +5,7 @@ use meshrow_core::ids::Stamp;
 use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
-use crate::cache::ROWS_TO_WIDEN;
+use crate::cache::{IS_WIDE, ROWS_TO_WIDEN};
 use crate::{Error, Result, file};
 
 /// About one and a half pages for each row.
@@ -44,6 +44,7 @@ impl Database {
     pub(super) fn widen_cache(&mut self, effect_bytes: usize) -> Result<()> {
         self.bulk_bytes += effect_bytes;
         let extra = MOST_CACHE_BYTES.min(self.bulk_bytes.saturating_mul(CACHE_PER_EFFECT_BYTE));
+        IS_WIDE.set(extra >= MOST_CACHE_BYTES / 4);
         file::set_extra_cache(&self.conn, extra)
     }
 
@@ -62,6 +63,7 @@ impl Database {
     /// A large cache makes small commits slower.
     pub(super) fn narrow_cache(&mut self) -> Result<()> {
         self.own_rows = 0;
+        IS_WIDE.set(false);
         match std::mem::take(&mut self.bulk_bytes) {
             0 => Ok(()),
             _ => file::set_extra_cache(&self.conn, 0),

@@ -8,6 +8,7 @@ use rusqlite::ffi::{
 };
 
 use super::{State, flush, state, writer};
+use crate::cache::IS_WIDE;
 use crate::durable::{FRAME_HEADER, WAL_HEADER};
 use crate::mapped::prefetch;
 use crate::seal;
@@ -104,7 +105,8 @@ pub(super) unsafe extern "C" fn fetch(
     // pointer makes it call `read` instead, as it always does for the first page.
     unsafe {
         let (state, at, len) = (&*state(file), at as usize, len as usize);
-        let bytes = state.mapped.bytes(at, len + OVERREAD).ok().flatten();
+        let bytes =
+            state.mapped.bytes(at, len + OVERREAD).ok().flatten().filter(|_| !IS_WIDE.get());
         let bytes = bytes.filter(|bytes| match state.checked(at, len) {
             Ok(None) => (prefetch(&bytes[..len]), true).1,
             checked => checked.is_ok(),

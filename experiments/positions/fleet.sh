@@ -7,8 +7,9 @@ meshrow=${MESHROW:-target/release/meshrow}
 fleet_up() {
   rm -f "$dir/fleet.json"
   "$meshrow" fleet up --nodes "$1" --regions "$2" --port 0 --dir "$dir" >"$dir.log" 2>&1 &
-  trap 'kill $(jobs -p); wait' EXIT
-  until [ -f "$dir/fleet.json" ]; do sleep 0.5 && kill -0 $!; done
+  fleet=$!
+  trap 'kill $fleet; wait' EXIT
+  until [ -f "$dir/fleet.json" ]; do sleep 0.5 && kill -0 $fleet; done
 }
 
 # Runs the benchmark with these flags, and prints its main figures.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
 use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, QueryOptions, Statement, Update, Value};
 use tokio::time::sleep;
@@ -168,12 +169,12 @@ async fn main() -> Result<()> {
     let crowd = (0..500_i64).filter(|_| rest.iter().any(|kind| kind == "crowd"));
     let _crowd =
         start("crowd", crowd.map(|it| Statement::new(LIGHT, [it.into()])).collect()).await?;
-    let mut large = Vec::new();
-    for (kind, sql) in
-        LARGE.iter().filter(|it| rest.len() < 2 || rest.iter().any(|kind| kind == it.0))
-    {
-        large.push((*kind, start(kind, vec![(*sql).into()]).await?.remove(0)));
-    }
+    let kinds = LARGE.iter().filter(|it| rest.len() < 2 || rest.iter().any(|kind| kind == it.0));
+    let large = try_join_all(kinds.map(async |(kind, sql)| {
+        anyhow::Ok((*kind, start(kind, vec![(*sql).into()]).await?.remove(0)))
+    }));
+    let large = large.await?;
+    println!("all are ready");
     sleep(Duration::from_secs(3)).await;
 
     let (started, mut probes) = (Instant::now(), Vec::new());
@@ -223,12 +224,12 @@ async fn main() -> Result<()> {
         anyhow::ensure!(Instant::now() < deadline, "the writes did not stop");
         sleep(Duration::from_secs(2)).await;
     }
-    for watched in all {
-        anyhow::ensure!(
-            matches(&node, watched, &state).await?,
-            "{:?} differs from a fresh query",
-            watched.statement
-        );
+    for some in all.chunks(LARGE.len()) {
+        let equal =
+            try_join_all(some.iter().map(|watched| matches(&node, watched, &state))).await?;
+        if let Some((watched, _)) = some.iter().zip(equal).find(|(_, is_equal)| !is_equal) {
+            bail!("{:?} differs from a fresh query", watched.statement);
+        }
     }
     println!("once the writes stopped, every folded stream equalled a fresh query");
     Ok(())

@@ -95,6 +95,8 @@ struct Decreed {
     voters: Vec<MemberId>,
     /// See [`Ledger::unseated`].
     unseated: BTreeMap<MemberId, u64>,
+    /// The latest decree that unseated any, and a short digest that names the decrees from there on.
+    forced: (u64, u32),
     /// The latest retirements, with their decrees' numbers.
     retired: BTreeMap<MemberId, u64>,
     admitted: BTreeMap<MemberId, Admitted>,

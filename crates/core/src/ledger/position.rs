@@ -93,7 +93,8 @@ impl Ledger {
 
     /// The schema that this decree made.
     pub fn position_of_schema(&self, schema_number: u64) -> Position {
-        Position { schema_number, check: self.fleet.0, ..Position::default() }
+        let (decree, lineage, check) = (schema_number, self.decreed.forced.1, self.fleet.0);
+        Position { schema_number, decree, lineage, check, ..Position::default() }
     }
 
     fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
@@ -108,6 +109,8 @@ impl Ledger {
         Position {
             floor,
             schema_number: self.schema_number(),
+            decree: self.schema_number().max(self.decreed.seal_number),
+            lineage: self.decreed.forced.1,
             check: writes.iter().fold(self.fleet.0, |check, (id, _)| check ^ id.0),
             shift,
             top,
@@ -160,7 +163,9 @@ impl Ledger {
     fn resolve(&self, position: &Position) -> Option<Vec<Stamp>> {
         let has_sealed_part =
             self.prune_point() >= position.floor || self.heard() >= position.floor;
-        if self.schema_number() < position.schema_number || !has_sealed_part {
+        let (forced_at, lineage) = self.decreed.forced;
+        let is_of_this_side = position.lineage == lineage || position.decree < forced_at;
+        if self.schema_number() < position.schema_number || !has_sealed_part || !is_of_this_side {
             return None;
         }
         let (mut stamps, mut check) = (Vec::new(), self.fleet.0);

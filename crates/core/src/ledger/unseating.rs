@@ -1,4 +1,4 @@
-//! The voters that lost their seats to force.
+//! What force leaves behind: voters that may still run, and perhaps another line of decrees.
 
 use super::{Decreed, Ledger};
 use crate::council::majority;
@@ -11,6 +11,7 @@ impl Decreed {
         let others: Vec<_> = self.voters.iter().filter(|id| !voters.contains(id)).collect();
         if voters.len() == 1 && others.len() >= majority(self.voters.len()) {
             self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
+            self.forced = (self.number, self.digests.back().map_or(0, |digest| *digest as u32));
         }
     }
 }

@@ -39,6 +39,10 @@ pub struct Position {
     /// The prune point. It stands for all the transactions up to that time.
     pub(crate) floor: Micros,
     pub(crate) schema_number: u64,
+    /// The later of the decrees that made those two.
+    pub(crate) decree: u64,
+    /// Differs between the two sides of a fork, whose seals and schemas have the same numbers.
+    pub(crate) lineage: u32,
     /// The fleet's id and the entries' whole ids, combined by exclusive or.
     pub(crate) check: u64,
     /// How many low bits each entry's id has lost.
@@ -71,6 +75,8 @@ impl Position {
         let mut out = BitWriter::default();
         out.fixed(self.check, u64::BITS);
         out.golomb(self.schema_number, 8);
+        out.golomb(self.decree - self.schema_number, 4);
+        out.golomb(self.lineage.into(), 0);
         out.golomb(self.floor, TIME_BITS);
         out.golomb(self.top - self.floor, TIME_BITS / 2);
         out.fixed(self.shift.into(), POWER_BITS);
@@ -91,6 +97,8 @@ impl Position {
     pub fn decode(input: &[u8]) -> Option<Self> {
         let mut input = BitReader::new(input);
         let (check, schema_number) = (input.fixed(u64::BITS)?, input.golomb(8)?);
+        let decree = schema_number.checked_add(input.golomb(4)?)?;
+        let lineage = input.golomb(0)?.try_into().ok()?;
         let floor = input.golomb(TIME_BITS)?;
         let top = floor.checked_add(input.golomb(TIME_BITS / 2)?)?;
         let (shift, count) = (input.fixed(POWER_BITS)? as u32, input.golomb(2)?);
@@ -102,7 +110,16 @@ impl Position {
             let age = if power == ZERO_AGE { 0 } else { odd.checked_mul(1 << power)? };
             entries.push((id, top.checked_sub(age)?));
         }
-        input.is_finished().then_some(Self { floor, schema_number, check, shift, top, entries })
+        input.is_finished().then_some(Self {
+            floor,
+            schema_number,
+            decree,
+            lineage,
+            check,
+            shift,
+            top,
+            entries,
+        })
     }
 
     /// The time after `before`, and up to `time`, whose age from `top` is shortest to encode.

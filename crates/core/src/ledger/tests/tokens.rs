@@ -32,3 +32,32 @@ fn the_token_of_a_lost_write_never_passes_however_many_origins_close_after_it() 
         assert!(ledger.covers(&token) && !ledger.has_forgotten(&token));
     }
 }
+
+#[test]
+fn a_token_does_not_pass_on_the_other_side_of_a_fork_once_its_write_is_sealed() {
+    let mut nodes = fleet::<3>();
+    let ids = nodes.each_ref().map(|node| node.id);
+    nodes[0].decree(Decree::Voters(ids.into()));
+    nodes[0].write(&[]);
+    share(&mut nodes);
+    seal(&mut nodes);
+    let earlier = Token::from(nodes[0].ledger.position());
+
+    let (majority, forced) = nodes.split_at_mut(2);
+    forced[0].decree(Decree::Voters(vec![ids[2]]));
+    ids[..2].iter().for_each(|id| retire(forced, *id));
+    retire(majority, ids[2]);
+    let mut sides = [majority, forced];
+    let tokens = sides.each_mut().map(|side| {
+        side[0].write(&[]);
+        share(side);
+        seal(side);
+        Token::from(side[0].ledger.position()).to_string().parse::<Token>().unwrap()
+    });
+    for (own, side) in sides.into_iter().enumerate() {
+        (0..5).for_each(|_| _ = seal(side));
+        let ledger = &side[0].ledger;
+        assert!(ledger.covers(&earlier) && ledger.covers(&tokens[own]));
+        assert!(!ledger.covers(&tokens[1 - own]));
+    }
+}

@@ -68,11 +68,27 @@ same work comes in smaller pieces, and the keyed p99 halved. After the fix, 600 
 Heavy subscriptions' files and refused subscriptions' idle connections together used up the descriptors for clients' sockets. Capping the first was not
 enough, so a refusal now closes its connection.
 
+## A second reading
+
+**The run with a p99 of 32 ms** met a bulk edit of 5,000 routes, which comes about once a minute. A subscription needs 12 to 23 µs for each of those rows. The probes that had waited
+for the writer behind the edit then show together, so one edit in 20 s is enough to set the p99. With an edit in every run, a join that reads the edited column had 106 ms on quiet cores.
+
+Most subscriptions do not read that column. An update is now dropped as its commit is decoded, unless it assigns a column that some query of the lane names. The same join without
+the column had 2.6 ms in that run. Names come from the lexer, since SQLite's authorizer misses `USING`. Indexed columns count as read, because they decide which rows a `LIMIT` meets first.
+
+**Wake-ups.** Every lane woke at every commit. The feed now wakes only the lanes that wait for one of the commit's tables. The writer decodes the commit for that, if it is under 256 KiB and some lane sleeps.
+We did not measure this change by itself.
+
+**The members table** made a join run in full whenever any member changed, while the reply called it incremental. It is now an ordinary table to the planner. Each lane pins one version of its
+rows for a round, since a memo made from one version and a result from another would never be put right.
+
+After these changes, 300 more seeds (25,500 queries, 179,000 boundaries) found no difference from a fresh query.
+
 ## What to try next
 
 - A bulk edit takes 12 to 20 µs a row on one thread, and the probes behind it wait. Blocks are searched from their start and copied whole.
 - A keyed subscription looks up its marks again at each run. A change to a table that it reaches only by key, and that leads nowhere, cannot move them.
-- Every lane's thread wakes at every commit, and decodes it to find that it is not touched. The writer knows a commit's tables.
+- A first run under load took 15 s for a query of 8 s, a quarter of it in SQLite's search of a write-ahead log that the run itself kept long. It could run in pieces, by ranges of the anchor.
 - A condition on the clock runs the query every second. An index on the compared column could give just the rows that crossed it.
 - `ORDER BY … LIMIT` over many rows could keep the plain query under it, as totals do.
 - A new listener to an ordered subscription runs the query, and the other listeners wait.

@@ -139,22 +139,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Makes the batch durable. While the disk works, it does all of the commit that shows nothing.
+    /// Makes the batch durable. First it does all of the commit that shows nothing, while the pages are still
+    /// in the processor's cache.
     pub fn sync(&mut self) -> Result<(), Error> {
         let (id, end) = (self.log.id(), self.log.end());
-        let saves = self.save || end - self.saved > SAVE_BYTES;
-        let Self { db, log, ledger, tail, applied, .. } = self;
-        log.sync_during(|| {
-            if saves {
-                Bookmarks::write_at(db, id, end, ledger)?;
-            } else if end != *applied {
-                tail.write(id, *applied, end);
-                db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
-            }
-            Ok::<_, Error>(db.write_ahead()?)
-        })?;
-        self.save = saves;
-        Ok(())
+        self.save |= end - self.saved > SAVE_BYTES;
+        if self.save {
+            Bookmarks::write_at(&mut self.db, id, end, &self.ledger)?;
+        } else if end != self.applied {
+            self.tail.write(id, self.applied, end);
+            self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
+        }
+        self.db.write_ahead()?;
+        Ok(self.log.sync()?)
     }
 
     /// Shows the batch to readers. The log must be synced.

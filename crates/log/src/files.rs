@@ -21,18 +21,6 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     sync_dir(path.parent().unwrap_or(Path::new(".")))
 }
 
-/// Starts to send the file's changes from `offset` on to the disk. The sync that follows reports
-/// any failure, and does it all where there is no such call.
-#[allow(unsafe_code, unused_variables)]
-pub fn start_writing(file: &File, offset: u64) {
-    // SAFETY: the call takes no pointers, and the descriptor is open.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        use std::os::fd::AsRawFd;
-        libc::sync_file_range(file.as_raw_fd(), offset as i64, 0, libc::SYNC_FILE_RANGE_WRITE);
-    }
-}
-
 /// Maps part of a file, so that large values cost page cache and no heap.
 ///
 /// The range must lie in a file that only this process writes, and never change again.

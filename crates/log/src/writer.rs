@@ -196,41 +196,24 @@ impl Log {
 
     /// Makes the batch durable and shows it to readers.
     pub fn sync(&mut self) -> Result<(), Error> {
-        self.sync_during(|| Ok(()))
-    }
-
-    /// The same, and does `work` while the batch is on its way to the disk. If that fails, nothing
-    /// is synced.
-    pub fn sync_during<E: From<Error>>(
-        &mut self,
-        work: impl FnOnce() -> Result<(), E>,
-    ) -> Result<(), E> {
         if self.abandoned {
-            return Err(Error::Abandoned.into());
+            return Err(Error::Abandoned);
         }
         if self.batch.is_empty() {
-            return work();
+            return Ok(());
         }
-        self.send().map_err(Error::from)?;
-        work()?;
-        self.sync_file().map_err(Error::from)?;
+        self.parity.encode(&self.active, &mut self.buffer);
+        self.flush()?;
+        self.pad();
+        // The next batch takes the parity's place.
+        self.written = self.parity.end;
+        self.sync_file()?;
         self.synced = self.written;
         self.write_mark();
         if let Some(part) = self.reader.parts_mut().last_mut() {
             self.batch.drain(..).for_each(|(id, offset, len)| part.add(id, offset, len));
             part.len = self.synced;
         }
-        Ok(())
-    }
-
-    /// Writes the batch, and has the kernel start on it.
-    fn send(&mut self) -> io::Result<()> {
-        self.parity.encode(&self.active, &mut self.buffer);
-        self.flush()?;
-        self.pad();
-        // The next batch takes the parity's place.
-        self.written = self.parity.end;
-        files::start_writing(&self.active.file, self.synced);
         Ok(())
     }
 

@@ -12,6 +12,8 @@ pub struct Node {
     pub region: usize,
     pub wall_at_zero: Micros,
     pub frozen: bool,
+    /// How long its frames wait for its uplink.
+    pub queue: Micros,
     /// When each write first arrived.
     pub got: BTreeMap<u64, Micros>,
     pub copies: usize,
@@ -76,6 +78,7 @@ impl Fleet {
             region,
             wall_at_zero: 1_000_000 * SECOND,
             frozen: false,
+            queue: 0,
             got: BTreeMap::new(),
             copies: 0,
             copies_sent: 0,
@@ -155,7 +158,9 @@ impl Fleet {
             let to = index(to);
             if to < self.nodes.len() && !(self.cut)(from, to) {
                 let local = self.nodes[from].region == self.nodes[to].region;
-                let due = self.now + if local { self.local_delay } else { WAN_DELAY };
+                let due = self.now
+                    + self.nodes[from].queue
+                    + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
                 self.nodes[from].copies_sent += message.pieces().len();
                 self.flying.insert((due, self.sent), (from, to, message));

@@ -96,3 +96,18 @@ fn an_exit_spaces_the_pieces_of_a_bulk_edit() {
     }
     assert!(sent >= 7 * 59 && most < 2 * 59, "{sent} copies, {most} at once");
 }
+
+#[test]
+fn an_entry_steps_down_when_its_uplink_stays_full_and_not_for_a_moments_queue() {
+    for (span, steps_down) in [(300 * MILLI, false), (3 * SECOND, true)] {
+        let mut fleet = Fleet::new(20, 2);
+        let entry = with_role(&fleet, Relay::Main)[0];
+        drive(&mut fleet, SECOND, |_| true);
+        fleet.nodes[entry].queue = 80 * MILLI;
+        drive(&mut fleet, span, |_| true);
+        fleet.nodes[entry].queue = 0;
+        drive(&mut fleet, 3 * SECOND, |_| true);
+        let mains = with_role(&fleet, Relay::Main);
+        assert_eq!((mains.len(), !mains.contains(&entry)), (2, steps_down));
+    }
+}

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::message::{Batch, Beat, Duty, Offer, PLANES, Plane, fits_datagrams, is_large, size};
 use super::routes::first_of;
-use super::timing::{CALM_TAIL, TAIL_MARGIN, TICK};
+use super::timing::{CALM_TAIL, CHOKED, LEAVE, TAIL_MARGIN, TICK};
 use super::{Errand, Goal, Push, local, tree};
 use crate::ids::{MILLI, Micros};
 use crate::overlay::directory::Directory;
@@ -45,6 +45,9 @@ impl Push {
             return;
         }
         let nodes = self.locals(directory);
+        if self.serving == Plane::First && self.is_choked(now, &nodes, directory) {
+            (self.on_leave_until, self.links.offer) = (now + LEAVE, Offer::Declining);
+        }
         // The median, so that one slow node does not slow its region.
         let wishes = nodes.iter().filter_map(|addr| self.links.tick_millis_of(*addr));
         let mut wishes: Vec<_> = wishes.chain([self.links.tick_millis]).collect();
@@ -64,6 +67,14 @@ impl Push {
                 None => self.send_down(now, (beat, &nodes), &errand, directory),
             }
         }
+    }
+
+    /// Whether this node's uplink seems too thin for its region's batches. Its few and short answers
+    /// still get through, so no exit would doubt it.
+    fn is_choked(&mut self, now: Micros, nodes: &[SocketAddr], directory: &Directory) -> bool {
+        let then = now.saturating_sub(CHOKED);
+        let late = nodes.iter().filter(|addr| self.links.is_late_since(**addr, then)).count();
+        2 * late > nodes.len() && !self.home(directory).0.is_small()
     }
 
     /// The node whose turn it is to copy a batch to the rest, if that would be too much for this one.

@@ -22,6 +22,8 @@ const MAX_JITTER: Micros = 300 * MILLI;
 const FAR: Micros = 300 * MILLI;
 /// A later answer is one to this address's previous process, or has lain with a frozen peer.
 const MAX_ROUND_TRIP: Micros = 5 * SECOND;
+/// An answer that takes this much longer than the quickest has waited in a queue.
+const QUEUED: Micros = 30 * MILLI;
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
 
@@ -46,6 +48,9 @@ struct Link<T> {
     round_trip: Option<Micros>,
     /// The most that an answer has lately taken beyond `round_trip`.
     jitter: Micros,
+    quickest: Micros,
+    /// Since when every answer has been late, or has not come.
+    late_since: Option<Micros>,
     sending: Sending,
     receiving: Receiving,
 }
@@ -63,6 +68,8 @@ impl<T> Default for Link<T> {
             round_trip: None,
             jitter: 0,
             tick_millis: 0,
+            quickest: Micros::MAX,
+            late_since: None,
             sending: Sending::default(),
             receiving: Receiving::default(),
         }
@@ -113,6 +120,11 @@ impl<T> Links<T> {
     /// The tick that a peer would like, if it answers.
     pub fn tick_millis_of(&self, addr: SocketAddr) -> Option<u8> {
         self.links.get(&addr).filter(|link| link.answered).map(|link| link.tick_millis)
+    }
+
+    /// Whether no answer of the peer's has been prompt since then.
+    pub fn is_late_since(&self, addr: SocketAddr, then: Micros) -> bool {
+        self.links.get(&addr).and_then(|link| link.late_since).is_some_and(|since| since <= then)
     }
 
     /// Whether the peer failed to answer, and has not answered since.
@@ -199,7 +211,8 @@ impl<T> Links<T> {
             return;
         };
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
-        link.tick_millis = tick_millis;
+        (link.tick_millis, link.quickest) = (tick_millis, link.quickest.min(sample));
+        link.late_since = link.late_since.or(Some(now)).filter(|_| sample > link.quickest + QUEUED);
         while link.unconfirmed.pop_front_if(|(sent, _)| *sent + sample <= now).is_some() {}
         let round_trip = smooth(link.round_trip, sample);
         link.jitter = (link.jitter - link.jitter / 16).max(sample - round_trip).min(MAX_JITTER);
@@ -230,6 +243,7 @@ impl<T> Links<T> {
                 None => {}
                 Some((_, TRIES..)) => lost.extend(link.doubt()),
                 Some((_, tries)) => {
+                    link.late_since.get_or_insert(now);
                     self.timers.push(Reverse((link.wait(now, tries + 1), addr)));
                     let near = link.near;
                     self.probe(now, Target { addr, near });

@@ -31,6 +31,8 @@ pub const ORIGIN_CREDIT: Micros = 20 * MILLI;
 pub const REVIEW_GAP: Micros = 2 * SECOND;
 /// A node that has sent to other regions stays ready to do so for this long.
 pub const READINESS: Micros = 60 * SECOND;
+/// A first entry steps down once most of its region has answered late for this long.
+pub const CHOKED: Micros = SECOND;
 /// How long an entry that has stepped down declines the work: what is left of any term.
 pub const LEAVE: Micros = 900 * SECOND;
 /// An older batch is left to repair, which sends only what is missing.

@@ -11,7 +11,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
 use crate::durable::if_there;
-use crate::{Error, Result, durable, versions, vfs};
+use crate::{Error, Result, durable, seal, versions, vfs};
 
 /// "MROW".
 const APPLICATION_ID: u32 = 0x4d52_4f57;
@@ -57,6 +57,14 @@ pub(crate) fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Res
         Err(error) if error.kind() != std::io::ErrorKind::AlreadyExists => Err(error.into()),
         _ => Ok(fs::remove_dir_all(&folder)?),
     }
+}
+
+/// Whether a SQLite file with this header is some other program's. A new file of Meshrow's has one blank
+/// page until its first checkpoint.
+pub(crate) fn is_foreign(header: &[u8]) -> bool {
+    let is_new = seal::page_size_in_wal_mode(header) == Some(PAGE_BYTES as usize)
+        && seal::pages(header) <= 1;
+    !is_new && header[68..72] != APPLICATION_ID.to_be_bytes()
 }
 
 /// Opens the writer's connection, and creates the file if there is none. Repair it first.

@@ -8,11 +8,11 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::fence::{disconnect_readers, spoil_index};
 use super::wal::beside;
-use crate::seal;
+use crate::{file, seal};
 
 /// Makes every read fail on connections to files that once were at `path`, which must be canonical.
 /// The file that is there now, if any, must be closed.
@@ -36,10 +36,19 @@ fn disconnect(process: &Path, path: &Path) -> io::Result<bool> {
     let links = fs::read_dir(process.join("fd"))?.flatten().map(|entry| entry.path());
     let links = links.filter_map(|link| Some((fs::read_link(&link).ok()?, link)));
     let links: Vec<_> = links.filter(|(name, _)| name.parent() == path.parent()).collect();
+    if links.is_empty() {
+        return Ok(false);
+    }
     let named = |suffix| {
         let name = beside(path, suffix);
         links.iter().filter(move |(it, _)| *it == name).map(|(_, link)| link)
     };
+    let is_foreign =
+        |link: &PathBuf| header(&File::open(link).ok()?).map(|it| file::is_foreign(&it));
+    let mut databases = named(" (deleted)").chain(named("")).filter_map(is_foreign).peekable();
+    if databases.peek().is_some() && databases.all(|it| it) || !means_same_folder(process, path)? {
+        return Ok(false);
+    }
     let deleted = |suffix| {
         named(suffix)
             .filter_map(|link| open_if_deleted(link, &beside(path, suffix)))
@@ -55,6 +64,15 @@ fn disconnect(process: &Path, path: &Path) -> io::Result<bool> {
     Ok(!files.is_empty() || !indexes.is_empty())
 }
 
+/// In another container the same path may be another folder.
+fn means_same_folder(process: &Path, path: &Path) -> io::Result<bool> {
+    let folder = path.parent().unwrap_or(path);
+    let theirs = process.join("root").join(folder.strip_prefix("/").unwrap_or(folder));
+    let id = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino()));
+    Ok(id(&process.join("ns/mnt"))? == id(Path::new("/proc/self/ns/mnt"))?
+        || id(&theirs)? == id(folder)?)
+}
+
 /// The process may have used the descriptor's number again, so this checks what it has opened.
 fn open_if_deleted(link: &Path, name: &Path) -> Option<File> {
     let file = File::options().read(true).write(true).open(link).ok()?;
@@ -63,11 +81,13 @@ fn open_if_deleted(link: &Path, name: &Path) -> Option<File> {
     (is_deleted && fs::read_link(own).ok()? == name).then_some(file)
 }
 
-fn hide(file: &File) -> io::Result<()> {
+fn header(file: &File) -> Option<[u8; seal::HEADER_BYTES]> {
     let mut header = [0; seal::HEADER_BYTES];
-    if file.read_exact_at(&mut header, 0).is_ok() && seal::is_first_page(&header) {
-        seal::hide(&mut header);
-        file.write_all_at(&header, 0)?;
-    }
-    Ok(())
+    (file.read_exact_at(&mut header, 0).is_ok() && seal::is_first_page(&header)).then_some(header)
+}
+
+fn hide(file: &File) -> io::Result<()> {
+    let Some(mut header) = header(file) else { return Ok(()) };
+    seal::hide(&mut header);
+    file.write_all_at(&header, 0)
 }

@@ -107,6 +107,53 @@ fn a_node_whose_file_is_removed_under_it_builds_it_again() {
     assert_eq!(Program::open(temp.path()).ask(VALUE), "new");
 }
 
+#[test]
+fn a_hard_link_of_a_wiped_file_stays_as_it_was() {
+    let temp = tempdir().unwrap();
+    let (dir, backup) = (&temp.path().join("node"), temp.path().join("backup.db"));
+    let (mut node, mut program) = (start_with(dir, "old"), Program::open(dir));
+    assert_eq!(program.ask(VALUE), "old");
+    assert!(node.terminate().success());
+    fs::hard_link(dir.join("data.db"), &backup).unwrap();
+    let before = fs::read(&backup).unwrap();
+    wipe(dir);
+    let _node = start_with(dir, "new");
+    let answer = program.ask(VALUE);
+    assert!(is_error(&answer), "{answer}");
+    program.close();
+    assert!(fs::read(&backup).unwrap() == before);
+}
+
+#[test]
+fn another_programs_database_that_once_had_the_same_path_is_left_alone() {
+    let temp = tempdir().unwrap();
+    let dir = &temp.path().join("node");
+    fs::create_dir(dir).unwrap();
+    let mut program = Program::open_in_mode(dir, "rwc");
+    program.ask("PRAGMA journal_mode = WAL; CREATE TABLE items AS SELECT 'its own' AS value");
+    wipe(dir);
+    let _node = start_with(dir, "new");
+    assert_eq!(program.ask(VALUE), "its own");
+}
+
+#[test]
+#[ignore = "needs root, to give the node mounts of its own"]
+fn a_file_with_the_same_path_in_another_container_is_left_alone() {
+    let temp = tempdir().unwrap();
+    let dir = &temp.path().join("node");
+    let (node, mut program) = (start_with(dir, "old"), Program::open(dir));
+    assert_eq!(program.ask(VALUE), "old");
+    drop(node);
+    wipe(dir);
+    let (node, mut command) = (meshrow("node", dir, &[]), Command::new("unshare"));
+    command.args(["--mount", "sh", "-c", r#"mount -t tmpfs tmpfs "$0" && exec "$@""#]);
+    command.arg(temp.path()).arg(node.get_program()).args(node.get_args());
+    let _other = with_value(Process::of(command), "other");
+    assert_eq!(program.ask(VALUE), "old");
+    let _node = start_with(dir, "new");
+    assert!(is_error(&program.ask(VALUE)));
+}
+
 /// No process of the node's user can reach such a connection once the node has stopped.
 #[test]
 #[ignore = "needs root, to run the node as another user"]

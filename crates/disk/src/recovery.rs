@@ -172,3 +172,42 @@ impl Replayed for Replica {
         Ok(self.db.make_durable()?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::author::Author;
+    use meshrow_core::control::Card;
+    use meshrow_core::ids::{FleetId, OriginId};
+    use meshrow_core::ledger::Ledger;
+
+    use super::*;
+    use crate::ledger_tail::LedgerTail;
+
+    #[test]
+    fn the_file_says_all_that_it_holds_after_a_replay_of_several_commits() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
+        let (mut replica, _) = pair(&dir, &options).unwrap();
+        let address = ([127, 0, 0, 1], 1).into();
+        let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
+        let (mut author, mut ledger) = (Author::new(OriginId(1)), Ledger::default());
+        let first = author.clone().found(5, FleetId(1), MemberId(2), card);
+        ledger.apply(&first);
+        let stamp = author.next_stamp(&ledger, 6).unwrap();
+        let second = author.rows(&ledger, stamp, &[], Default::default());
+        // Replay commits after the second record, which is a repeat.
+        let filler = vec![0; REPLAY_BATCH as usize];
+        for (txn, note) in [(&first, &[][..]), (&first, &filler), (&second, &[])] {
+            replica.log.append(txn.id(), &txn.encoded(), note).unwrap();
+        }
+        replica.log.sync().unwrap();
+        drop(replica);
+
+        let (mut replica, _) = pair(&dir, &options).unwrap();
+        replay(&mut replica).unwrap();
+        let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
+        let saved = bookmarks.saved.ledger.clone();
+        let told = LedgerTail::beside(&dir.db_path()).read(bookmarks).unwrap_or(saved);
+        assert!(told.contains(second.id()));
+    }
+}

@@ -168,7 +168,10 @@ impl Replica {
     pub fn commit_with_ledger(&mut self, position: Position) -> Result<(), Error> {
         Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.ledger)?;
         self.save = true;
-        self.commit_at(position)
+        self.commit_at(position)?;
+        // The tail is not told of what is replayed, so the commit of the rest must save the ledger too.
+        self.save = position != self.log.end();
+        Ok(())
     }
 
     fn commit_at(&mut self, position: Position) -> Result<(), Error> {

@@ -362,3 +362,35 @@ fn any_block_that_the_last_batch_loses_after_a_power_cut_is_made_again() {
         }
     }
 }
+
+/// A sector that is not saved keeps what it had, which may be the parity of the batch before.
+#[test]
+fn any_sectors_of_a_batch_and_its_parity_may_be_unsaved_which_is_damage_only_after_its_sync() {
+    for seed in 0..200 {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let options = Options { segment_bytes: 64 << 10, ..Options::default() };
+        let mut log = Log::create(dir.path(), 7, options).unwrap();
+        let (before, count) = (rng.u64(1..60), rng.u64(1..[3, 30, 200][seed as usize % 3]));
+        write_batch(&mut log, (1..=before).map(|version| id(1, version)));
+        let (path, mark) = (&segments(dir.path())[0], dir.path().join("synced"));
+        let (mut old, old_mark) = (fs::read(path).unwrap(), fs::read(&mark).unwrap());
+        write_batch(&mut log, (1..=count).map(|version| id(2, version)));
+        let (mut bytes, was_synced) = (fs::read(path).unwrap(), rng.bool());
+        old.resize(bytes.len(), 0);
+        let (unit, share) = ([512, 4096][rng.usize(..2)], rng.f64());
+        let sectors = bytes.chunks_mut(unit).zip(old.chunks(unit));
+        sectors.filter(|_| rng.f64() < share).for_each(|(new, old)| new.copy_from_slice(old));
+        fs::write(path, bytes).unwrap();
+        if !was_synced {
+            fs::write(mark, old_mark).unwrap();
+        }
+
+        let (log, findings) = reopen(dir.path());
+        let held = ids_of(&log.reader().intact().flatten().collect::<Vec<_>>());
+        let all = (1..=before).map(|it| id(1, it)).chain((1..=count).map(|it| id(2, it)));
+        let all: Vec<_> = all.collect();
+        assert!(held.starts_with(&all[..before as usize]), "seed {seed}");
+        assert!(was_synced || all.starts_with(&held), "seed {seed}");
+        assert_eq!(findings.damage.is_empty(), !was_synced || held == all, "seed {seed}");
+    }
+}

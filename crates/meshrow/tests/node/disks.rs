@@ -82,6 +82,25 @@ fn a_large_sort_overflows_into_the_data_directory() {
 }
 
 #[test]
+fn a_page_that_recovery_cannot_read_ends_the_node_with_the_files_name() {
+    let dir = tempfile::tempdir().unwrap();
+    run_until(dir.path(), Signal::TERM);
+    // The hole takes no room, and keeps recovery reading until the file is cut short under it.
+    let file = File::options().write(true).open(dir.path().join("data.db")).unwrap();
+    file.set_len(32 << 30).unwrap();
+    let mut node = Process::start(dir.path(), &[]);
+    eventually("it reads the file", || {
+        let threads = fs::read_dir(format!("/proc/{}/task", node.child.id())).unwrap().flatten();
+        threads.flat_map(|it| fs::read(it.path().join("comm"))).any(|name| name == b"scan\n")
+    });
+    file.set_len(1 << 20).unwrap();
+    eventually("it ends", || node.child.try_wait().unwrap().is_some());
+    assert_eq!(node.child.wait().unwrap().code(), Some(74));
+    let log = node.log.take().unwrap().join().unwrap();
+    assert!(log.contains("data.db at byte") && log.contains("move the data directory"), "{log}");
+}
+
+#[test]
 fn a_node_that_cannot_read_a_page_names_the_file_and_repairs_itself() {
     let fleet = TestFleet::up(2, 1);
     let (node, sql) = (fleet.n(1), "SELECT total(length(value)) FROM items");

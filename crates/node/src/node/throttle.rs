@@ -181,6 +181,21 @@ mod tests {
         assert_eq!(debts.of(Kind(1 + KINDS as u64), start), Duration::ZERO);
     }
 
+    #[test]
+    fn a_kind_within_its_allowance_never_waits_and_no_write_counts_before_the_overload() {
+        let (mut debts, kind, start) = (Debts(vec![None; KINDS]), Kind(1), Instant::now());
+        for now in (0..1000).map(|number| start + number * Duration::from_millis(10)) {
+            assert!(debts.of(kind, now) <= LEAD);
+            debts.charge(kind, now, 1200);
+        }
+        let throttle = Throttle::default();
+        for _ in 0..1000 {
+            throttle.admit(INSERT, 100_000, None).now_or_never().unwrap().unwrap().end(100_000);
+        }
+        throttle.set(true);
+        assert!(!waits(&throttle, INSERT, 100_000));
+    }
+
     #[tokio::test]
     async fn only_the_kind_of_write_that_floods_waits_and_only_during_the_overload() {
         let throttle = flooded();

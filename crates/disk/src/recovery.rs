@@ -196,7 +196,7 @@ mod tests {
         let stamp = author.next_stamp(&ledger, 6).unwrap();
         let second = author.rows(&ledger, stamp, &[], Default::default());
         // Replay commits after the second record, which is a repeat.
-        let filler = vec![0; REPLAY_BATCH as usize];
+        let filler = vec![0; 8 << 20];
         for (txn, note) in [(&first, &[][..]), (&first, &filler), (&second, &[])] {
             replica.log.append(txn.id(), &txn.encoded(), note).unwrap();
         }

@@ -50,6 +50,22 @@ clone, and counts the original and one of those three as a majority.
 | Ignore a question from a node that knows a voter at another address | A lagging node would take live voters for dead, and invite force |
 | Answer it, with a digest of the voters' addresses, and let the asker count only equal digests | Chosen for the second. A clone recovers only from voters that know its address, and every majority has one of those |
 
+### Copies of two voters
+
+Of five voters, the clones of two each recovered from two voters and from the other clone. Their originals and the fifth voter were a majority
+too, and both sides passed a schema change under one number. A voter that has moved now counts no other that has moved and not recovered,
+unless every voter answers. So a fleet whose addresses all change still decides. Clones of a majority look just like that, and do decide.
+
+Two voters that are rolled back in place at once also recover from each other, and a staged history uses a number twice. Counting only recovered
+answers would close it. But those two look like any two that restart together, so a fleet that returned from a power cut without one of its
+five voters would need force. We have not made that trade.
+
+### A seal does not show that members know the decrees before it
+
+Its reports need only follow the seal before, so one seal can pass after a member is cut off. Two things were forgotten at that seal: the
+voters that force had unseated, so that the forced side called itself fresh, and the latest admission, so that a wait could leave out a member.
+The first now lasts for two seals. The second counts until the prune point has passed it.
+
 ## A migration that nobody could apply
 
 A migration's rows follow the writes that their author held, so no node can apply the decree without those. The author used to give them

@@ -113,7 +113,8 @@ impl Voter {
     ///
     /// If too few can answer because the others' disks were replaced, no better record of our votes
     /// is left than our own disk and those answers. That is not so if we have moved: this disk may
-    /// be an old clone, whose original has the votes and could go on voting.
+    /// be an old clone, whose original has the votes and could go on voting. Nor do two voters that
+    /// have moved vouch for each other while a third is silent, since both may be clones.
     pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
@@ -132,8 +133,15 @@ impl Voter {
             Some(canvass) => Canvass { asked: others.clone(), ..canvass },
             None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
         };
-        while canvass.answers.len() >= needed || canvass.is_complete() && !ledger.has_moved(out.me)
-        {
+        let may_be_clone = ledger.has_moved(out.me);
+        let is_enough = |canvass: &Canvass| {
+            let is_doubtful = |(id, answer): &(&MemberId, &Answer)| {
+                may_be_clone && !answer.recovered && voters.contains(id) && ledger.has_moved(**id)
+            };
+            canvass.answers.iter().filter(|it| !is_doubtful(it)).count() >= needed
+                || canvass.is_complete() && (!may_be_clone || canvass.answers.len() >= others.len())
+        };
+        while is_enough(&canvass) {
             if canvass.question.ballot != Ballot::default() {
                 let accepted = canvass.latest_accepted();
                 self.raise(canvass.highest_promise(), accepted.as_ref(), out);

@@ -12,7 +12,7 @@ use crate::wire::{Message, Purpose, Rival};
 const RETRY: Micros = SECOND;
 
 impl Engine {
-    /// Whether it takes part in decrees.
+    /// Whether it speaks for its member, in decrees and in waits.
     pub(super) fn has_voice(&self) -> bool {
         self.is_ready() && !self.may_be_clone()
     }

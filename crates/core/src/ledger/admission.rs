@@ -23,9 +23,13 @@ impl Ledger {
         self.decreed.admitted.get(&member).copied()
     }
 
-    /// The number of the latest admission, or zero if a seal shows that every member knows of it.
+    /// A decree's number that is no less than the latest admission's, or zero if every member knows
+    /// of that. A seal shows as much only for those up to its point.
     pub fn last_admission(&self) -> u64 {
-        self.decreed.admitted.values().map(|it| it.number).max().unwrap_or(0)
+        let latest = self.decreed.admitted.values().map(|it| it.number).max();
+        let is_recent = |member: &Member| member.joined.time > self.prune_point();
+        let seal = || self.members.values().any(is_recent).then_some(self.decreed.seal_number);
+        latest.or_else(seal).unwrap_or(0)
     }
 
     /// Whether a member has written its first transaction, and is not retired.

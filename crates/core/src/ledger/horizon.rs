@@ -157,9 +157,10 @@ impl Ledger {
         }
         let decreed = &mut self.decreed;
         decreed.prune_point = decreed.prune_point.max(seal.point);
+        // The reports that this seal rests on are only known to follow the seal before it.
+        decreed.unseated.retain(|_, number| *number > decreed.seal_number);
         decreed.seal_number = decreed.number;
         decreed.admitted.clear();
-        decreed.unseated.clear();
         for end in &seal.ends {
             if let Some(held) = self.origins.remove(&end.origin) {
                 decreed.closed.insert(end.origin, End { version: held.version, time: held.time });

@@ -17,7 +17,7 @@ impl Decreed {
 }
 
 impl Ledger {
-    /// The members that force may have unseated since the last seal, with those decrees' numbers.
+    /// The members that force may have unseated since the seal before last, with those decrees' numbers.
     pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
         let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));
         unseated.filter(|(id, _)| !self.has_left(*id))

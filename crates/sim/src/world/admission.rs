@@ -115,10 +115,15 @@ impl World {
             _ => voters.to_vec(),
         };
         let overlap = voters.len() - majority(voters.len()) + 1;
-        let is_overlapped =
-            asked.iter().filter(|id| is_present(id)).count() > overlap.min(asked.len() - 1);
         let is_complete = asked.iter().all(|id| is_present(id) || is_vacant(id));
-        let recovers = |id: &MemberId| is_overlapped || is_complete && !ledger.has_moved(*id);
+        // A voter that has moved may be a clone, so it relies on no vacancy and no other such voter.
+        let may_be_clone = |id: &MemberId| voters.contains(id) && ledger.has_moved(*id);
+        let recovers = |id: &MemberId| {
+            let others = asked.iter().filter(|other| *other != id && is_present(other));
+            others.filter(|other| !(may_be_clone(id) && may_be_clone(other))).count() >= overlap
+                || asked.iter().all(is_present)
+                || is_complete && !may_be_clone(id)
+        };
         voters.iter().filter(|id| is_present(id) && recovers(id)).count() >= majority(voters.len())
     }
 }

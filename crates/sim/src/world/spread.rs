@@ -1,7 +1,7 @@
 //! What nodes say of how far a write has spread and of how stale they are, checked against every
 //! node's tables.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meshrow_core::engine::{Event, Goal, Reached};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
@@ -30,6 +30,9 @@ pub struct Spread {
 struct Sample {
     at: Micros,
     held: Vec<(Host, OriginId, Holdings)>,
+    /// The members that had two disks, and the runs that had started.
+    doubled: Vec<MemberId>,
+    starts: BTreeSet<OriginId>,
     /// The latest decree that any of them held.
     decree: u64,
 }
@@ -90,7 +93,10 @@ impl World {
         let held = |(host, origin)| (host, origin, holdings(&self.disk(host).tables, End::First));
         let decrees = self.runs().into_iter().map(|(it, _)| self.disk(it).ledger.decree_number());
         let (held, decree) = (self.runs().into_iter().map(held).collect(), decrees.max());
-        let sample = Sample { at: self.now(), held, decree: decree.unwrap_or(0) };
+        let twins = self.living().into_iter().filter(|it| self.has_twin(*it));
+        let doubled = twins.map(|it| self.disk(it).member).collect();
+        let starts = self.history.starts.keys().copied().collect();
+        let sample = Sample { at: self.now(), held, doubled, starts, decree: decree.unwrap_or(0) };
         self.history.spread.samples.truncate(SAMPLES - 1);
         self.history.spread.samples.push_front(sample);
         let Some(stale) = self.staleness(host) else { return };
@@ -100,12 +106,19 @@ impl World {
         let agrees = |(other, _)| self.disk(other).ledger.voters() == ledger.voters();
         let Some(sample) = sample.filter(|_| self.runs().into_iter().all(agrees)) else { return };
         let own = holdings(&self.disk(host).tables, End::First);
+        // A clone that has taken over answers for the voter on its own side of a partition.
+        let had_stand_in = |member: &MemberId| {
+            let mut starts = self.history.starts.iter().filter(|it| it.1.0 == *member);
+            self.history.usurped.contains(member)
+                && (sample.doubled.contains(member)
+                    || starts.any(|it| !sample.starts.contains(it.0)))
+        };
         let ahead = sample.held.iter().filter_map(|(other, origin, held)| {
             let mut held = held.clone();
             self.history.drop_sealed_off(&mut held, ledger.latest_digest());
-            // A clone that has taken over answers for the voter on its own side of a partition.
-            let member = lacking(&own, &held).and(self.sole_member(*other, *origin));
-            member.filter(|member| !self.history.usurped.contains(member))
+            lacking(&own, &held)
+                .and(self.sole_member(*other, *origin))
+                .filter(|it| !had_stand_in(it))
         });
         let ahead: Vec<_> = ahead.collect();
         let is_untrue = |voters: &[MemberId]| {

@@ -93,3 +93,35 @@ fn an_original_that_knows_decrees_which_force_overruled_gives_way_to_its_clone()
         Ok(())
     });
 }
+
+#[test]
+fn the_clones_of_two_voters_do_not_recover_their_votes_from_each_other() {
+    play(5, |world| {
+        world.run(20 * SECOND)?;
+        let clones = [3, 4].map(|host| {
+            let (image, clone) = (world.disk(host).clone(), world.add_host());
+            world.restore(clone, image, Restore::Undetected);
+            clone
+        });
+        world.isolate(&[2, 3, 4]);
+        clones.into_iter().try_for_each(|clone| world.start(clone))?;
+        world.run(5 * SECOND)?;
+        world.must_change_schema(2)?;
+        assert!(!passes_a_schema_change(world, 0)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn voters_that_all_move_at_once_go_on_deciding() {
+    play(5, |world| {
+        let disks = [1, 2, 3, 4].map(|host| world.destroy(host).unwrap());
+        world.crash(0);
+        for disk in disks {
+            let moved = world.add_host();
+            world.restore(moved, disk, Restore::Undetected);
+        }
+        world.converge()?;
+        world.must_change_schema(0)
+    });
+}

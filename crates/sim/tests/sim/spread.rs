@@ -1,10 +1,11 @@
 //! `wait` and `stale_seconds` say what is so, and say it soon.
 
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::world::Mode;
+use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
+use meshrow_sim::world::{Mode, Restore, World};
 
-use crate::stage::{Stage, play};
+use crate::stage::{Outcome, Stage, play};
 
 #[test]
 fn a_wait_ends_once_every_member_has_the_write_and_otherwise_names_the_others() {
@@ -122,6 +123,45 @@ fn a_wait_counts_a_member_that_the_asker_had_not_heard_of() {
         world.until("answered", |world| world.history.spread.last_wait.is_some())?;
         let (reached, _) = world.history.spread.last_wait.take().unwrap();
         assert!(reached.members == 6 || !reached.is_enough, "{reached:?}");
+        Ok(())
+    });
+}
+
+/// Writes, and stops when the reports that `host` holds allow a seal that has not passed yet.
+fn await_reports(world: &mut World, host: Host) -> Outcome {
+    world.commit(0, Upsert(1, 1))?;
+    world.just_until(|world| world.disk(host).ledger.next_seal().is_some())
+}
+
+#[test]
+fn the_side_that_used_force_stays_stale_past_a_seal_that_rests_on_earlier_reports() {
+    play(5, |world| {
+        let members = [0, 1, 2].map(|host| world.disk(host).member);
+        await_reports(world, 3)?;
+        world.isolate(&[3, 4]);
+        let (before, request) = (world.disk(3).ledger.prune_point(), world.force(3));
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.until("sealed", |world| world.disk(3).ledger.prune_point() > before)?;
+        world.run(6 * SECOND)?;
+        assert!((3..5).all(|host| world.staleness(host).unwrap() > 6 * SECOND));
+        members.into_iter().try_for_each(|member| world.must_retire(3, member))
+    });
+}
+
+#[test]
+fn a_clone_that_boots_alone_does_not_speak_for_its_member() {
+    play(2, |world| {
+        let (image, clone) = (world.disk(0).clone(), world.add_host());
+        assert_eq!(image.ledger.voters(), [image.member]);
+        let member = image.member;
+        world.restore(clone, image, Restore::Undetected);
+        world.isolate(&[clone]);
+        world.start(clone)?;
+        world.commit(clone, Upsert(1, 7))?;
+        world.await_spread(clone);
+        world.run(4 * SECOND)?;
+        let (reached, _) = world.history.spread.last_wait.take().unwrap();
+        assert_eq!((world.staleness(clone), reached.missing.contains(&member)), (None, true));
         Ok(())
     });
 }

@@ -125,6 +125,7 @@ struct Me {
     id: MemberId,
     /// False while the voters may have changed without its knowing. Every majority of the old
     /// voters includes one that accepted the change, so none can vouch for a later moment.
+    /// Also false while it may be a clone, whose original holds more.
     is_witness: bool,
 }
 
@@ -143,7 +144,8 @@ impl Engine {
     }
 
     fn me(&self) -> Me {
-        Me { id: self.member, is_witness: !self.council.may_change_voters(&self.durable) }
+        let is_witness = !self.council.may_change_voters(&self.durable) && !self.may_be_clone();
+        Me { id: self.member, is_witness }
     }
 
     pub(super) fn tick_freshness(&mut self, now: Now) {

@@ -243,9 +243,9 @@ impl Engine {
 
     /// Sends the answers that are due. It costs nothing while nobody waits.
     pub(super) fn answer_reach(&mut self, now: Micros) {
-        let (is_ready, mut answers) = (self.is_ready(), Vec::new());
+        let (has_voice, mut answers) = (self.has_voice(), Vec::new());
         self.reach.questions.retain(|key, question| {
-            if question.token.take_if(|it| is_ready && it.is_held_by(&self.durable)).is_some() {
+            if question.token.take_if(|it| has_voice && it.is_held_by(&self.durable)).is_some() {
                 question.add(now, self.member);
             }
             if question.send_at.take_if(|at| *at <= now).is_some() {

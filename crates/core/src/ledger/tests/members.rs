@@ -190,3 +190,17 @@ fn a_node_that_steps_down_during_a_fetch_takes_the_next_offer() {
             .any(|it| matches!(it, Output::Receive { replaces: true, .. }))
     );
 }
+
+#[test]
+fn a_seal_does_not_hide_an_admission_from_a_member_that_reported_before_it() {
+    let (mut nodes, mut new) = (fleet::<2>(), Node::empty(9));
+    nodes[0].write(&[]);
+    report(&mut nodes, 3);
+    let [mut a, cut_off] = nodes;
+    a.decree(Decree::Admit(vec![a.ledger.admission(&new.candidate()).unwrap()]));
+    new.learn(&a.log);
+    new.control(Control::Start { member: new.id, card: card(new.id) });
+    let mut rest = [a, new];
+    seal(&mut rest);
+    assert!(rest[0].ledger.last_admission() > cut_off.ledger.decree_number());
+}

@@ -117,3 +117,16 @@ fn a_fleet_of_two_decides_again_when_its_voter_reboots_while_the_other_disk_is_w
     node.write("DELETE FROM items").ok();
     eventually("the marker goes", || node.status()["markers"] == 0);
 }
+
+#[test]
+fn a_sole_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
+    let fleet = TestFleet::up(2, 1);
+    await_voters(&fleet, 1);
+    let image = fleet.dir().join("image");
+    take_image(&fleet, "n0", &image);
+    fleet.pause("n0,n1").unwrap();
+    let clone = Process::start(&image, &["--name=n0", &secret(&fleet)]);
+    eventually("it answers alone", || clone.http.query("", "SELECT 1").status == 200);
+    clone.http.get("/v1/health?max_stale=3600").refused(503, "not_ready", "since it started");
+    fleet.resume("n0,n1").unwrap();
+}

@@ -22,8 +22,9 @@ use super::load::{cores, cpu_time};
 
 const THREADS: usize = 2;
 const JOBS_EACH: usize = 4;
-/// The least pace. A job takes about a millisecond, so this is an eighth of a core.
-const EACH_JOB: Duration = Duration::from_millis(8);
+/// The least pace. A job takes about a millisecond, so this is an eighth of a machine's only
+/// core, or half of one among several.
+const EACH_JOB: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(2)];
 /// How far the idle thread may fall behind that, as when the node applies a large transaction.
 const SLACK: Duration = Duration::from_millis(400);
 /// How long the caller then works by itself.
@@ -115,7 +116,8 @@ impl<T: Send + 'static> Spare<T> {
                     done
                 });
             }
-            let (done, allowed) = (self.given.remove(&job), self.slack + EACH_JOB);
+            let each = EACH_JOB[usize::from(self.rest.is_none())];
+            let (done, allowed) = (self.given.remove(&job), self.slack + each);
             if let Some(Ok((outcome, lost))) = done.map(|done| done.recv_timeout(allowed)) {
                 self.slack = SLACK.min(allowed.saturating_sub(began.elapsed()));
                 let rest = self.rest.as_mut().map(|rest| rest.after(began.elapsed(), lost));

@@ -1,0 +1,127 @@
+//! Whom a node asks for an image, and in which order.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::{Candidate, Contact, Fetch, Partial, Stage};
+use crate::ids::Micros;
+use crate::transfer::{ImageId, MAX_DETOURS, Message, Output, Outputs, Presence};
+
+impl Fetch {
+    /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
+    /// lowest address goes outside for it, unless another already has.
+    pub(super) fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {
+        self.helpers.retain(|helper| !answers.contains_key(helper));
+        self.helpers = answers.keys().chain(&self.helpers).copied().take(MAX_DETOURS).collect();
+        let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
+        near.retain(|(presence, peer)| match presence {
+            Presence::Fetching | Presence::Asking => true,
+            Presence::Ready(_) => self.takes_any,
+            Presence::Looking => *peer < self.site.address,
+            Presence::Nothing => false,
+        });
+        near.sort();
+        let near = near.into_iter().map(|(presence, address)| Candidate {
+            address,
+            far: false,
+            relay: !matches!(presence, Presence::Ready(_)),
+            insist: false,
+        });
+        let donors = self.donors.iter().map(|&address| Candidate {
+            address,
+            far: !self.site.neighbours.contains(&address),
+            relay: false,
+            insist: false,
+        });
+        let mut all: Vec<_> = near.chain(donors).collect();
+        all.sort_by_key(|candidate| candidate.far);
+        self.candidates = all.into();
+        if let Some(Partial { source: address, .. }) = self.partial {
+            let far = !self.site.neighbours.contains(&address);
+            self.candidates.push_front(Candidate { address, far, relay: true, insist: true });
+        }
+    }
+
+    pub(super) fn ask_next(&mut self, now: Micros) {
+        let next =
+            std::iter::from_fn(|| self.candidates.pop_front()).find(|c| self.tried.insert(*c));
+        self.stage = next.map_or(Stage::Exhausted, |to| {
+            Stage::Asking(Contact { to, heard_at: now, gained_at: now, repeat_at: now })
+        });
+    }
+
+    /// A pointer into the region is followed at once. Otherwise another donor, with a link of its
+    /// own, comes before a relay abroad, and that before burdening the referrer.
+    pub(super) fn follow(
+        &mut self,
+        now: Micros,
+        by: Candidate,
+        near: Vec<SocketAddr>,
+        far: Vec<SocketAddr>,
+    ) {
+        let relay = |far| move |address| Candidate { address, far, relay: true, insist: false };
+        let insisting = Candidate { insist: true, ..by };
+        if by.far {
+            self.candidates.extend(far.into_iter().map(relay(true)).chain([insisting]));
+        } else {
+            self.candidates.push_front(insisting);
+        }
+        near.into_iter().rev().map(relay(false)).for_each(|next| self.candidates.push_front(next));
+        self.referrers.push(insisting);
+        self.ask_next(now);
+    }
+
+    /// Goes back up the chain for the rest of the image, and then to the donors for any.
+    pub(super) fn lose_source(&mut self, lost: Candidate) {
+        self.choose(&BTreeMap::new());
+        self.candidates.retain(|candidate| candidate.address != lost.address);
+        self.referrers.iter().for_each(|referrer| self.candidates.push_front(*referrer));
+        self.candidates.push_back(lost);
+        // Starting afresh is allowed only after progress, or two sources could take turns for ever.
+        if self.download.as_mut().is_some_and(|it| std::mem::take(&mut it.has_gained)) {
+            self.tried.clear();
+        }
+    }
+
+    /// Starts again from a donor that is no further away, if one has yet to be asked.
+    pub(super) fn leave_slow(&mut self, now: Micros, slow: Candidate, out: &mut Outputs) {
+        let is_new = |address| self.tried.iter().all(|tried| tried.address != address);
+        let suits = |it: &Candidate| !it.relay && it.far <= slow.far && is_new(it.address);
+        if !self.has_left_slow
+            && let Some(image) = self.image()
+            && self.candidates.iter().any(suits)
+        {
+            self.candidates.retain(suits);
+            self.candidates.push_back(Candidate { insist: true, ..slow });
+            self.has_left_slow = true;
+            out.push_back(Output::Send(slow.address, Message::Leave(image)));
+            self.ask_next(now);
+        }
+    }
+
+    /// Adds a few of `members` to those who will be asked, for a second opinion on `donor`'s offer.
+    pub fn ask_also(
+        &mut self,
+        donor: SocketAddr,
+        members: impl Iterator<Item = SocketAddr>,
+        rng: &mut fastrand::Rng,
+    ) {
+        const ASKED: usize = 3;
+        let others = members.filter(|it| *it != donor && *it != self.site.address);
+        for address in rng.choose_multiple(others, ASKED) {
+            let far = !self.site.neighbours.contains(&address);
+            self.candidates.push_back(Candidate { address, far, relay: false, insist: true });
+        }
+    }
+
+    /// The offer is of no use. Its donor is asked once more, since it may make a fresh image.
+    pub fn decline(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
+        if let Stage::Asking(Contact { to, .. }) = self.stage {
+            out.push_back(Output::Send(to.address, Message::Leave(image)));
+            if !to.relay {
+                self.candidates.push_front(Candidate { insist: true, ..to });
+            }
+            self.ask_next(now);
+        }
+    }
+}

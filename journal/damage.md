@@ -85,6 +85,8 @@ That log was the only record of the ledger, so a sound file was set aside, and a
 | Put each commit's change to the ledger in `data.db` | A further page in the WAL and in the page journal for most commits |
 | **Put it in a file that is never synced** | One `pwrite` a commit, 1.5 µs in a probe. After a power cut it may fall short, and the file is then set aside as before |
 
+Only live batches feed that file. A replay of over 4 MiB ended with a commit that wrote an empty frame, which claimed that the rest of the replay had changed nothing. It now saves the ledger instead.
+
 ## A mapped page that cannot be read
 The fault comes in the middle of SQLite, so nothing in the process can go on. It used to exit and leave the rest to a service manager. It now runs itself again, which keeps its
 process id. Mapping zeros in the page's place would save that restart, but the WAL's index has no checksum, and zeros there send reads to old pages.

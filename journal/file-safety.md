@@ -88,7 +88,9 @@ Options that lost on paper:
   on the code with both fixes, all passed.
 - **The test's power cut was not one.** Seeds 10,000 to 10,999 passed, but 11,877 lost an acknowledged write. The node ran on for a moment after ext4's shutdown call. In a probe that only
   appended and synced, 62 syncs returned success after that call had begun, and 13 of those had lost their data. No earlier sync had, in 719 cuts. The test now kills the node
-  as it cuts, and still counts every acknowledgement. That this was the seed's cause is inferred: its timing does not repeat.
+  as it cuts, and still counts every acknowledgement. The seed's timing does not repeat, so we staged it on a node that took writes of 150 KB beside
+  three other programs that synced. Left running through 307 cuts, it lost 1 of the 59 writes that it acknowledged after the call began, with the seed's torn batch, and none of the 2,658
+  before. Killed at 206 cuts, it lost none of 1,785. With a planted bug that acknowledges before the sync ends, the old test and the new each failed 2 seeds of 10.
 - **A rebuild showed old states.** While a damaged node replayed its log, another program counted 5 of 40 rows; after a peer's snapshot, 6 of 26. The fence
   cannot help, since it stops only new connections, and a program that reconnects on error makes one at once. So each seal now also sets SQLite's read
   version to 3 until the node has caught up. That holds for open connections too, and lasts through a crash with the commit that carries it.
@@ -109,6 +111,9 @@ Someone must write to one of those files, and needs a descriptor or a name for t
 | The old node | It runs at the wipe | It looks at the path every second and as it stops, and spoils the index's header. This reaches every user's programs. |
 | The next node, through `/proc/PID/fd` | It may trace the program: the same user, or root | It does the same at each start, before it shows anything. It also marks the deleted file unreadable, for a connection that has yet to read. That takes about 45 ms beside 5,000 descriptors. |
 | Nobody | The node was down, and the program is another user's or in another PID namespace | Impossible. The manual gives the inode check, and a test follows it. |
+
+The search first went by the path alone. So it also spoiled a deleted `data.db` that was not Meshrow's, and one at the same path in another container. It now looks at the file's header,
+and at which folder the process means by that path. A file that still has a name anywhere is never written to.
 
 The last row could be closed only at a cost to every ordinary stop, or outside the directory:
 

@@ -73,6 +73,16 @@ The limits on a source's silence also grow with the time that a new start would 
 - A test emptied three nodes of six, and hung once joining became a decree. Six nodes are six voters, and three are no majority. Letting them
   decide would let two halves each go on alone, so that fleet needs force, as another test now shows. `experiments/snapshots/join.sh` empties most voters too, when it is given many joiners.
 
+## Later findings
+
+- **An offer could outlast its asker.** It has the donor's whole ledger, up to 400 KB, and was sent again for each request, three times a second. The asker gave up after 2 s without one, so
+  at 1 Mbit/s a large fleet could not be joined. Repeats now double their distance, and the requests between them get a short answer.
+- **Under 105 kbit/s the first chunk outlasted the limit on a stall.** Doubling that limit failed, since the next offer queued behind the old chunks. The source now says that chunks are on their way, and then has ten minutes for each.
+- **A probe could overtake its path's chunks**, which wait for the thread that packs them, and so show them as lost. It now takes the same queue. We found that by reading, and no test stages it.
+- Chunks now go from the thread that has them straight to the transport. They still arrive through the engine, which checks their fleet. We did not measure the gain: all of that thread was a third of a core on a donor, with encryption.
+
+[Reunions at the workload's real size](backlog.md) has what became of items 1 to 5 below.
+
 ## What to try next
 
 1. **Fifty, on separate machines.** Log each node's source and rate. If shared donors bind, let a source that already feeds a far client refer the next to an idle

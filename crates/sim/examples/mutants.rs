@@ -43,6 +43,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("take-older-snapshots", "ledger/install.rs", "donor.prune_point() < self.prune_point()", "false"),
     ("install-without-own-rows", "replica/install.rs", "local.is_ahead_anywhere(donor)", "false"),
     ("install-without-later-rows", "replica/install.rs", "node.follow_log()", "Ok(())"),
+    ("install-the-older-schema", "replica/install.rs", "lead(local, donor) > lead(donor, local)", "local.lead_over(donor) > donor.lead_over(local)"),
     ("replace-and-strand-nothing", "replica/install.rs", "node.keep_stranded(donor)", "Ok(())"),
     ("recover-only-the-ledger", "replica/recovery.rs", "replica.apply(&txn, &note)", "Ok::<(), R::Error>(())"),
     ("recover-one-record-late", "replica/recovery.rs", "end > applied", "end > applied + (128 << 10)"),

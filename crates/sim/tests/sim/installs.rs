@@ -1,8 +1,8 @@
 //! A node runs on while a snapshot is merged, and loses nothing that it takes meanwhile.
 
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::world::Settings;
 use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Settings, World};
 
 use crate::stage::{Stage, play_with};
 
@@ -28,5 +28,23 @@ fn writes_from_before_a_snapshot_and_during_it_outlive_its_install_and_a_power_c
         world.start(2)?;
         assert!(own.iter().all(|write| world.disk(2).ledger.holds(*write)));
         Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_far_ahead_of_its_donor_still_takes_the_donors_newer_schema() {
+    let settings = Settings { log_limit: 20, ..Settings::default() };
+    play_with(3, &settings, |world| {
+        let cut = world.isolate(&[2]);
+        world.run(5 * SECOND)?;
+        world.must_change_schema(0)?;
+        for key in 0..300 {
+            world.commit(if key < 40 { 0 } else { 2 }, Upsert(1, key))?;
+        }
+        world.network.heal(cut);
+        world.crash(2);
+        world.start(2)?;
+        let same = |world: &World| world.disk(2).schema == world.disk(0).schema;
+        world.until("one schema", same)
     });
 }

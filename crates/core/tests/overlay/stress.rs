@@ -111,3 +111,16 @@ fn an_entry_steps_down_when_its_uplink_stays_full_and_not_for_a_moments_queue() 
         assert_eq!((mains.len(), !mains.contains(&entry)), (2, steps_down));
     }
 }
+
+#[test]
+fn a_frequent_origin_that_has_stepped_down_leaves_its_copying_to_the_exits() {
+    let mut fleet = Fleet::with_regions([0; 10].into_iter().chain(1..20));
+    let origin = with_role(&fleet, Relay::Main)[0];
+    drive(&mut fleet, SECOND, |node| node == origin);
+    fleet.nodes[origin].queue = 80 * MILLI;
+    drive(&mut fleet, 6 * SECOND, |node| node == origin);
+    fleet.nodes[origin].copies_sent = 0;
+    drive(&mut fleet, SECOND, |node| node == origin);
+    // Each of 200 writes goes to three entries and three exits.
+    assert!(fleet.nodes[origin].copies_sent <= 6 * 201, "{}", fleet.nodes[origin].copies_sent);
+}

@@ -56,7 +56,8 @@ impl Exits {
         let standing = first_of(rank, links).unwrap_or(me);
         let is_frequent = plane == Plane::First && self.eagerness > now + FREQUENT_RUN * FREQUENT;
         let first_entry = home.entry(Plane::First, links);
-        let goes_direct = is_frequent && (home.is_small() || first_entry != Some(me));
+        let has_room = home.is_small() || first_entry != Some(me) && links.is_available(me);
+        let goes_direct = is_frequent && has_room;
         let helpers = rank.iter().copied().filter(|addr| {
             links.is_available(*addr) && Some(*addr) != first_entry && *addr != standing
         });

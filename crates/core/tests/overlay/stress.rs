@@ -64,9 +64,19 @@ fn a_write_whose_every_copy_is_lost_comes_a_round_trip_later() {
 #[test]
 fn a_frozen_exit_on_the_only_plane_with_a_live_entry_is_replaced_over_open_links() {
     let homes = || (0..20).step_by(2);
+    // A frequent origin would be its own exit.
+    let trickle = |fleet: &mut Fleet| {
+        for node in homes().cycle().take(30) {
+            if !fleet.nodes[node].frozen {
+                fleet.write(node);
+            }
+            fleet.run(50 * MILLI);
+        }
+    };
+    let mut cases = 0;
     for exit in homes() {
         let mut fleet = Fleet::new(20, 2);
-        drive(&mut fleet, 3 * SECOND, |_| true);
+        trickle(&mut fleet);
         fleet.run(SECOND);
         let open: Vec<_> = fleet.nodes.iter().map(|node| node.open.clone()).collect();
         fleet.cut =
@@ -79,9 +89,11 @@ fn a_frozen_exit_on_the_only_plane_with_a_live_entry_is_replaced_over_open_links
         abroad.into_iter().for_each(|entry| fleet.nodes[entry].frozen = entry != live);
         fleet.nodes[exit].frozen = true;
         let first = fleet.writes.len();
-        drive(&mut fleet, SECOND, |node| node % 2 == 0);
+        trickle(&mut fleet);
         assert!(worst_lag(&mut fleet, first, |_| true) <= 400 * MILLI, "exit {exit}");
+        cases += 1;
     }
+    assert!(cases >= 3);
 }
 
 #[test]

@@ -87,6 +87,8 @@ At p99 a plain read already takes 7 ms on these machines and an acknowledgement 
 
 ## To try next
 
+[The next entry](mending.md) took up the first three.
+
 1. Send pulls and their answers in datagrams, or send each datagram twice on a thin path whose reports show 2 to 12% loss.
 2. Send a bulk edit's missing parts again, or add parity.
 3. Pace bursts. A window's worth leaves at once, to every peer, and nothing limits the sum over peers but the socket's buffer.

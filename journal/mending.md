@@ -29,15 +29,15 @@ all of these changes, in a case that only that change bears on.
 | A tick of 2 ms, not 4 | 300 nodes: excess p50 / p99 | 5.0 / 8.1 | 3.8 / 6.4 |
 | | 33 machines: p50, and CPU for a row | 7.9 to 8.2; 58 to 64 µs | 6.1 to 6.5; 67 to 72 µs |
 | A frame that may well be lost goes twice * | 33 nodes, 5% loss: p99 / p99.9; bytes a row | 20.5 / 468; 60 | 5.6 / 11.6; 114 |
-| Batches are numbered abroad too | 300 nodes, 5% frozen, 1% loss: the maximum | 1,133 | 275 |
+| Batches are numbered abroad too | 300 nodes, 5% frozen, 1% loss: the maximum | 1,133 | 375 |
 | Both, in place of a bulk edit's copy by TCP * | 900 nodes, 1% loss: the maximum | 1,032 | 455 |
 | Each exit's successor keeps its links open | 900 nodes, 5% frozen, 1% loss: the maximum | 736 | 369 |
 | Two entries on each later plane | 900 nodes: the worst node's bytes a row | 125 | 93 |
 | An entry shares its copying past 40 Mbit/s * | 105 nodes in 7 regions, a burst: Mbit/s; excess p99 | 206; 131 | 55; 159 |
 | Later exits gather for 4 and 12 ms | 33 machines: datagrams into a spare entry in a run | 24,000 | 19,000 to 22,000 |
 
-The last row is with the shorter tick, which adds 3,000. Gathering did not change the lag that we could measure. Nor did spacing a bulk edit's
-pieces, which is there because 1,600 datagrams at once would overflow a real uplink's queue; the model's queue has no end.
+The last row is with the shorter tick, which adds 3,000. Gathering did not change the lag that we could measure. We did not measure the spacing of a bulk edit's
+pieces apart. It is there because 1,600 datagrams at once would overflow a real uplink's queue; the model's queue has no end.
 
 The targets for excess and CPU collide, and excess wins: the shorter tick costs about 9 µs a row.
 
@@ -73,7 +73,7 @@ brackets leave those two out. Sets B and C ran after the five worst were replace
 | A transaction of 10 MB | B | 6.1 to 6.2 | 89, 103, 136 | | |
 
 The median of 0.1.0 was 25 to 29. [Earlier runs](past-runs.md#real-links) have it in the other cases. A plain node received 51 to 53 bytes a row before IP's
-headers, and a spare entry of a small region 110 to 112 with them, or up to 132 under 1% loss. The promise checker passed beside all 14 runs that had it,
+headers, and a spare entry of a small region 110 to 112 with them, or up to 132 under 1% loss. The promise checker passed beside all 12 runs that had it,
 with loss, kills, freezes and a capped link.
 
 ## Where the milliseconds go
@@ -109,7 +109,7 @@ Three runs at 69919bb on 32 cores, with modelled links. The host took 37%, 22% a
   with 350 wake-ups a second for 80 transactions. In a region of five, every node is a relay. Link shaping adds wake-ups of its own, which we did not count apart.
 - **A first entry with an uplink of 10 Mbit/s kept its role**, since its short answers got through, and its region fell up to 17 s behind. It now steps down.
   That is not enough: what it had diverted to TCP, up to 2 MiB for each peer, clogs its uplink for many seconds more, and writes that depend on its own wait too.
-  On 24 processes the p99 excess was 1.6 s over the next 12 s, against 3.8. On 33 machines, where the capped entry was also one of the two busy origins, it was 22 s.
+  On 24 processes of a busy machine the p99 excess was 1.6 s over the next 12 s, against 3.8. On 33 machines, where the capped entry was also one of the two busy origins, it was 22 s.
   Such an origin no longer does its own copying, which we did not measure.
 - **A bulk edit now takes one plane for each piece**, so a relay that has just frozen holds it up until it is replaced. One simulated run that drew both had a
   maximum of 1,944 ms, where the copy by TCP gave 927.

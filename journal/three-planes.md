@@ -73,6 +73,8 @@ It is 1.5 ms low at p50 and about 4 at p99, and it predicts the tail under loss.
 
 ## What to try next
 
+[The next entry](mending.md) took up the first and fourth of these, and changed the tick.
+
 - Stretch the tick by the time that the entry's writer waits for a core, and measure 300 processes at 400 and 1,000 rows a second.
 - Send spare entries only the ids of a batch. That would take the worst node from 123 bytes a row to about 80, and pay for a third copy into regions of two, where p99.9 under loss is 250 ms.
 - Send parity with a bulk edit's datagrams in place of the TCP copy.

@@ -17,7 +17,7 @@ two are relays. A node of a large fleet is almost never either. With the writes 
 |---|---|
 | A peer's transaction that has begun, with its commit and checkpoint | All of it. This is the bound |
 | A second one, taken into the same batch after the write had run | No longer: a batch that owes a reply ends before a transaction over 16 KB or a schema change |
-| Peers' small transactions | 25 ms of them, or 2 ms if it came first |
+| Peers' small transactions | 12 ms of them on a quick disk, or 2 ms if it came first |
 | Its own node's other long writes, and the time then owed to replication | No longer, if it is small: the checker saw 7 s. After a long job each waiting write is tried with a limit of 1,000 rows, on an account of its own. One that goes over keeps its place |
 | A refusal, for as long as the node is 4 MB behind its peers | No longer: it kept one starved machine's clients out for 43 s. The node now takes 2,000 rows/s, and refuses only more than that and requests over 64 KiB, so a fleet that loads in bulk is still held back |
 | Its own node's slow statement | All of it, to keep a node's writes in series |

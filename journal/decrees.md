@@ -25,7 +25,7 @@ The starting design says that a restarted voter first recovers its votes from en
 3. **"I became a voter during this run, so I have lost nothing" is false.** A disk rolled back to before it was seated sees the seating decree a second time. Only the first run of a member that was admitted once skips recovery.
 4. **A sole voter has no other voter to ask.** It asks any one other member. In a fleet of two that is complete protection against a decree that the other holds.
 
-The price is availability: with three voters, one down and one restarted, no decree passes until the third returns or an operator uses force. We first kept the count odd, which left a fleet of four with that flaw. Four voters recover from two others, so fleets of four and six now seat everyone; the cost is that an even split decides on neither side. The votes survive one rolled-back voter at a time, not two.
+The price is availability: with three voters, one down and one restarted, no decree passes until the third returns or an operator uses force. We first kept the count odd, which left a fleet of four with that flaw. Four voters recover from two others, so fleets of four and six now seat everyone; the cost is that an even split decides on neither side. At first the votes survived only one rolled-back voter at a time; [doubles.md](doubles.md#copies-of-two-voters) has the rule for two.
 
 ## Truthful refusals
 

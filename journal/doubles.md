@@ -53,12 +53,14 @@ clone, and counts the original and one of those three as a majority.
 ### Copies of two voters
 
 Of five voters, the clones of two each recovered from two voters and from the other clone. Their originals and the fifth voter were a majority
-too, and both sides passed a schema change under one number. A voter that has moved now counts no other that has moved and not recovered,
-unless every voter answers. So a fleet whose addresses all change still decides. Clones of a majority look just like that, and do decide.
+too, and both sides passed a schema change under one number. Two voters that are rolled back in place at once did the same.
 
-Two voters that are rolled back in place at once also recover from each other, and a staged history uses a number twice. Counting only recovered
-answers would close it. But those two look like any two that restart together, so a fleet that returned from a power cut without one of its
-five voters would need force. We have not made that trade.
+| Option | Verdict |
+|---|---|
+| A voter that has moved counts no other that has moved and not recovered | It closes only the clones' history |
+| Count no unrecovered answer, unless every voter has answered or lost its disk | Chosen, since one schema comes before availability. Two rolled-back voters look like any two that restart together, so a fleet that returns from a power cut without one voter now waits for it, for an empty directory in its place, or for force |
+
+A fleet whose addresses all change still decides. Clones of a majority look just like that, and do decide.
 
 ### A seal does not show that members know the decrees before it
 

@@ -60,7 +60,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("no-vote-recovery", "council/voter.rs", "self.trust == Trust::All", "true"),
     ("wait-for-wiped-voters", "council/voter.rs", "canvass.is_complete()", "false"),
     ("moved-voter-trusts-itself", "council/voter.rs", "ledger.has_moved(out.me)", "false"),
-    ("clones-vouch-for-clones", "council/voter.rs", "ledger.has_moved(**id)", "false"),
+    ("recover-from-the-unrecovered", "council/voter.rs", "answer.recovered || !voters.contains(id)", "true"),
     ("count-original-and-clone", "council/canvass.rs", "answer.addresses == self.addresses", "true"),
     ("hand-over-to-anyone", "council/attempt.rs", "self.awaits_successors()", "false"),
     ("grace-ignores-a-return", "engine/upkeep.rs", "ledger.last_heard(ledger.member(id)?)", "0"),

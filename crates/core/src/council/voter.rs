@@ -111,10 +111,10 @@ impl Voter {
     /// The second has that ballot promised, so a majority that counts a vote we forgot is either
     /// complete, and we learn its value, or can never be completed.
     ///
-    /// If too few can answer because the others' disks were replaced, no better record of our votes
-    /// is left than our own disk and those answers. That is not so if we have moved: this disk may
-    /// be an old clone, whose original has the votes and could go on voting. Nor do two voters that
-    /// have moved vouch for each other while a third is silent, since both may be clones.
+    /// A voter that has not recovered may have been rolled back too, so its answer counts only once
+    /// every voter has answered or lost its disk. No better record of our votes is then left than our
+    /// own disk and those answers. A lost disk does not count if we have moved: this disk may be an
+    /// old clone, whose original has the votes and could go on voting.
     pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
@@ -135,10 +135,9 @@ impl Voter {
         };
         let may_be_clone = ledger.has_moved(out.me);
         let is_enough = |canvass: &Canvass| {
-            let is_doubtful = |(id, answer): &(&MemberId, &Answer)| {
-                may_be_clone && !answer.recovered && voters.contains(id) && ledger.has_moved(**id)
-            };
-            canvass.answers.iter().filter(|it| !is_doubtful(it)).count() >= needed
+            let answers = canvass.answers.iter();
+            answers.filter(|(id, answer)| answer.recovered || !voters.contains(id)).count()
+                >= needed
                 || canvass.is_complete() && (!may_be_clone || canvass.answers.len() >= others.len())
         };
         while is_enough(&canvass) {

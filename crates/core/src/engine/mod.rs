@@ -229,6 +229,11 @@ impl Engine {
         }
     }
 
+    /// Whether its votes count. After a start, they do not until it has recovered them.
+    pub fn has_recovered_votes(&self) -> bool {
+        self.council.recovered()
+    }
+
     pub fn handle(&mut self, now: Now, event: Event) {
         let steady = now.steady;
         match event {

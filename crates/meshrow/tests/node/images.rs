@@ -130,3 +130,14 @@ fn a_sole_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
     clone.http.get("/v1/health?max_stale=3600").refused(503, "not_ready", "since it started");
     fleet.resume("n0,n1").unwrap();
 }
+
+#[test]
+fn a_fleet_that_returns_from_a_power_cut_without_a_voter_says_so_until_its_place_is_filled() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    fleet.kill("n0,n1,n2,n3,n4").and_then(|_| fleet.start("n0,n1,n2,n3")).unwrap();
+    await_warning(&fleet.n(0), "meshrow member retire n4 --force");
+    fs::remove_dir_all(dir(&fleet, "n4")).unwrap();
+    fleet.start("n4").unwrap();
+    fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+}

@@ -43,7 +43,7 @@ struct Scenario {
     originals: Vec<(Host, Disk)>,
     /// Keeps its disk and is never retired, so that the fleet itself is never lost.
     anchor: Host,
-    /// The one machine whose disk is rolled back unseen. Votes survive one such disk, not two.
+    /// The one machine whose disk is rolled back unseen. Fixed histories stage two at once.
     unreliable: Host,
     longest_fault: Micros,
     keys: i64,

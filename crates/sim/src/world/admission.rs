@@ -89,7 +89,7 @@ impl World {
         living
     }
 
-    /// Whether enough voters are left to pass a decree, even if all of them have restarted.
+    /// Whether enough voters are left to pass a decree, even if any one of them has restarted.
     pub(crate) fn can_decide(&self) -> bool {
         let living = self.living();
         let insiders = living.iter().filter(|host| self.state(**host) != Some(State::Outcast));
@@ -116,13 +116,17 @@ impl World {
         };
         let overlap = voters.len() - majority(voters.len()) + 1;
         let is_complete = asked.iter().all(|id| is_present(id) || is_vacant(id));
-        // A voter that has moved may be a clone, so it relies on no vacancy and no other such voter.
-        let may_be_clone = |id: &MemberId| voters.contains(id) && ledger.has_moved(*id);
+        let is_recovered = |id: &MemberId| {
+            let own = living.iter().filter(|host| self.disk(**host).member == *id);
+            let mut runs = own.filter_map(|host| self.machines[*host].run.as_ref());
+            !voters.contains(id) || runs.any(|run| run.engine.has_recovered_votes())
+        };
         let recovers = |id: &MemberId| {
             let others = asked.iter().filter(|other| *other != id && is_present(other));
-            others.filter(|other| !(may_be_clone(id) && may_be_clone(other))).count() >= overlap
+            others.filter(|other| is_recovered(id) || is_recovered(other)).count() >= overlap
                 || asked.iter().all(is_present)
-                || is_complete && !may_be_clone(id)
+                // A voter that has moved may be a clone, so it relies on no vacancy.
+                || is_complete && !ledger.has_moved(*id)
         };
         voters.iter().filter(|id| is_present(id) && recovers(id)).count() >= majority(voters.len())
     }

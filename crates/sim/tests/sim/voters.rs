@@ -1,5 +1,6 @@
 //! Voters whose disks come and go.
 
+use meshrow_core::council::Refusal;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::scenario;
 use meshrow_sim::world::{Restore, World};
@@ -77,4 +78,39 @@ fn a_decree_is_forgotten_if_one_of_its_two_voters_is_rolled_back_unseen_and_the_
 #[test]
 fn a_majority_of_the_former_voters_vouches_for_no_freshness() {
     scenario::run(9_003_431, None, 0).result.unwrap();
+}
+
+#[test]
+fn two_voters_that_are_rolled_back_at_once_do_not_recover_their_votes_from_each_other() {
+    play(5, |world| {
+        world.run(20 * SECOND)?;
+        let images = [3, 4].map(|host| (host, world.disk(host).clone()));
+        let apart = world.isolate(&[2, 3, 4]);
+        world.must_change_schema(2)?;
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+        }
+        // The decree is now on n2 alone.
+        world.isolate(&[2]);
+        world.network.heal(apart);
+        world.boot(3);
+        world.start(4)?;
+        world.run(5 * SECOND)?;
+        let request = world.change_schema(0);
+        assert!(matches!(world.reply_to(request)?, Some(Err(Refusal::NoMajority { .. }))));
+        Ok(())
+    });
+}
+
+#[test]
+fn voters_that_restart_one_at_a_time_ride_out_one_that_is_gone() {
+    play(5, |world| {
+        world.destroy(4);
+        for host in 0..4 {
+            world.crash(host);
+            world.start(host)?;
+            world.must_change_schema(host)?;
+        }
+        Ok(())
+    });
 }

@@ -325,6 +325,8 @@ impl Transfer {
         }
         let useful = match plan {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
+            // A relay may offer an outcast the image that it made itself.
+            _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
             Install::Replace

@@ -453,3 +453,24 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
         assert!(takes(id, image, None), "{end}");
     }
 }
+
+#[test]
+fn an_outcast_does_not_take_its_own_image_back_from_a_relay() {
+    let mut net = Net::new(&[0, 0], 1, 0, 0);
+    let (_, site) = net.surroundings(0);
+    let Node { transfer, held, .. } = &mut net.nodes[0];
+    let (region, avoid, resume, helpers) = Default::default();
+    let ask =
+        Ask { region, far: false, relay: false, insist: false, avoid, resume, held: None, helpers };
+    transfer.on_message(0, address(1), Message::Ask(ask), held);
+    let Some(Output::Make(own)) = transfer.poll() else { panic!("it made no image") };
+    transfer.set_state(State::Outcast);
+    for (now, id) in [(0, own), (SECOND, !own)] {
+        transfer.start(now, vec![address(1)], site.clone(), true, held);
+        transfer.tick(now + SECOND);
+        let offer = Manifest { owner: DONOR, ..Manifest::of_pages(id, held.clone(), 1, 1) };
+        transfer.on_message(now + SECOND, address(1), Message::Offer(Box::new(offer)), held);
+        let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
+        assert_eq!(outputs.iter().any(|it| matches!(it, Output::Receive { .. })), id != own);
+    }
+}

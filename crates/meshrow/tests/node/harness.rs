@@ -32,6 +32,9 @@ impl TestFleet {
         for node in this.all() {
             node.rows_after(&token, "SELECT * FROM items");
             eventually("every node knows every member", || node.members().len() == nodes);
+            // Until then the founder is the only voter, and the loss of its disk would need force.
+            let voters = || node.members().iter().filter(|it| it["voter"] == true).count();
+            eventually("others vote too", || nodes < 3 || voters() >= 3);
         }
         this
     }

@@ -295,9 +295,9 @@ impl Inbox {
 
     /// The first head that waits only for room, of the first class that has room now.
     fn next_turn(&self, now: Micros) -> Option<(Class, OriginId)> {
-        let has_room = |class, head| match class {
+        let has_room = |class, head: Stamp| match class {
             Class::Live => true,
-            Class::Heavy => self.shares.has_room(),
+            Class::Heavy => self.shares.has_room(now, head.origin),
             Class::Arrears => !self.is_in_arrears(),
             Class::Backlog => self.may_take_backlog(now, head),
         };
@@ -358,9 +358,13 @@ impl Inbox {
             };
             let queue = self.queues.get_mut(&origin).expect("it was there a moment ago");
             let (txn, way) = queue.pop_head(now).expect("the queue had a head");
+            let is_last_write = queue.head().is_none() && txn.control().is_none();
             self.forget(&txn, way);
             if let Some(class) = class {
                 self.hand_over(now, txn, class, out);
+                if is_last_write {
+                    self.shares.on_drained(now, origin);
+                }
             }
         }
     }

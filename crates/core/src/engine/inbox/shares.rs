@@ -8,25 +8,32 @@ use std::collections::BTreeMap;
 
 use super::waits::Class;
 use super::{Inbox, MAX_WRITER_BYTES};
-use crate::ids::{OriginId, Stamp};
+use crate::ids::{Micros, OriginId, SECOND, Stamp};
 use crate::txn::Txn;
 
 /// An origin is heavy while the writer has this much of its transactions.
 pub(super) const SHARE_BYTES: usize = 16 << 10;
 /// A heavy origin's pushes wait while the writer has this much in all: 25 to 40 ms of work.
 pub(super) const HEAVY_BYTES: usize = 128 << 10;
+/// The same while another origin is writing a little, and would wait behind all of it.
+pub(super) const HEAVY_BYTES_BESIDE_LIGHT: usize = 20 << 10;
+/// How long after its last transaction that origin counts as writing.
+pub(super) const LIGHT_LIFE: Micros = SECOND;
 
 /// What the writer has been given and has not committed.
 #[derive(Debug, Default)]
 pub struct Shares {
     by_origin: BTreeMap<OriginId, usize>,
     total: usize,
+    /// The last origin to have nothing waiting behind a small transaction, and until when it counts.
+    light: Option<(OriginId, Micros)>,
 }
 
 impl Shares {
     pub fn add(&mut self, txn: &Txn) {
         *self.by_origin.entry(txn.id().origin).or_default() += txn.encoded_len();
         self.total += txn.encoded_len();
+        self.light = self.light.filter(|(origin, _)| !self.is_heavy(*origin));
     }
 
     /// Says whether its origin was heavy.
@@ -54,8 +61,16 @@ impl Shares {
         self.total
     }
 
-    pub fn has_room(&self) -> bool {
-        self.total < HEAVY_BYTES
+    /// The writer has been given all that `origin` has sent.
+    pub fn on_drained(&mut self, now: Micros, origin: OriginId) {
+        if !self.is_heavy(origin) {
+            self.light = Some((origin, now + LIGHT_LIFE));
+        }
+    }
+
+    pub fn has_room(&self, now: Micros, heavy: OriginId) -> bool {
+        let is_beside_light = self.light.is_some_and(|(it, until)| it != heavy && now < until);
+        self.total < if is_beside_light { HEAVY_BYTES_BESIDE_LIGHT } else { HEAVY_BYTES }
     }
 }
 
@@ -68,7 +83,7 @@ impl Inbox {
         }
         // The writer drops a closed origin's transactions without a commit.
         if self.with_writer.is_empty() {
-            self.shares = Shares::default();
+            self.shares = Shares { light: self.shares.light, ..Shares::default() };
         }
     }
 

@@ -1,5 +1,5 @@
 use super::backlog::{QUIET, ROWS_PER_SECOND};
-use super::shares::{HEAVY_BYTES, SHARE_BYTES};
+use super::shares::{HEAVY_BYTES, HEAVY_BYTES_BESIDE_LIGHT, LIGHT_LIFE, SHARE_BYTES};
 use super::*;
 use crate::author::Author;
 use crate::control::Card;
@@ -236,9 +236,13 @@ fn a_flood_from_one_origin_waits_in_the_inbox_and_others_pass_it() {
         let given = node.given();
         assert_eq!(given.iter().filter(|txn| txn.id().origin == light).count(), 1);
         let bytes: usize = given.iter().map(Txn::encoded_len).sum();
-        assert!(bytes.abs_diff(HEAVY_BYTES) < 5000, "{bytes}");
+        assert!(bytes.abs_diff(HEAVY_BYTES_BESIDE_LIGHT) < 5000, "{bytes}");
         node.commit(&given);
     }
+    node.now += LIGHT_LIFE;
+    let given = node.given();
+    assert!(given.iter().map(Txn::encoded_len).sum::<usize>().abs_diff(HEAVY_BYTES) < 5000);
+    node.commit(&given);
     while !node.inbox.is_empty() {
         let given = node.given();
         node.commit(&given);

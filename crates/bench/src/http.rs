@@ -9,12 +9,13 @@ use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use meshrow_api::{QueryEvent, Status, Value};
 use meshrow_workload::Statement;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::connect::Connector;
 
 /// How long a reply may take. A paused node holds its requests until it is resumed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -71,7 +72,7 @@ impl Reply {
 
 /// One node's HTTP interface, over connections that are kept open.
 pub(crate) struct Endpoint {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<Connector, Full<Bytes>>,
     uris: Vec<Uri>,
 }
 
@@ -90,9 +91,7 @@ impl Endpoint {
     }
 
     fn at(uris: Vec<Uri>) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        Self { client: Client::builder(TokioExecutor::new()).build(connector), uris }
+        Self { client: Client::builder(TokioExecutor::new()).build(Connector), uris }
     }
 
     /// Sends a request and returns as soon as the reply's head is in.

@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod check;
+mod connect;
 mod drive;
 mod fleet;
 mod http;

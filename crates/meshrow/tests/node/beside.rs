@@ -4,6 +4,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::budgets::{deep, exponential, socket, subscribe, table_of_a_megabyte_and_a_half};
@@ -46,6 +47,30 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
             assert!(matches!(reply.status, 200 | 429), "{}", reply.body);
         }),
     }
+}
+
+#[test]
+fn the_benchmark_passes_after_a_stall_that_makes_it_want_more_connections_than_a_node_takes() {
+    let node = Confined::start();
+    let bench = |args: &[&str]| {
+        let mut bench = Command::new(BINARY);
+        bench.arg("bench").args(args).args(["--json", "--url", &node.url]);
+        bench.stdout(Stdio::piped()).spawn().unwrap()
+    };
+    assert!(bench(&["load", "--rows=2k"]).wait_with_output().unwrap().status.success());
+    let applied = || node.status()["counters"]["rows_applied"].as_u64().unwrap();
+    let loaded = applied();
+    let running = bench(&["--skip-load", "--warmup=0", "--rate=200", "--duration=5"]);
+    eventually("it has begun", || applied() > loaded + 20);
+    for pid in [Pid::from_child(&running), node.process.pid()] {
+        for signal in [Signal::STOP, Signal::CONT] {
+            kill_process(pid, signal).unwrap();
+            thread::sleep(Duration::from_secs(1));
+        }
+    }
+    let output = running.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    assert!(output.status.success(), "{:#}", report["checks"]);
 }
 
 #[test]

@@ -63,7 +63,10 @@ pub fn bring_along(socket: &mut TcpStream) {
         && let Ok(copy) = socket.as_fd().try_clone_to_owned()
         && let Ok(copy) = TcpStream::from_std(copy.into())
     {
-        *socket = copy;
+        // The copy only stands in. The socket keeps its number, which is one of those for clients.
+        if let Ok(own) = std::mem::replace(socket, copy).into_std().and_then(TcpStream::from_std) {
+            *socket = own;
+        }
     }
 }
 

@@ -82,6 +82,9 @@ We did not measure this change by itself.
 **The members table** made a join run in full whenever any member changed, while the reply called it incremental. It is now an ordinary table to the planner. Each lane pins one version of its
 rows for a round, since a memo made from one version and a result from another would never be put right.
 
+Two further quiet runs were void, because the script started the load before the subscriptions. They showed that an anti-join can take 37 to 47 s to begin while writes go on, against 12 s
+without. The write-ahead log grows by about 19 MB a second meanwhile, and a read is stopped at 1 GiB.
+
 After these changes, 300 more seeds (25,500 queries, 179,000 boundaries) found no difference from a fresh query.
 
 ## What to try next

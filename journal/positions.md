@@ -54,6 +54,10 @@ These are simulated, with 900 nodes for 5 s (`meshrow-traffic run --seconds 5 --
 | 4, with 1% loss | 78, 569, 569 | 5.1, 11.0, 14.4 | 58 | 33 |
 
 A wait takes 1,815 messages and 2.4 MB in the whole fleet, nearly all of it the token on its way to each member.
+On 30 real processes, 100 waits a second took 4.5 ms over the round trip at p50, and 7.9, 9.3 and 8.4 at p99. The writes' p99 excess was 7.7, 7.6 and 7.6, against 7.3, 7.8 and 7.5 without them.
+
+These features arrived among changes to the broadcast and the writer, so no earlier commit differs in them alone. We compared one commit with itself, with them compiled out:
+39.0, 43.6 and 41.9 µs for a row change with them, and 40.3, 46.1 and 41.6 without. The runs differ by more than the features do.
 
 A wait once counted only the members that the asker knew. An asker that was behind could then say "all" while a newcomer answered without the write.
 Answers now carry the latest admission that their senders knew, and the wait does not end before the asker has it.

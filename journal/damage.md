@@ -145,6 +145,8 @@ removed both, and the sweep now allows neither. Seeds 20,000 to 21,999 passed on
 | It had a write that no peer had | 659 |
 | It stayed the same member, and needed no help | 2,000 |
 
+Seeds 22,000 to 23,659 passed on commit 01ebac2, with the new write path. All 1,660 nodes stayed the same member, unaided.
+
 The sweep does not reach `stranded.db`, a staged snapshot, `incoming` or backups, which have tests of their own. Nor does it cut the power.
 
 Still open: damage to `data.db-shm` can pass in a read whose page is written again while that read is under way, since any older

@@ -91,6 +91,7 @@ Options that lost on paper:
   as it cuts, and still counts every acknowledgement. The seed's timing does not repeat, so we staged it on a node that took writes of 150 KB beside
   three other programs that synced. Left running through 307 cuts, it lost 1 of the 59 writes that it acknowledged after the call began, with the seed's torn batch, and none of the 2,658
   before. Killed at 206 cuts, it lost none of 1,785. With a planted bug that acknowledges before the sync ends, the old test and the new each failed 2 seeds of 10.
+  Seeds 13,000 to 13,769 then passed on commit 01ebac2, which writes pages ahead of the log's sync and cuts the log on another thread.
 - **A rebuild showed old states.** While a damaged node replayed its log, another program counted 5 of 40 rows; after a peer's snapshot, 6 of 26. The fence
   cannot help, since it stops only new connections, and a program that reconnects on error makes one at once. So each seal now also sets SQLite's read
   version to 3 until the node has caught up. That holds for open connections too, and lasts through a crash with the commit that carries it.

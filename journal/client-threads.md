@@ -39,7 +39,7 @@ to 90), so the rates are low and only the comparison counts:
 | A runtime for each thread | 4 | 38,000 to 49,000 | 22 to 27 µs |
 | **A runtime for each thread** | 8 | 55,000 to 61,000 | 26 to 28 µs |
 
-So a connection now stays on the thread that had the fewest when it came. Threads start only as clients do, which also
+So a connection stays on the thread that had the fewest when it came, [unless it only writes](origin.md#gathering-writers-and-the-cache). Threads start only as clients do, which also
 keeps an idle node small. The loser is `experiments/shared-workers`. What it gives up: one HTTP/2 connection uses one
 thread however many requests it carries, and busy connections can end up together.
 

@@ -8,7 +8,7 @@ writes. And the only brake was on the node that was behind, which refused its ow
 `crates/node/bench/overload.sh` shows it. Four nodes in four regions write 2,000 rows a second, and a fifth has 32 clients that each update
 2,000 rows in a loop. The others' p99 lag went from 123 to 2,227 ms.
 
-## What we built
+## The first design
 
 1. **Shares** (`core/engine/inbox/shares.rs`). An origin with under 16 KiB at the writer always gets more. Others get more only while the
    writer has under 128 KiB in all, the one with least first. The rest waits in the inbox. Pulled transactions are exempt, so catching up is as before.
@@ -42,6 +42,38 @@ also only about what the peers could take, and not ten times that.
 With the four peers on four cores, we killed one, cut the origin off, healed, and paused another, in 39 s of flood. All copies were equal 2 s
 after its end, and their sum was no less than the 8.8M acknowledged changes. The origin kept its rate while it was cut off. A peer was at most 1.6M rows behind.
 With waiting and no second of patience, a peer stayed within 250,000 rows except around the partition. With refusals it was 500,000 to 900,000 behind.
+
+## Refusals hurt the wrong clients
+
+We let two peers of three run for a twentieth of the time, while four clients of the third updated 1,000 rows each in a loop. That showed two faults.
+
+- **A one-row insert beside the flood got 429** for seconds on end, since all clients shared one allowance. `psql` and pgbench do not retry.
+- **The flood was not held.** A starved peer's pushes are dropped before they reach its inbox, so it saw no pile. It fell 350 MB behind and took a snapshot.
+
+Now a peer says which version it holds, and the origin compares that with what it had written 2 MiB earlier. The second of patience is gone, and so is the
+valve on a node that is itself behind: both conditions turn on one throttle. In the same run the backlog peaked at 34 MB and fell, and nothing was refused.
+
+| Whom to slow | Verdict |
+|---|---|
+| Nobody, and rely on shares | The flood outgrows the log, and every peer takes snapshots for as long as it lasts |
+| Hold the reply after the commit, in proportion to its rows | It needs no guess at the cost. But a client that times out has then written, and retries for ever |
+| Each connection by its own rate | A loop around `curl` has a new connection each time |
+| **Each kind of statement, before it runs, for at most 2 s** | Chosen. The bound keeps a write from depending on another node. A client that sends the flood's own statement waits with it, and a flood of many kinds gets an allowance for each |
+
+An answer first counted for 1 s. Questions queue behind the flood, so answers came later than that and the flood burst out. A member now counts for 5 s after it last moved.
+
+## How much a heavy origin may queue
+
+One run each on quiet cores. The flood ran for 16 s, with the four other nodes on two cores. The rate is what six nodes took of 130,000 rows a second, offered for 5 s.
+
+| Limit at the writer | Others' lag p50 / p99, ms (78 / 120 alone) | p99 ratio | Flood, rows a second | Six nodes' rate |
+|---|---|---|---|---|
+| 4 MiB | | | | 74,000 |
+| 128 KiB | 243 / 340 | 2.8 | 184,000 | 63,000 |
+| 20 KiB | 144 / 216 | 1.8 | 177,000 | 69,000 |
+
+So the limit costs the peak rate 15% at most, and the two small limits are in the wrong order, so much of that is noise. It is now 20 KiB while a light origin is writing, and
+128 KiB otherwise, since with slow syncs a short queue would leave the writer idle. By the earlier runs, the origin can offer only about twice what these peers take, and not ten times.
 
 ## Wrong guesses, and what to try next
 

@@ -5,6 +5,7 @@ Each was found by reading the code, or in a failed seed, and then staged.
 | The assumption | The history that broke it | The fix |
 |---|---|---|
 | A clone's ledger still names the original's address | The clone boots twice while cut off. Its own start has overwritten that address, so it evicts the original | Each origin records its address. A move counts as settled once another member's later transaction is held |
+| A clone that has stepped down can do no more harm | Stepping down lifted its ban on pushes and pulls. A commit that was in flight brought its start to the peers, and evicted the original, in about one real run of 50 under load | The ban lasts for the rest of that run |
 | A clone can reach its original | Only their peers can | A peer asks the original, and passes the answer on |
 | An older disk at the member's old address is a rollback | The member has moved, and the disk that it left boots and evicts it | A starting disk steps down when it learns that its member went on elsewhere |
 | With `--wait-for-voters`, a voter is one of the majority | Of five, the rolled-back one reaches two stale voters, and shows a deleted row | Its own seat does not count. A fleet of three then needs both others |

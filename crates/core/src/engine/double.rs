@@ -35,6 +35,8 @@ pub struct Double {
     taken_until: Micros,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(SocketAddr, Micros)>,
+    /// Whether it stepped down before that was settled.
+    gave_way: bool,
     /// The address at which this run last knew the member to have run.
     home: Option<SocketAddr>,
     /// Whether the member had never started, as far as this disk knew when the run began.
@@ -52,6 +54,7 @@ impl Double {
             cleared: false,
             taken_until: 0,
             former,
+            gave_way: false,
             home: held.member(me).map(|me| me.card.address),
             was_new: !held.has_started(me),
         }
@@ -123,10 +126,18 @@ impl Double {
         self.doubted_at = None;
     }
 
-    /// The address at which the original may still run. Until that is settled, a clone's writes
-    /// must reach no peer, or they would end the original's origin.
+    /// The address at which the original may still run.
     pub fn former_address(&self) -> Option<SocketAddr> {
         self.former.map(|(address, _)| address)
+    }
+
+    /// Whether its writes must reach no peer, since they could end a running original's origin.
+    pub fn withholds_writes(&self) -> bool {
+        self.former.is_some() || self.gave_way
+    }
+
+    pub fn on_stepping_down(&mut self) {
+        self.gave_way = self.former.take().is_some();
     }
 
     /// This node is not cut off, so the silence of the earlier address counts from now.

@@ -104,7 +104,7 @@ impl Engine {
             self.timers.chores_at = 0;
         }
         if state == State::Outcast {
-            self.double.stop_asking();
+            self.double.on_stepping_down();
         }
     }
 

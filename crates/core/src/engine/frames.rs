@@ -54,7 +54,7 @@ impl Engine {
                 }
             }
             Message::Rival(rival) => self.on_rival(from, rival),
-            Message::Pull(_) if self.may_be_clone() => {}
+            Message::Pull(_) if self.double.withholds_writes() => {}
             Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
             Message::Pulled(part) => {
                 let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };

@@ -441,7 +441,7 @@ impl Engine {
                 self.unshared.on_own(txn);
                 self.backpressure.on_written(txn.id().version, txn.encoded_len());
             }
-            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.may_be_clone() {
+            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.double.withholds_writes() {
                 txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));
             }
         }

@@ -2,11 +2,11 @@
 
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Boot, Engine, Event, Now, State};
-use meshrow_core::ids::{OriginId, SECOND};
+use meshrow_core::ids::{MILLI, OriginId, SECOND};
 use meshrow_core::ledger::Ledger;
 use meshrow_sim::disk::Disk;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Restore, Settings, address};
+use meshrow_sim::world::{Mode, Restore, Settings, address};
 
 use crate::stage::{Stage, play, play_with};
 
@@ -275,6 +275,30 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
         let mut newcomer = Engine::new(boot, now);
         newcomer.handle(now, Event::Installed(Box::new(ledger)));
         assert_eq!(newcomer.state(), State::Outcast);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_a_clone_commits_just_after_it_steps_down_does_not_evict_its_original() {
+    play(3, |world| {
+        world.run(20 * SECOND)?;
+        let (image, clone) = (world.disk(2).clone(), world.add_host());
+        let member = image.member;
+        world.restore(clone, image, Restore::Undetected);
+        let cut = world.isolate(&[clone]);
+        world.start(clone)?;
+        // It meets the peers first, and so has links to push along.
+        let apart = world.isolate(&[2]);
+        world.network.heal(cut);
+        world.run(SECOND)?;
+        world.network.heal(apart);
+        while world.answers(clone) {
+            world.write(clone, vec![Upsert(1, 8)], Mode::Local);
+            world.run(MILLI / 2)?;
+        }
+        world.converge()?;
+        assert_eq!(world.disk(2).member, member);
         Ok(())
     });
 }

@@ -48,3 +48,12 @@ Force used while the majority is only cut off forks the decrees. We weighed thre
 - **Proposers in a minority retried with ever higher ballots.** That looked harmless, but it outbid every forced attempt: one run reached round 153, and 5 seeds in 3,000 never got out. A proposer now bids higher only when a majority answers.
 - **The council trusted failure detection when it changed voters.** Just after force it seated the dead voters again. It now hands over only to voters of whom most have just answered.
 - **A retired voter's seat was left for upkeep to refill.** A quick rolling replacement of five nodes wore the council down to two. The replacement now takes the seat in the same decree.
+
+## Force that was outbid every time
+
+With half of six voters wiped, `retire --force` ran out of time in 6 of 100 runs on real processes. A forced attempt listens for 3 s and then bids one round
+above the promises that it heard at the start. The survivors begin a hopeless admission or chore every 5 s each, and so had often bid again by then. Being outbid
+meant another survey, with the same stale result. Our first scripted history passed without any fix, because its wiped machines were not running and nobody asked for admission.
+
+A large jump in the round would beat stale promises, but not a survivor that bids during the three round trips after it. So for 3 s after its survey a forced attempt
+that is outbid bids again at once, with the same acceptors. After that it surveys again, since a majority may have come back.

@@ -49,6 +49,8 @@ pub(super) struct Attempt {
     /// The voters that our own value would seat, if it changes them.
     successors: BTreeSet<MemberId>,
     forced: bool,
+    /// Until then a forced attempt that is outbid bids again without another survey.
+    rebid_until: Micros,
 }
 
 impl Attempt {
@@ -70,6 +72,7 @@ impl Attempt {
             quorum,
             successors,
             forced: false,
+            rebid_until: 0,
         }
     }
 
@@ -90,6 +93,7 @@ impl Attempt {
             quorum,
             successors: BTreeSet::new(),
             forced: true,
+            rebid_until: 0,
         }
     }
 
@@ -147,10 +151,16 @@ impl Attempt {
         // A member that stood in for an earlier forced attempt may hold its value.
         let holders = canvass.answers.iter().filter(|(_, answer)| answer.vote.accepted.is_some());
         survivors.extend(holders.map(|(id, _)| *id));
-        let ballot = out.ballot_above(canvass.highest_promise());
-        self.quorum = survivors.len();
-        self.acceptors = survivors.clone();
-        self.canvass = out.canvass(now, canvass.question.slot, ballot, None, survivors);
+        (self.quorum, self.rebid_until) = (survivors.len(), now + PATIENCE);
+        self.acceptors = survivors;
+        self.bid(now, out)
+    }
+
+    /// Asks the acceptors to promise a ballot above all that they have named.
+    fn bid(&mut self, now: Micros, out: &mut Outbox) -> Progress {
+        let (slot, ballot) =
+            (self.canvass.question.slot, out.ballot_above(self.canvass.highest_promise()));
+        self.canvass = out.canvass(now, slot, ballot, None, self.acceptors.clone());
         self.phase = Phase::Prepare;
         Progress::Waiting
     }
@@ -168,6 +178,10 @@ impl Attempt {
             .map(|(id, answer)| (*id, answer.run))
             .collect();
         if ayes.len() < self.quorum {
+            // Survivors go on bidding while a survey runs, so another one would end the same way.
+            if now < self.rebid_until && self.canvass.highest_promise() > ballot {
+                return self.bid(now, out);
+            }
             return self.without_quorum(now);
         }
         if let Some(value) = &self.canvass.question.value {

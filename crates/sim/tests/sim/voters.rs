@@ -114,3 +114,25 @@ fn voters_that_restart_one_at_a_time_ride_out_one_that_is_gone() {
         Ok(())
     });
 }
+
+/// The survivors keep bidding for admissions and chores, which can find no majority.
+#[test]
+fn force_is_not_outbid_by_survivors_that_keep_trying() {
+    for delay in 0..4 {
+        play(6, |world| {
+            world.run(3 * SECOND)?;
+            for host in 3..6 {
+                world.wipe(host);
+                world.boot(host);
+            }
+            world.run(5 * SECOND + delay * SECOND / 2)?;
+            let (began, request) = (world.now(), world.force(0));
+            world.run(SECOND)?;
+            world.change_schema(1);
+            let reply = world.reply_to(request)?;
+            assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+            assert!(world.now() < began + 5 * SECOND, "it took more than one survey");
+            Ok(())
+        });
+    }
+}

@@ -86,6 +86,8 @@ Fifty 2-core machines in ten regions joined eight holders in two. We have one ru
 From asking to installed they took 10 to 25 s, and half took over 20 s. Each had an offer within 3 s, and installed in 0.1 s. In several regions one node had the image after 10 to 13 s
 and the rest of its chain after 20 to 24 s. So a chain goes at the pace of its slowest node, whose two cores also ran the tunnel. The holders' worst second had a p99 of 76 ms, against 65.
 
+On one quiet 32-core machine, `waves.sh` took 18.8 and 16.4 s for fifty, where it had taken 20 to 21.
+
 ## Two halves
 
 Each half was one node, which wrote 32.5M changes, so each was both donor and receiver. They had cores of their own at high priority, on a machine with a load of 60 to 120.

@@ -101,6 +101,29 @@ Each half was one node, which wrote 32.5M changes, so each was both donor and re
 **So on two cores this reunion can break the promise of 30 s.** One more such run, under a profiler, took 50 s; its donor stood nearly still for 20 s, and we did not find why. The changes have 235 MB before compression.
 A node spends 13.5 CPU-seconds reading them out, 11 judging the other side's, 18.5 writing them and 4 installing, and no function has over 3% of that.
 
+## The figures in full
+
+Eight nodes in two regions hold 4M rows in memory, on 32 quiet cores, under the workload and its links. Empty nodes join in three waves: one node, a new
+region of six, and fifty in ten regions. A wave ends when its last node answers. All 65 nodes share the cores, which slows the fifty.
+In two runs the waves took 4.8, 9.3, and 18.8 and 16.4 s. Beside the fifty, the eight nodes' p99 went from 56 to under 80 in the median second, and 108 in the worst. A third run was
+stopped at 130 s with no figures, where these took 108 and 116 s in all.
+
+```sh
+experiments/snapshots/waves.sh meshrow /dev/shm/waves    # twice: the first call loads the rows
+```
+
+The other scenarios follow a gap of 65M changes, written in transactions of their real size. Nodes have two cores and keep their files in memory.
+[`experiments/snapshots/apart`](../experiments/snapshots/README.md#a-reunion-after-a-long-gap) runs them, and [the journal](backlog.md) has the phases and limits.
+
+| Scenario | Machines | Caught up, s | Most memory, MB | Healthy p99, usual → during: lag; reads |
+|---|---|---|---|---|
+| One node behind | Virtual, with holders on their own | 18, 15, 22 | 171 | About 80 in the median second, and 187 to 313 in the worst |
+| A region of three, cut off | One virtual machine each | It: 36, 35, 36. The other five: 58, 57, 51 | 215 | 68 → 160, 272 → 162, 63 → 119; 8 → 15, 9 → 8, 6 → 11 |
+| Fifty empty; one run, half of it under load, and only the eight holders checked | One virtual machine each | 25 to install | 82 when ready | 76 in the worst second, against 65 |
+| Two halves of one node each | One busy machine | 39, 39, 34; with writes paused 29, 34 | 169 | |
+
+All miss their times. The first two were measured before donors got half a core to pack with. Halves are bound by CPU, and **on two cores can take longer than the 30 s that is promised**.
+
 ## What to try next
 
 1. **Halves.** A donor that merges too is the last to finish. It could send its changes, and then take pages from a neighbour that has merged. A fork reads its pages by system calls, which is about a seventh of the CPU.

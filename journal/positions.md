@@ -106,6 +106,29 @@ The first example raised a counter in the site's row. A deploy through a stale n
 too early. So did a site that was deleted and made again. Tokens do not help a feeder that changes nodes, since a dead node's token may cover writes that only it holds.
 Each deploy now adds a row, and the greatest wins on every node.
 
+## The figures in full
+
+[`experiments/positions`](../experiments/positions/README.md) has the commands. For subscriptions, three nodes with 4M rows take 6,000 row changes a second and a bulk edit of 5,000 routes.
+One node has 1,000 subscriptions by key and seven over whole tables. A probe writes on another node 50 times a second for 20 s.
+
+| Delay at p99 | One run on 32 quiet cores | Three runs on a busy machine |
+|---|---|---|
+| By key | 2.4 | 7.7 to 10 |
+| Join, view or `UNION ALL` | 2.6 to 2.8 | 5.4 to 7.4 |
+| Totals; a whole table; anti-join | 6.5; 10; 12 | 11 to 15; 14 to 15; 22 to 32 |
+| A join that reads the edited column | 106 | 12 to 30 |
+
+That node used 173 to 211 MiB and 1.7 to 2.2 cores, where one without subscriptions used 0.7. A large subscription took 2 to 16 s to begin, one at a time.
+
+Waits ran three times on 30 processes in 10 regions, on 32 quiet cores. The table has the medians. At 900 simulated nodes a wait takes 1,815 messages and 2.4 MB in the whole
+fleet, and 100 a second raise the writes' p99 excess from 8.2 to 8.4.
+
+| | Excess, p50; p99 | CPU for a row change, µs |
+|---|---|---|
+| With read tokens, `stale_seconds` and the members table compiled out | 3.8; 7.6 | 41.6 |
+| As shipped | 3.9; 7.5 | 41.9 |
+| With 100 waits a second, and their writes | 4.0; 7.6 | 52.4 |
+
 ## What to try next
 - Under loss nearly every wait meets one of TCP's retransmissions. The question and its answers could take two planes, in datagrams.
 - A gatherer could leave out the entries that its members confirmed for an earlier wait. That would remove most of the bytes at high rates.

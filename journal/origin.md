@@ -60,6 +60,12 @@ updates, synced: thousands a second, and then the node's CPU for each in µs. Po
   and a tenth less rate in a closed loop. A wait of 2 ms gained nothing more. We had expected it to halve the cost.
 - **Spinning** gains up to a tenth with one client. It is not built in, since on an open-loop origin most spins would be wasted.
 
+As built, three runs gave 0.68 to 0.82 times PostgreSQL's rate with one client, 0.94 to 1.12 with 16, and 0.74 to 0.77 with 128. **So the rates are as they were, and only
+the CPU fell.** A busy origin's own row takes 49 to 53 µs, and took 55 to 61. We did not repeat the comparison of the query modes with 83c2cea.
+
+We suspected gathering of stalling reads in a burst (`experiments/writer/nodes`, 400,000 rows, 20 cores). With it the reads' p99 was 1,425, 747 and 3.7 ms, and without it
+3.8, 1,559 and 4. The burst's p99 lag was 1.3 to 1.7 s, and 0.4 to 1.8. So it is not the cause, and that stall is unexplained.
+
 Two changes are meant for large statements. These are CPU seconds on a busy machine, with both together. One build's runs differed by up to twice, so
 only the first row shows a gain. Three more runs of the update took 3.6 to 4.6 after the changes. Repeat them on quiet cores.
 

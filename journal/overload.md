@@ -73,7 +73,7 @@ One run each on quiet cores. The flood ran for 16 s, with the four other nodes o
 | 20 KiB | 144 / 216 | 1.8 | 177,000 | 69,000 |
 
 So the limit costs the peak rate 15% at most, and the two small limits are in the wrong order, so much of that is noise. It is now 20 KiB while a light origin is writing, and
-128 KiB otherwise, since with slow syncs a short queue would leave the writer idle. By the earlier runs, the origin can offer only about twice what these peers take, and not ten times.
+128 KiB otherwise, since with slow syncs a short queue would leave the writer idle. As built, one more run gave 145 / 214, a ratio of 1.8. By the earlier runs, the origin can offer only about twice what these peers take, and not ten times.
 
 ## Wrong guesses, and what to try next
 

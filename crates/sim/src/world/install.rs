@@ -27,16 +27,25 @@ pub struct Inbound {
     pub logged: Vec<Txn>,
 }
 
-impl Draft for Disk {
+struct Following<'a> {
+    draft: &'a mut Disk,
+    /// The latest decree that it has taken from the log, where each publisher's copy stands.
+    decree: u64,
+}
+
+impl Draft for Following<'_> {
     type Error = Infallible;
 
     fn apply_rows(&mut self, txn: &Txn) -> Result<(), Infallible> {
-        self.merge_rows(txn.stamp(), txn.rows());
+        self.draft.merge_rows(txn.stamp(), txn.rows());
         Ok(())
     }
 
     fn apply_decree(&mut self, number: u64, decree: &Decree) -> Result<(), Infallible> {
-        self.carry_out_decree(number, decree);
+        if number > self.decree {
+            self.decree = number;
+            self.draft.carry_out_decree(number, decree);
+        }
         Ok(())
     }
 }
@@ -66,7 +75,8 @@ impl Handover for Model<'_> {
         if !logged.is_empty() {
             self.world.count("snapshot: followed the log");
         }
-        logged.iter().try_for_each(|txn| install::follow(draft, &offer.ledger, txn))
+        let mut draft = Following { draft, decree: 0 };
+        logged.iter().try_for_each(|txn| install::follow(&mut draft, &offer.ledger, txn))
     }
 
     fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Infallible> {

@@ -152,3 +152,18 @@ in turn for 22 s. A fetch now judges each offer by the node's present state.
 
 It had a second cost. A retired disk served newcomers its old state, which they then kept, and their offers told it again and again that it
 was sound, against the one member left. Only a member that has started can now speak for a node.
+
+## The only voter's clone
+
+This is not fixed. In seed 2030000617, at fe5476f, a fleet of two has one voter. Its disk is cloned to another address while the original is cut off. The clone hears
+nothing of the original, takes itself for a moved disk, recovers its votes from the other member, and passes decree 19. The original is a majority by itself, and passes another decree 19.
+The rule that answers count together only if their authors know each voter at one address cannot help, since neither copy needs any other answer. Clones of any majority do the same.
+
+| Option, none built yet | Cost |
+|---|---|
+| A voter that has moved counts only once a majority at the old addresses has agreed to the move, or an operator forces it | A fleet of two whose voter gets a new address, or a fleet that is renumbered at once, needs force |
+| The same, but a refused connection or another directory at the old address counts as that agreement | Force is needed only where the old address stays silent |
+| A sole voter has one other member witness each decree | A fleet of two cannot decide while the other node is down. It does not cover larger majorities |
+
+The same sweep's seed 30012186 showed a schema change applied twice during an install. Two nodes had published one decree, and the simulator's draft took both copies from the log.
+The real draft applies a change only to the schema that it was made for, so the fault was the model's alone.

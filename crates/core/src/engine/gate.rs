@@ -50,6 +50,8 @@ pub struct Gate {
     waits_for_voters: bool,
     is_rolled_back: bool,
     others: usize,
+    /// The members that were admitted and had not started, as far as this disk knew.
+    newcomers: BTreeMap<MemberId, Option<Outsider>>,
     targets: BTreeMap<SocketAddr, Target>,
     shunned: BTreeMap<SocketAddr, Micros>,
     /// Addresses at which no member runs.
@@ -61,6 +63,14 @@ pub struct Gate {
     admitted_at: Option<Micros>,
     /// How much of this disk its peers lack, and since when that has not changed.
     unshared: Option<(u64, Micros)>,
+}
+
+/// The last answer of a newcomer, if it said that it is outside the fleet.
+#[derive(Debug)]
+struct Outsider {
+    decree: u64,
+    /// See [`Reply::yours`].
+    yours: Vec<(OriginId, u64)>,
 }
 
 #[derive(Debug)]
@@ -92,12 +102,14 @@ impl Gate {
             (0, true) => ONLY_SEEDS,
             _ => ALONE,
         };
+        let newcomers = ledger.members().filter(|(_, member)| member.started.is_none());
         Self {
             patience: ledger.has_started(me.member).then_some(patience),
             me,
             waits_for_voters,
             is_rolled_back: false,
             others,
+            newcomers: newcomers.map(|(id, _)| (id, None)).collect(),
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
             absent: BTreeSet::new(),
@@ -152,6 +164,10 @@ impl Gate {
         reply: &Reply,
     ) {
         let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
+        if let Some(answer) = self.newcomers.get_mut(&member) {
+            *answer = (summary.standing == Standing::Outsider && !shunned)
+                .then(|| Outsider { decree: summary.decree, yours: reply.yours.clone() });
+        }
         if summary.standing == Standing::Outsider || shunned {
             return self.forget(from);
         }
@@ -289,7 +305,7 @@ impl Gate {
                 return Passage::Closed(silent);
             }
             // A sole voter's own word is the one in doubt.
-            if self.targets.is_empty() && self.others > 0 {
+            if self.targets.is_empty() && self.others > 0 && !self.has_only_newcomers(held) {
                 return Passage::Closed(Obstacle::NoPeer);
             }
         }
@@ -301,6 +317,23 @@ impl Gate {
             return Passage::Closed(Obstacle::Behind);
         }
         Passage::Open { alone: false }
+    }
+
+    /// Whether every other member has yet to start, and has answered that it holds no more of the
+    /// decrees or of this node's writes. Such members wait for this node. A silent one may have
+    /// started since this disk was copied.
+    fn has_only_newcomers(&self, held: &Ledger) -> bool {
+        let is_held = |(origin, version): &(OriginId, u64)| {
+            held.version(*origin) >= *version || held.is_closed(*origin)
+        };
+        let is_no_further =
+            |it: &Outsider| it.decree <= held.decree_number() && it.yours.iter().all(is_held);
+        let mut others = held.members().filter(|(id, _)| *id != self.me.member).peekable();
+        others.peek().is_some()
+            && others.all(|(id, member)| {
+                let answer = self.newcomers.get(&id).and_then(Option::as_ref);
+                member.started.is_none() && answer.is_some_and(is_no_further)
+            })
     }
 
     /// No peer answers, or all that do are starting too.

@@ -3,9 +3,9 @@
 use meshrow_core::council::Refusal;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::scenario;
-use meshrow_sim::world::{Restore, World};
+use meshrow_sim::world::{Restore, Settings, World};
 
-use crate::stage::{Stage, play};
+use crate::stage::{Stage, play, play_with};
 
 #[test]
 fn a_voter_does_not_wait_for_the_votes_of_a_directory_that_ran_in_its_own_place() {
@@ -134,5 +134,33 @@ fn force_is_not_outbid_by_survivors_that_keep_trying() {
             assert!(world.now() < began + 5 * SECOND, "it took more than one survey");
             Ok(())
         });
+    }
+}
+
+#[test]
+fn a_sole_voter_that_waits_for_voters_goes_on_once_its_newcomer_says_that_it_never_started() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    play_with(1, &settings, |world| {
+        let newcomer = world.add_host();
+        world.boot(newcomer);
+        let member = world.disk(newcomer).member;
+        world.just_until(|world| world.disk(0).ledger.member(member).is_some())?;
+        world.crash(newcomer);
+        world.run(SECOND)?;
+        world.crash(0);
+        assert!(!world.disk(newcomer).ledger.has_started(member));
+        world.boot(0);
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(0), "a silent newcomer may have started, and hold more");
+        world.boot(newcomer);
+        world.until("both answering", |world| world.answers(0) && world.answers(newcomer))
+    });
+}
+
+/// In these seeds a sole voter restarts among outcasts and a newcomer that it has just admitted.
+#[test]
+fn outcasts_rejoin_a_sole_voter_whose_only_other_member_never_started() {
+    for seed in [30_007_816, 30_009_710] {
+        scenario::run(seed, None, 0).result.unwrap();
     }
 }

@@ -57,3 +57,4 @@ meant another survey, with the same stale result. Our first scripted history pas
 
 A large jump in the round would beat stale promises, but not a survivor that bids during the three round trips after it. So for 3 s after its survey a forced attempt
 that is outbid bids again at once, with the same acceptors. After that it surveys again, since a majority may have come back.
+The cost is that a majority which returns within those 3 s goes unnoticed, which slightly widens the risk of using force while the missing voters are only cut off.

@@ -257,7 +257,15 @@ write. They are staged and not dealt, so old seeds keep their faults. None found
 The checker was wrong once more. Recording 4 nodes of 12 beside a cut, it called a transaction "held by every majority" because only three *recorded* nodes lacked it. It
 had been made inside the cut, and nine nodes lacked it. Voters that are not recorded now count as lacking everything, and the scripts record the voters. `run` records every node, and is unchanged.
 
+| Commit | Run | Result |
+|---|---|---|
+| Between 6707ccb and 1be6e1e, in release builds at a load average of 40 to 180 | Seeds 404405479 and 346226542 with the new histories, 858880213 with `--gap 40`, 741980770 and 417462204; 7 or 12 nodes | All kept. The four variants of `replay` passed |
+| da2d3a1 | Seed 381443329 with the new histories, on 12 cores | All kept |
+| da2d3a1 | Seed 49199673 on the other 20 cores, at the same time | Converged within 4.2 s. **Failed `local`** with four writes of up to 5.9 s, sent within 2 s on two nodes. The machine's CPUs waited 2,914 s for their host and ran for 3,291. We did not trace the writes, so a lack of CPU is only the likely cause |
+
+The new histories have not been run against a planted bug. A scripted history shows that `saved` fails on a write lost after a clean stop or a return. `flood` does not confirm that the node slowed its clients.
+
 ## What it does not see
 
-A plain write that waits for the vote on its own node's change of its table, a live query's tokens, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
+A plain write that waits for the vote on its own node's change of its table, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
 whole region after an `other_region` write. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.

@@ -21,6 +21,16 @@ And our first update of 100,000 rows had scattered keys by accident, which prove
 
 897 empty nodes joined three that held 4M rows in about 80 s.
 
+| Phase | Lag p50, p99, maximum | Over after |
+|---|---|---|
+| Steady, 30 s. Shorter steady spells had a p99 of 182 to 214 | 79, 158, 444 | |
+| 45 killed, 20 of them main relays | 77, 167, 375 | 5.6 s from their restart |
+| 45 frozen | 78, 151, 254 | 4.5 s from their thaw |
+| A region returns after 45 s | 78, 153, 1,343 | 10 s |
+| 50 join empty | 80, 175, 369 | 17 s; the median node 7 |
+| An update of 100,000 rows in a key range | 82, 228, 1,537 | 7.7 s |
+| 60,000 rows/s for 10 s | 910, 8,963, 10,321 | 10 s from its end |
+
 | Miss | What we know of its cause |
 |---|---|
 | Excess of 13 and 71 ms, against 6 and 15 | It follows the hosts' load. The 8 observed nodes whose hosts took under 3% of their time had 10.7 and 35 ms; the 14 at up to 10% had 12 and 43; the other 10 had 17 and 102. So the hosts explain about half of the p99. With four regions, the same density gave 8.4 and 15. We suspect the exits, whose 59 packets for a write pass one tunnel thread in about 4 ms, and have not measured that |

@@ -61,11 +61,12 @@ impl Sending {
         Some(((0..count).map(packet).collect(), twice))
     }
 
-    /// A probe shows that the path takes the largest datagram.
+    /// A probe shows that the path is open, and a full one that it takes the largest datagram.
     pub fn probe(&mut self, now: Instant) -> Vec<u8> {
+        let is_full = self.window.needs_full_probe();
         self.window.probe(self.next, now);
         let padding = [0; MAX_PACKET - HEADER - ASK - TAG];
-        self.packet(Kind::Probe, false, None, &padding)
+        self.packet(Kind::Probe, false, None, if is_full { &padding } else { &[] })
     }
 
     pub fn on_report(&mut self, header: Header, packet: &mut [u8], now: Instant) -> Option<()> {

@@ -33,6 +33,8 @@ const TRIES: u32 = 4;
 /// is probed at the last too: firewalls forget an idle flow after 30 s or more.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(200);
 const LAST_PROBE_GAP: Duration = Duration::from_secs(25);
+/// Every path takes a frame of this many bytes in one piece.
+const SHORT: usize = 500;
 const MOST_ASKS: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -67,6 +69,8 @@ pub(super) struct Window {
     is_overdue: bool,
     probed_at: Instant,
     unanswered_probes: u32,
+    /// Whether a frame since the last probe was longer than [`SHORT`].
+    has_sent_long: bool,
     probe_gap: Duration,
     round_trip: Option<Duration>,
     /// The datagrams that were sent and received when loss was last judged.
@@ -92,6 +96,7 @@ impl Window {
             is_overdue: false,
             probed_at: now,
             unanswered_probes: 0,
+            has_sent_long: false,
             probe_gap: Duration::ZERO,
             round_trip: None,
             judged: (0, 0),
@@ -123,6 +128,7 @@ impl Window {
         if !self.is_open || bytes > room {
             return None;
         }
+        self.has_sent_long |= bytes > SHORT;
         let is_risky = self.usual_loss * count as f32 > WORTH_DOUBLING;
         let twice = is_risky && !self.is_lossy && 2 * bytes + self.size as usize / 4 <= room;
         self.sent += (bytes << u8::from(twice)) as u64;
@@ -146,7 +152,17 @@ impl Window {
         }
     }
 
+    /// Whether the next probe must show that the path takes the largest datagram. On a sound path
+    /// with only short frames, it need only keep firewalls from forgetting the flow.
+    pub fn needs_full_probe(&self) -> bool {
+        !self.is_open
+            || self.has_sent_long
+            || self.silent_since.is_some()
+            || self.unanswered_probes > 0
+    }
+
     pub fn probe(&mut self, number: u64, now: Instant) {
+        self.has_sent_long = false;
         if !self.is_open {
             self.probe_gap = (2 * self.probe_gap).clamp(FIRST_PROBE_GAP, LAST_PROBE_GAP);
         } else if self.unanswered_probes >= TRIES {
@@ -319,5 +335,22 @@ mod tests {
             assert!((20..30).contains(&(window.probe_at() - now).as_secs()));
             now = window.probe_at();
         }
+    }
+
+    #[test]
+    fn a_probe_is_short_only_on_a_sound_path_that_carries_no_long_frames() {
+        let now = Instant::now();
+        let mut window = Window::new(now);
+        assert!(window.needs_full_probe());
+        window.probe(0, now);
+        window.on_report(0, 1, now);
+        window.book(1, 1, 100, now).unwrap();
+        assert!(!window.needs_full_probe());
+        window.book(2, 1, 1200, now).unwrap();
+        assert!(window.needs_full_probe());
+        window.probe(3, now);
+        assert!(window.needs_full_probe(), "that probe is unanswered");
+        window.on_report(3, 4, now);
+        assert!(!window.needs_full_probe());
     }
 }

@@ -34,10 +34,11 @@ pub(crate) enum Route {
     Status,
     Health,
     Digest,
+    Members,
 }
 
 /// In the order of [`Route`].
-const PATHS: [&str; 8] = [
+const PATHS: [&str; 9] = [
     "/v1/transactions",
     "/v1/transactions?strict=true",
     "/v1/queries",
@@ -46,6 +47,7 @@ const PATHS: [&str; 8] = [
     "/v1/status?brief",
     "/v1/health",
     "/v1/digest",
+    "/v1/members",
 ];
 
 pub(crate) struct Reply {
@@ -98,7 +100,7 @@ impl Endpoint {
     pub async fn open(&self, route: Route, body: Bytes) -> Result<Response<Incoming>> {
         let mut request = Request::new(Full::new(body));
         *request.uri_mut() = self.uris[route as usize].clone();
-        if !matches!(route, Route::Status | Route::Health | Route::Digest) {
+        if !matches!(route, Route::Status | Route::Health | Route::Digest | Route::Members) {
             *request.method_mut() = Method::POST;
             request
                 .headers_mut()

@@ -9,17 +9,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use meshrow_api::Counters;
+use meshrow_api::{Counters, Members};
 use meshrow_workload::Dataset;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::drive::Run;
 use crate::drive::faults::Injector;
 use crate::fleet::Fleet;
+use crate::http::Route;
 use crate::{Action, Options, Scenario};
 
 /// Larkspan has 60 regions, so one of them makes this part of the writes.
 const REGIONS: u64 = 60;
+const MOST_VOTERS: usize = 7;
 const MEMORY_EVERY: Duration = Duration::from_millis(250);
 /// A fleet that takes longer has no use for figures.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -100,6 +102,9 @@ impl Sides {
         options: &Options,
         seed: u64,
     ) -> Result<Gap> {
+        if options.scenario == Scenario::Empty && fleet.stand_in.is_some() {
+            await_voters(fleet, self.home[0]).await?;
+        }
         faults.act(if self.cut_off { Action::Partition } else { Action::Kill }, &self.away).await?;
         let away_rows = match options.scenario {
             _ if options.skip_gap => return Ok(Gap { unknown: true, ..Gap::default() }),
@@ -143,6 +148,22 @@ impl Sides {
             never = watch_memory(fleet, &mut peak_bytes) => never,
         };
         Ok(Return { at, caught_up, before, after: counters(fleet).await, peak_bytes })
+    }
+}
+
+/// The last node of a new fleet answers a moment before it gets its seat. Until then the nodes to
+/// be emptied may be half of the voters, whose loss needs force.
+async fn await_voters(fleet: &Fleet, node: usize) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let reply = fleet.members[node].http.send(Route::Members, Default::default()).await?;
+        let Members { members } = serde_json::from_slice(&reply.ok()?)?;
+        let seats = fleet.members.len().min(MOST_VOTERS);
+        if seats <= 2 || members.iter().filter(|member| member.voter).count() >= seats {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "the fleet has not seated its voters");
+        sleep(Duration::from_millis(50)).await;
     }
 }
 

@@ -167,3 +167,6 @@ The rule that answers count together only if their authors know each voter at on
 
 The same sweep's seed 30012186 showed a schema change applied twice during an install. Two nodes had published one decree, and the simulator's draft took both copies from the log.
 The real draft applies a change only to the schema that it was made for, so the fault was the model's alone.
+
+Its seeds 30007816 and 30009710 were one deadlock. With `--wait-for-voters`, a sole voter restarted just after admitting its only other member, and each waited for the other.
+The voter now goes on once every other member answers that it never started. The next 20,000 seeds had one failure, 2031002544, which is not traced.

@@ -123,3 +123,8 @@ Three runs at 69919bb on 32 cores, with modelled links. The host took 37%, 22% a
 3. Send spare entries only the ids of a batch, which would help regions of under twelve nodes.
 4. Let a spare entry of a quiet fleet sleep until the first entry's batch is overdue, and not wake for its own copy.
 5. Overlap the crossing with the origin's sync, and release the write with a short second message.
+
+## Idle traffic after members are replaced
+
+After eight members of a fleet of four are replaced, its idle frames average 76 to 77 bytes, against 63 before. At 84830e1 they went from 60 to 62. The check allows a quarter more,
+and passed in eleven runs of eleven. Full-size probes were one cause, and are gone from idle paths. The rest of the growth is not traced.

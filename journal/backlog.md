@@ -131,3 +131,8 @@ All miss their times. The first two were measured before donors got half a core 
 3. **Its merge** could begin before the last page has come.
 4. **The backlog** would be cheaper if the filters of spilled versions were built while the region is away. Sending its bulk edits through a fork would end the third cause.
 5. **A chain** could pass round a node that has fallen behind its own source.
+
+## Emptied nodes that never came back
+
+The `empty` scenario on a new fleet of seven hung in 2 of 12 runs. Both fleets had six voters, since the last node had answered but was not yet seated when three
+were emptied. Half of the voters were then lost, and the fleet rightly asked for force. The benchmark now waits for the seats before it empties any node.

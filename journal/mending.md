@@ -16,7 +16,7 @@ Nothing that loses data. Keys are new for each connection, so no nonce repeats a
 - **A path stayed on datagrams for as long as any report came.** One that began to drop large datagrams, or 30% of all, kept losing frames.
   Shutting it would put a link that is bad for every packet on TCP, which does worst there. So a path in doubt now sends both ways.
   A block that begins under load cost 1.6 s in place of 2.4 (one run each, on a busy machine).
-- **A firewall that admits only answers lets UDP through**, because both ends probe, and forgets the flow when it is idle. Probes now go every 25 s. At first each was of full size, which took an idle node of four from 723 to 1,126 bytes a second in the 10 s that held them, and failed the check of idle traffic. They are now padded only on a path that is in doubt or carries long frames.
+- **A firewall that admits only answers lets UDP through**, because both ends probe, and forgets the flow when it is idle. Probes now go every 25 s. At first each was of full size, which took an idle node of four from 723 to 1,126 bytes a second in the 10 s that held them, and failed the check of idle traffic. They are now padded only on a path that is shut, owes a report or carries long frames.
 - **A node without a fleet passed pushes on under no fleet's name**, and every fleet took those.
 
 ## What each change gains

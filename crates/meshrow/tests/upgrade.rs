@@ -1,6 +1,7 @@
-//! Upgrades a fleet from the previous release, one node at a time and under load.
+//! Upgrades a fleet from each earlier release, one node at a time and under load.
 //!
-//! `MESHROW_RELEASED` must name that release's `meshrow` program.
+//! `MESHROW_RELEASED` must name the `meshrow` program of 0.1.0, and `MESHROW_PREVIOUS` that of the
+//! release after it. `.ci/upgrades` builds both.
 
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
@@ -58,9 +59,32 @@ fn point(link: &Path, program: &Path) {
 }
 
 #[test]
+#[ignore = "needs the first release's program"]
+fn a_fleet_of_the_first_release_that_is_upgraded_loses_no_write_and_converges() {
+    upgrade_under_load("MESHROW_RELEASED", |_, _| {});
+}
+
+#[test]
 #[ignore = "needs the previous release's program"]
-fn a_fleet_that_is_upgraded_one_node_at_a_time_loses_no_write_and_converges() {
-    let released = std::env::var_os("MESHROW_RELEASED").expect("MESHROW_RELEASED is not set");
+fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
+    upgrade_under_load("MESHROW_PREVIOUS", |nodes, upgraded| {
+        let table = format!("after_{upgraded}");
+        nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();
+        let mut token = nodes[upgraded].write(&format!("INSERT INTO {table} VALUES (-1)")).token();
+        for (id, node) in nodes.iter().enumerate() {
+            let terms = format!("after={token}&strict=true&timeout=30");
+            token = node.write_with(&terms, &format!("INSERT INTO {table} VALUES ({id})")).token();
+        }
+        for node in nodes {
+            let count = node.rows_after(&token, &format!("SELECT count(*) FROM {table}"));
+            assert_eq!(count, json!([[NODES + 1]]));
+        }
+    });
+}
+
+/// Upgrades from the program that `variable` names, and calls `check` after each node.
+fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
+    let released = std::env::var_os(variable).unwrap_or_else(|| panic!("{variable} is not set"));
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     point(&program, released.as_ref());
@@ -89,6 +113,7 @@ fn a_fleet_that_is_upgraded_one_node_at_a_time_loses_no_write_and_converges() {
             fleet.start(&name).unwrap();
             nodes[index].await_health();
             last_restart = Instant::now();
+            check(&nodes, index);
             std::thread::sleep(Duration::from_secs(3));
         }
         drop(stopper);
@@ -124,7 +149,7 @@ fn try_table(node: &Http, name: &'static str) -> Option<&'static str> {
 }
 
 #[test]
-#[ignore = "needs the previous release's program"]
+#[ignore = "needs the first release's program"]
 fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
     let released = std::env::var_os("MESHROW_RELEASED").expect("MESHROW_RELEASED is not set");
     let dir = tempfile::tempdir().unwrap();

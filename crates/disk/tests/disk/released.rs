@@ -8,7 +8,10 @@ use tempfile::TempDir;
 use crate::host::{Host, card};
 use crate::writes::everything;
 
-const RELEASES: [&[u8]; 1] = [include_bytes!("../fixtures/first-release.tar.zst")];
+const RELEASES: [&[u8]; 2] = [
+    include_bytes!("../fixtures/first-release.tar.zst"),
+    include_bytes!("../fixtures/second-release.tar.zst"),
+];
 const ENDS: [&str; 3] = ["stopped", "killed", "cut"];
 const UNSENT: usize = 2500;
 const MARKERS: u64 = 30;

@@ -11,7 +11,7 @@ use meshrow_log::Log;
 use meshrow_store::{Blanked, Database};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::directory::LOG;
+use crate::directory::{DB, LOG};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
 use crate::snapshot::{Moment, check_room};
@@ -94,24 +94,24 @@ pub fn check_backup(file: &File) -> io::Result<u64> {
 impl Directory {
     /// Puts a backup in this empty directory. Like any copy, it joins its fleet as a new member.
     ///
-    /// It may also be a directory whose SQLite file is damaged. If its log continues the backup, that
+    /// It may also be a directory whose SQLite file is damaged or lost. If its log continues the backup, that
     /// brings back the writes made since.
     pub fn restore(&self, backup: &Path) -> Result<(), Error> {
-        if self.db_path().exists()
-            && let Err(meshrow_store::Error::Damaged(why)) =
-                Database::open(&self.db_path()).and_then(|mut db| db.check_and_reindex())
-        {
+        recovery::check_usable(self)?;
+        let folder = self.scratch_folder()?;
+        let staged = folder.path().join(DB);
+        let bookmarks = copy_and_check(backup, &staged).map_err(|error| Error::BadBackup {
+            path: backup.to_owned(),
+            cause: error.to_string(),
+        })?;
+        if let Some(why) = self.why_tables_are_lost()? {
             set_aside::put(self, Files::Both, &why)?;
         }
         let damaged = set_aside::folders(self)?.pop();
-        let is_used = self.db_path().exists() || self.log_path().exists();
+        let is_used = self.db_path().exists() || self.has_log()?;
         if is_used && !(damaged.is_some() && recovery::holds_nothing(self)?) {
             return Err(Error::Occupied(self.path().to_owned()));
         }
-        let staged = self.scratch().join("restored.db");
-        let unusable = |cause: String| Error::BadBackup { path: backup.to_owned(), cause };
-        fs::copy(backup, &staged).map_err(|error| unusable(error.to_string()))?;
-        let bookmarks = check(&staged).map_err(|error| unusable(error.to_string()))?;
         // This seals it, so that no change goes unnoticed before the node starts.
         Database::open(&staged)?.close()?;
         set_aside::discard_live_files(self)?;
@@ -122,6 +122,28 @@ impl Directory {
         fs::rename(&staged, self.db_path())?;
         Ok(meshrow_log::sync_dir(self.path())?)
     }
+
+    /// Why the SQLite file is of no use, if it is damaged, or is missing or blank beside a log.
+    fn why_tables_are_lost(&self) -> Result<Option<String>, Error> {
+        let has_tables = || -> Result<bool, Error> {
+            let mut db = Database::open(&self.db_path())?;
+            db.check_and_reindex()?;
+            Ok(Bookmarks::read(&db)?.is_some())
+        };
+        match self.db_path().exists().then(has_tables).transpose() {
+            Err(Error::Damaged(why)) => Ok(Some(why)),
+            Err(error) => Err(error),
+            Ok(Some(true)) => Ok(None),
+            Ok(_) => Ok(self.has_log()?.then(|| "data.db is missing or empty".into())),
+        }
+    }
+
+    fn has_log(&self) -> Result<bool, Error> {
+        match Log::peek(&self.log_path()).map_err(Error::from) {
+            Err(Error::Damaged(_)) => Ok(true),
+            log => Ok(log?.is_some()),
+        }
+    }
 }
 
 fn continues(log: &Path, backup: &Bookmarks) -> bool {
@@ -131,9 +153,10 @@ fn continues(log: &Path, backup: &Bookmarks) -> bool {
     })
 }
 
-/// Checks a copy of a backup, and cuts its checksum off.
-fn check(path: &Path) -> Result<Bookmarks, Box<dyn std::error::Error>> {
-    let file = File::options().read(true).write(true).open(path)?;
+/// Checks a copy of a backup, and cuts its checksum off. The copy has the mode of any new file.
+fn copy_and_check(backup: &Path, path: &Path) -> Result<Bookmarks, Box<dyn std::error::Error>> {
+    let mut file = File::create_new(path)?;
+    io::copy(&mut File::open(backup)?, &mut file)?;
     file.set_len(check_backup(&file)?)?;
     drop(file);
     let db = Database::open_scratch(path)?;

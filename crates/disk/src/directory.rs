@@ -4,12 +4,17 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use meshrow_store::StagedFile;
+use tempfile::TempDir;
+
 use crate::identity::Identity;
 use crate::{Error, recovery, set_aside};
 
 pub(crate) const DB: &str = "data.db";
 const LOCK: &str = "lock";
 const SCRATCH: &str = "tmp";
+/// The start of the name of a [`Directory::scratch_folder`].
+const SCRATCH_FOLDER: &str = ".meshrow-";
 pub(crate) const LOG: &str = "log";
 /// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
 /// left beside another one, and before its fence.
@@ -38,7 +43,8 @@ impl Directory {
         let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
         fs::create_dir_all(&path).map_err(unusable)?;
         let path = fs::canonicalize(&path).map_err(unusable)?;
-        let lock = File::create(path.join(LOCK)).map_err(unusable)?;
+        let lock =
+            File::options().create(true).append(true).open(path.join(LOCK)).map_err(unusable)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
@@ -46,7 +52,7 @@ impl Directory {
         }
         let dir = Self { path, lock, identity_refresh: Default::default() };
         Identity::load(&dir)?;
-        make_empty(&dir.scratch()).map_err(unusable)?;
+        remove_leftovers(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);
         meshrow_store::disconnect_orphans(&dir.db_path());
         Ok(dir)
@@ -80,6 +86,11 @@ impl Directory {
         scratch_in(&self.path)
     }
 
+    /// A folder in [`scratch`](Self::scratch), which goes when it is dropped, or after a crash.
+    pub(crate) fn scratch_folder(&self) -> io::Result<TempDir> {
+        tempfile::Builder::new().prefix(SCRATCH_FOLDER).tempdir_in(self.scratch())
+    }
+
     /// Whether the directory has never held any of a fleet's data.
     pub fn is_empty(&self) -> Result<bool, Error> {
         Ok(set_aside::folders(self)?.is_empty() && recovery::holds_nothing(self)?)
@@ -93,12 +104,16 @@ pub(crate) fn scratch_in(dir: &Path) -> PathBuf {
     scratch
 }
 
-/// Keeps the folder itself, for which a full disk may have no room again.
-fn make_empty(dir: &Path) -> io::Result<()> {
+/// Removes what a crashed node left, and nothing else: the directory may yet turn out to be another
+/// program's, and an operator may keep a backup there.
+fn remove_leftovers(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     for entry in dir.read_dir()? {
         let path = entry?.path();
-        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with(SCRATCH_FOLDER) || StagedFile::has_made(&name) {
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
     }
     Ok(())
 }

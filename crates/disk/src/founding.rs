@@ -1,7 +1,5 @@
 //! The first member of a new fleet.
 
-use std::fs;
-
 use meshrow_core::author::Author;
 use meshrow_core::control::Card;
 use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
@@ -14,7 +12,7 @@ use crate::directory::if_there;
 use crate::identity::Identity;
 use crate::recovery::Recovered;
 use crate::replica::Replica;
-use crate::{Directory, Error, random_id, recovery, replies, set_aside};
+use crate::{Directory, Error, random_id, recovery, replies, set_aside, stranded};
 
 impl Directory {
     /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
@@ -46,6 +44,7 @@ impl Directory {
             Err(Error::Damaged(why)) => self.open_without_log(&why)?,
             Err(error) => return Err(error),
         };
+        stranded::disown(self)?;
         forget_history(&mut db)?;
         // The log begins after the first transaction, so that a joiner cannot take it for the
         // whole history, and asks for a snapshot.
@@ -71,7 +70,7 @@ impl Directory {
             Err(error) => return Err(error.into()),
         };
         let unused = self.path().join(format!("unused-log-{:016x}", random_id()?));
-        if if_there(fs::rename(self.log_path(), &unused))?.is_some() {
+        if if_there(meshrow_log::move_log(&self.log_path(), &unused))?.is_some() {
             tracing::warn!(
                 "{why}; using data.db alone, and keeping the log as {}",
                 unused.display()

@@ -7,14 +7,17 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
+use meshrow_schema::Catalog;
+use rusqlite::Connection;
 
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
 use crate::identity::{self, Identity};
-use crate::replica::Replica;
+use crate::replica::{Bookmarks, Replica};
+use crate::stranded::Basis;
 use crate::{Directory, Error, Rebuilding, replies, stranded};
 
 const FOLDER: &str = "set-aside";
@@ -22,7 +25,7 @@ const FOLDER: &str = "set-aside";
 const REASON: &str = "reason";
 /// Marks a folder whose log has been applied.
 const REPLAYED: &str = "replayed";
-/// Marks a folder that could not be read in full, and is left for the operator.
+/// Marks a folder that may hold more than was taken from it, and is left for the operator.
 const SALVAGED: &str = "salvaged";
 /// Applying commits after this many bytes, to bound the open transaction.
 const BATCH_BYTES: usize = 4 << 20;
@@ -69,16 +72,17 @@ pub fn take_back(dir: &Directory) -> io::Result<bool> {
 }
 
 pub fn discard_live_files(dir: &Directory) -> io::Result<()> {
-    move_files(Files::Both, dir.path(), tempfile::tempdir_in(dir.scratch())?.path())
+    move_files(Files::Both, dir.path(), dir.scratch_folder()?.path())
 }
 
 pub fn move_files(files: Files, from: &Path, to: &Path) -> io::Result<()> {
     if files != Files::Log {
         meshrow_store::disconnect_readers(&from.join(DB))?;
     }
-    let log = (files != Files::Tables).then_some(LOG);
-    let tables = DB_FILES.into_iter().filter(|_| files != Files::Log);
-    for name in log.into_iter().chain(tables) {
+    if files != Files::Tables {
+        if_there(meshrow_log::move_log(&from.join(LOG), &to.join(LOG)))?;
+    }
+    for name in DB_FILES.into_iter().filter(|_| files != Files::Log) {
         if_there(fs::rename(from.join(name), to.join(name)))?;
     }
     meshrow_log::sync_dir(to)?;
@@ -172,32 +176,80 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
     Ok(holds_all)
 }
 
-/// Strands what the old files hold and `fleet` lacks, and removes those that were read in full.
+/// Strands what the old files hold and `fleet` lacks, and removes those that surely hold no more.
 pub fn salvage(dir: &Directory, fleet: &Ledger) {
     let folders = folders(dir).unwrap_or_default();
     for folder in folders.iter().filter(|folder| !folder.join(SALVAGED).exists()) {
-        // The log goes first, because it has whole transactions.
-        let log = stranded::keep_from_log(dir, &folder.join(LOG), fleet);
-        let db = folder.join(DB);
-        let file = match db.exists() {
-            true => meshrow_store::repair(&db)
-                .and_then(|()| meshrow_store::open_to_read(&db))
-                .map_err(Error::from)
-                .and_then(|conn| stranded::keep_from_file(dir, &conn, fleet)),
-            false => Ok(()),
-        };
-        let tidied = match (log, file) {
-            (Ok(true), Ok(())) => remove_if_there(folder),
-            (Err(Error::Storage(why)), _) | (_, Err(Error::Storage(why))) => {
-                Err(io::Error::other(why))
-            }
+        let tidied = match salvage_folder(dir, folder, fleet) {
+            Ok(true) => remove_if_there(folder),
+            Err(Error::Storage(why)) => Err(io::Error::other(why)),
             _ => {
-                tracing::warn!("{} could be read only in part, so it is kept", folder.display());
+                tracing::warn!(
+                    "{} may hold writes that the fleet lacks, so it is kept",
+                    folder.display()
+                );
                 fs::write(folder.join(SALVAGED), "")
             }
         };
         if let Err(error) = tidied {
             tracing::warn!("cannot salvage {} until the next start: {error}", folder.display());
         }
+    }
+}
+
+/// Says whether all that the folder holds is then in the fleet, or stranded.
+fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool, Error> {
+    let live = Catalog::load(&meshrow_store::open_to_read(&dir.db_path())?);
+    let mut live = Basis::new(live.map_err(meshrow_store::Error::from)?, fleet);
+    if let Some(identity) = Identity::load_from(folder)?.filter(Identity::has_fleet) {
+        live.fleet = identity.fleet;
+    }
+    let old = OldTables::open(&folder.join(DB));
+    let newer = old.as_ref().ok().and_then(Option::as_ref).map(|old| &old.basis);
+    let newer = newer.filter(|old| old.catalog.version > live.catalog.version);
+    // The log goes first, because it has whole transactions.
+    let is_log_whole =
+        stranded::keep_from_log(dir, &folder.join(LOG), newer.unwrap_or(&live), fleet);
+    let is_file_whole = old.and_then(|old| old.map_or(Ok(true), |old| old.strand(dir, fleet)));
+    match (is_log_whole, is_file_whole) {
+        (Err(error @ Error::Storage(_)), _) | (_, Err(error @ Error::Storage(_))) => Err(error),
+        (log, file) => Ok(log? && file?),
+    }
+}
+
+/// A SQLite file that was set aside.
+struct OldTables {
+    conn: Connection,
+    basis: Basis,
+    /// It may have forgotten which of its rows were written up to here.
+    prune_point: Micros,
+}
+
+impl OldTables {
+    /// Gives `None` if there is no file, or it never had a table.
+    fn open(path: &Path) -> Result<Option<Self>, Error> {
+        if !path.exists() {
+            return Ok(None);
+        }
+        meshrow_store::repair(path)?;
+        let conn = meshrow_store::open_to_read(path)?;
+        let catalog = Catalog::load(&conn).map_err(meshrow_store::Error::from)?;
+        if catalog.version == 0 {
+            return Ok(None);
+        }
+        let bookmarks = Bookmarks::from_meta(|key| meshrow_store::read_meta(&conn, key))?;
+        let Bookmarks { applied, saved } = bookmarks.unwrap_or_default();
+        let mut basis = Basis::new(catalog, &saved.ledger);
+        // The tables may have applied decrees since the ledger was saved.
+        basis.decree.take_if(|_| applied != saved.position);
+        let prune_point = saved.ledger.prune_point().max(meshrow_store::pruned_in(&conn)?);
+        Ok(Some(Self { conn, basis, prune_point }))
+    }
+
+    /// Says whether that was all. What the file has pruned is surely in `fleet` only if that has
+    /// sealed as far, which a restored backup has not.
+    fn strand(self, dir: &Directory, fleet: &Ledger) -> Result<bool, Error> {
+        stranded::keep_from_file(dir, &self.conn, &self.basis, fleet)?;
+        Ok(self.basis.fleet == fleet.fleet() && self.prune_point <= fleet.prune_point())
     }
 }

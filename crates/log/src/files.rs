@@ -21,6 +21,28 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     sync_dir(path.parent().unwrap_or(Path::new(".")))
 }
 
+/// Moves the log in `from` to `to`, which has none. Either folder may be a link or a mount point,
+/// and then stays where it is. A crash leaves the whole log in at least one of them.
+pub fn move_log(from: &Path, to: &Path) -> io::Result<()> {
+    if from.symlink_metadata()?.is_dir() && !to.exists() && fs::rename(from, to).is_ok() {
+        return Ok(());
+    }
+    let mut files = from.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|path| path.is_file());
+    // The oldest segment goes first, so that what is left is always the end of the log.
+    files.sort();
+    fs::create_dir_all(to)?;
+    for file in &files {
+        let copy = to.join(file.file_name().unwrap_or_default());
+        fs::copy(file, &copy)?;
+        File::open(copy)?.sync_all()?;
+    }
+    sync_dir(to)?;
+    sync_dir(to.parent().unwrap_or(to))?;
+    files.iter().try_for_each(fs::remove_file)?;
+    sync_dir(from)
+}
+
 /// Maps part of a file, so that large values cost page cache and no heap.
 ///
 /// The range must lie in a file that only this process writes, and never change again.

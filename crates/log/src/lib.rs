@@ -21,7 +21,7 @@ use bytes::Bytes;
 use meshrow_core::ids::TxnId;
 
 pub use faults::Faults;
-pub use files::{map, replace_file, sync_dir};
+pub use files::{map, move_log, replace_file, sync_dir};
 pub use format::MAX_RECORD;
 pub use reader::{Pulled, Reader, Replay};
 pub use scan::Findings;

@@ -84,4 +84,5 @@ pub use staged::StagedFile;
 pub use structure::{check_structure, check_trees};
 pub use turn::Rivals;
 pub use unreadable::{allow_restart, prepare_restart};
+pub use versions::pruned_in;
 pub use workspace::{Rehearsal, Rehearsals, Workspace, fork};

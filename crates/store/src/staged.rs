@@ -24,6 +24,12 @@ impl StagedFile {
         Ok(Self { main: Mapped::open(&path)?, path, len: 0 })
     }
 
+    /// Whether this is the name of such a file, or of one that SQLite keeps beside it.
+    pub fn has_made(name: &str) -> bool {
+        let is_id = |id: &str| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit());
+        name.split_once(".db").is_some_and(|(id, _)| is_id(id))
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -8,7 +8,9 @@ const LONGEST_BLOB: usize = 32;
 
 pub fn effect(catalog: &Catalog, effect: &Effect) -> String {
     let Some(table) = catalog.table_by_id(effect.table) else {
-        return format!("-- {:?} in a table that was dropped", effect.op);
+        let values = effect.key.iter().chain(effect.cells.iter().map(|(_, value)| value));
+        let values = values.map(literal).collect::<Vec<_>>().join(", ");
+        return format!("-- {:?} in a table that is dropped or unknown: {values}", effect.op);
     };
     let key = table.key_columns().map(|column| &column.name).zip(&effect.key);
     let cells = effect.cells.iter().filter(|(id, _)| effect.op == Op::Update || !table.is_key(*id));

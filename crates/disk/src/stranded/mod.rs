@@ -4,12 +4,14 @@
 //! They are taken whole from the log. For those that the log no longer has, the SQLite file's
 //! versions give the changes that nothing has overwritten since.
 
+mod basis;
 pub mod describe;
 mod replay;
 mod rivals;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 
 use meshrow_api::StrandedTransaction;
 use meshrow_core::ids::{OriginId, Stamp};
@@ -20,6 +22,7 @@ use meshrow_log::{Log, Reader};
 use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
+pub use self::basis::Basis;
 pub use self::replay::Replay;
 use crate::shared::Shared;
 use crate::snapshot::Context;
@@ -31,6 +34,7 @@ const SCHEMA: &str = "
         time INTEGER NOT NULL, origin INTEGER NOT NULL, sql TEXT NOT NULL, effect BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS whole (
         time INTEGER, origin INTEGER, PRIMARY KEY (time, origin)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
@@ -43,8 +47,11 @@ fn path(shared: &Shared) -> PathBuf {
 fn open(path: &Path) -> Result<Connection, Error> {
     let conn = Connection::open(path).map_err(plain)?;
     conn.execute_batch(SCHEMA).map_err(plain)?;
-    if !conn.column_exists(None, "effects", "crc").map_err(plain)? {
-        conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
+    for column in ["crc", "basis"] {
+        if !conn.column_exists(None, "effects", column).map_err(plain)? {
+            let add = format!("ALTER TABLE effects ADD COLUMN {column} INTEGER");
+            conn.execute_batch(&add).map_err(plain)?;
+        }
     }
     Ok(conn)
 }
@@ -103,7 +110,7 @@ type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 /// says that it adds all the effects of each.
 fn keep(
     dir: &Directory,
-    catalog: &Catalog,
+    basis: &Basis,
     are_whole: bool,
     find: impl FnOnce(Add) -> Result<(), Error>,
 ) -> Result<(), Error> {
@@ -120,7 +127,12 @@ fn keep(
     let earlier: HashSet<_> = stamps(&txn, -1).map_err(plain)?.into_iter().collect();
     // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
-    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?)").map_err(plain)?;
+    txn.execute_batch("DELETE FROM bases WHERE id NOT IN (SELECT coalesce(basis, 0) FROM effects)")
+        .map_err(plain)?;
+    let json = serde_json::to_string(basis).map_err(std::io::Error::from)?;
+    txn.execute("INSERT INTO bases (basis) VALUES (?)", [json]).map_err(plain)?;
+    let basis_id = txn.last_insert_rowid();
+    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?, ?)").map_err(plain)?;
     let mut mark = txn.prepare("INSERT OR IGNORE INTO whole VALUES (?, ?)").map_err(plain)?;
     let mut last = None;
     find(&mut |stamp, effect| {
@@ -130,10 +142,10 @@ fn keep(
         if are_whole && last.replace(stamp) != Some(stamp) {
             mark.execute(columns(stamp)).map_err(plain)?;
         }
-        let ((time, origin), sql) = (columns(stamp), describe::effect(catalog, effect));
+        let ((time, origin), sql) = (columns(stamp), describe::effect(&basis.catalog, effect));
         let effect = rows::encode([effect.clone()]);
         let crc = crc((time, origin), &effect);
-        insert.execute((time, origin, sql, effect, crc)).map(drop).map_err(plain)
+        insert.execute((time, origin, sql, effect, crc, basis_id)).map(drop).map_err(plain)
     })?;
     drop((insert, mark));
     txn.execute_batch(SCHEMA).map_err(plain)?;
@@ -146,16 +158,20 @@ pub fn keep_from_replica(
     (file, log, own): (&Connection, &Reader, &Ledger),
     fleet: &Ledger,
 ) -> Result<(), Error> {
-    let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
+    let basis = Basis::new(Catalog::load(file).map_err(meshrow_store::Error::from)?, own);
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
-    keep_logged(dir, &catalog, log, is_stranded)?;
-    keep_from_file(dir, file, fleet)
+    keep_logged(dir, &basis, log, is_stranded)?;
+    keep_from_file(dir, file, &basis, fleet)
 }
 
-pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Result<(), Error> {
-    let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
-    keep(dir, &catalog, false, |add| {
+pub fn keep_from_file(
+    dir: &Directory,
+    file: &Connection,
+    basis: &Basis,
+    fleet: &Ledger,
+) -> Result<(), Error> {
+    keep(dir, basis, false, |add| {
         let add = |stamp, effect: &Effect| {
             add(stamp, effect).map_err(|error| meshrow_store::Error::Storage(error.to_string()))
         };
@@ -164,25 +180,28 @@ pub fn keep_from_file(dir: &Directory, file: &Connection, fleet: &Ledger) -> Res
 }
 
 /// Gives false if the log is damaged, having kept what could be read.
-pub fn keep_from_log(dir: &Directory, log: &Path, fleet: &Ledger) -> Result<bool, Error> {
+pub fn keep_from_log(
+    dir: &Directory,
+    log: &Path,
+    basis: &Basis,
+    fleet: &Ledger,
+) -> Result<bool, Error> {
     let Some((log, findings)) = Log::open(log, meshrow_log::Options::default())? else {
         return Ok(true);
     };
-    let live = meshrow_store::open_to_read(&dir.db_path())?;
-    let catalog = Catalog::load(&live).unwrap_or_default();
     let is_stranded = |txn: &Txn| !fleet.has_record_of(txn.stamp());
-    Ok(keep_logged(dir, &catalog, log.reader(), is_stranded)? && findings.damage.is_empty())
+    Ok(keep_logged(dir, basis, log.reader(), is_stranded)? && findings.damage.is_empty())
 }
 
 /// Says whether every record could be read.
 fn keep_logged(
     dir: &Directory,
-    catalog: &Catalog,
+    basis: &Basis,
     log: &Reader,
     is_stranded: impl Fn(&Txn) -> bool,
 ) -> Result<bool, Error> {
     let mut whole = true;
-    keep(dir, catalog, true, |add| {
+    keep(dir, basis, true, |add| {
         for record in log.intact() {
             let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
             whole &= txn.is_some();
@@ -195,6 +214,16 @@ fn keep_logged(
         Ok(())
     })?;
     Ok(whole)
+}
+
+/// Notes, before a new fleet is founded, that what an earlier release kept is of another fleet.
+pub fn disown(dir: &Directory) -> Result<(), Error> {
+    let path = dir.path().join(FILE);
+    if path.exists() && is_sound(&path)? {
+        let disown = "PRAGMA synchronous = EXTRA; UPDATE effects SET basis = 0 WHERE basis IS NULL";
+        open(&path)?.execute_batch(disown).map_err(plain)?;
+    }
+    Ok(())
 }
 
 /// Whether [`salvage`] has anything to look at.
@@ -234,16 +263,19 @@ pub struct Stranded<'a> {
 }
 
 impl<'a> Stranded<'a> {
-    /// Opens the file, if there is one, and forgets what has reached the fleet by another way.
+    /// Opens the file, if there is one. A node that answers clients also forgets what has reached
+    /// the fleet by another way. Any other may be about to give up the state that its ledger is of.
     pub fn open(shared: &'a Shared) -> Result<Option<Self>, Error> {
         let turn = shared.stranded.lock();
         if !path(shared).exists() {
             return Ok(None);
         }
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
-        let fleet = shared.committed.lock().ledger.clone();
+        // In this order, a transaction that has just been kept never meets the ledger that it left.
         let mut arrived = stamps(&stranded.conn, -1).map_err(plain)?;
-        arrived.retain(|stamp| fleet.has_record_of(*stamp));
+        let is_ready = shared.is_ready.load(SeqCst);
+        let fleet = shared.committed.lock().ledger.clone();
+        arrived.retain(|stamp| is_ready && fleet.has_record_of(*stamp));
         stranded.forget(&arrived).map_err(plain)?;
         Ok(Some(stranded))
     }

@@ -1,5 +1,6 @@
 //! Writes stranded transactions again, each as one new transaction.
 
+use std::collections::HashMap;
 use std::io::{self, Write as _};
 use std::sync::Arc;
 
@@ -8,9 +9,11 @@ use meshrow_api::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_core::ids::Stamp;
 use meshrow_core::rows::{self, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
+use meshrow_schema::Catalog;
 use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 
+use super::basis::{Basis, Fitter, Source};
 use super::rivals::Rivals;
 use super::{LISTED, Stranded, columns, is_sound, path, plain, stamps};
 use crate::Error;
@@ -20,10 +23,14 @@ use crate::replies::Key;
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
 
+type Bases = HashMap<i64, Basis>;
+
 /// A stranded transaction on its way to the writer.
 pub struct Replay {
     written: Stamp,
     rows: Bytes,
+    /// Why it does not fit today's schema, if so.
+    misfit: Option<String>,
     /// `None` if it is forced.
     rivals: Option<Arc<Mutex<Rivals>>>,
 }
@@ -36,9 +43,17 @@ impl Replay {
         db: &mut Database,
         stamp: Stamp,
     ) -> Result<meshrow_store::Result<Local>, Error> {
-        if let Some(rivals) = self.rivals
-            && let Some(why) = rivals.lock().objection(db, (self.written, &self.rows), stamp)?
-        {
+        let objection = match (self.misfit, self.rivals) {
+            (misfit, None) => misfit,
+            (Some(why), Some(rivals)) => {
+                rivals.lock().skip(db.catalog(), &self.rows)?;
+                Some(why)
+            }
+            (None, Some(rivals)) => {
+                rivals.lock().objection(db, (self.written, &self.rows), stamp)?.map(String::from)
+            }
+        };
+        if let Some(why) = objection {
             return Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))));
         }
         Ok(db.adopt_local(Local { rows: self.rows, ..Local::default() }, stamp))
@@ -48,6 +63,7 @@ impl Replay {
 impl Stranded<'_> {
     /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
+    /// So does, even with it, one whose table or columns the fleet lacks.
     pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
         if !is_sound(&path(self.shared))? {
             let error = "stranded.db is damaged, so nothing was replayed: read what you can from its \
@@ -58,8 +74,12 @@ impl Stranded<'_> {
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let unit = if self.count_whole().map_err(plain)? < all.len() { all.len() } else { 1 };
         let mut units = all.chunks(unit.max(1)).peekable();
-        let rivals =
-            (!force).then(|| self.rivals()).transpose()?.map(|it| Arc::new(Mutex::new(it)));
+        let (catalog, ledger) = self.shared.on_writer(|writer| {
+            Ok((writer.replica.db.catalog().clone(), writer.replica.ledger.clone()))
+        })?;
+        let (fitter, bases) = (Fitter { catalog: &catalog, ledger: &ledger, force }, self.bases()?);
+        let rivals = (!force).then(|| self.rivals(catalog.clone())).transpose()?;
+        let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
         let mut outcome = StrandedOutcome::default();
         while units.peek().is_some() {
             if let Some(rivals) = &rivals {
@@ -71,8 +91,8 @@ impl Stranded<'_> {
             }
             let (mut answers, mut bytes) = (Vec::new(), 0);
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
-                let replay =
-                    Replay { written: unit[0], rows: self.rows(unit)?, rivals: rivals.clone() };
+                let (rows, misfit) = self.rows(unit, &fitter, &bases)?;
+                let replay = Replay { written: unit[0], rows, misfit, rivals: rivals.clone() };
                 bytes += replay.rows.len();
                 let terms = Terms {
                     key: Some(Key::of_replay(unit[0])?),
@@ -104,8 +124,18 @@ impl Stranded<'_> {
         Ok(count as usize)
     }
 
-    fn rivals(&self) -> Result<Rivals, ApiError> {
-        let catalog = self.shared.on_writer(|writer| Ok(writer.replica.db.catalog().clone()))?;
+    /// Those that can be read.
+    fn bases(&self) -> Result<Bases, Error> {
+        let mut select = self.conn.prepare("SELECT id, basis FROM bases").map_err(plain)?;
+        let mut bases = Bases::new();
+        for row in select.query_map([], |row| row.try_into()).map_err(plain)? {
+            let (id, json): (i64, String) = row.map_err(plain)?;
+            bases.extend(serde_json::from_str(&json).ok().map(|basis| (id, basis)));
+        }
+        Ok(bases)
+    }
+
+    fn rivals(&self, catalog: Arc<Catalog>) -> Result<Rivals, ApiError> {
         let mut rivals = Rivals::new(catalog);
         let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
         for effect in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
@@ -114,31 +144,50 @@ impl Stranded<'_> {
         Ok(rivals)
     }
 
-    fn rows(&self, unit: &[Stamp]) -> Result<Bytes, ApiError> {
-        let rows = self.spool(unit)?;
+    /// The unit's effects for today's schema, and the first reason why one does not fit it.
+    fn rows(
+        &self,
+        unit: &[Stamp],
+        fitter: &Fitter,
+        bases: &Bases,
+    ) -> Result<(Bytes, Option<String>), ApiError> {
+        let (rows, misfit) = self.spool(unit, fitter, bases)?;
         if rows.len() > MAX_ROWS_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
             return Err(ApiError::new(Code::TooLarge, error));
         }
-        Ok(rows)
+        Ok((rows, misfit))
     }
 
-    fn spool(&self, unit: &[Stamp]) -> Result<Bytes, Error> {
-        let sql = "SELECT effect FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
+    fn spool(
+        &self,
+        unit: &[Stamp],
+        fitter: &Fitter,
+        bases: &Bases,
+    ) -> Result<(Bytes, Option<String>), Error> {
+        let sql =
+            "SELECT effect, sql, basis FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
         let mut spool = Spool::new(self.shared.scratch());
-        let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
+        let (mut writer, mut buffer, mut misfit) = (EffectWriter::default(), Vec::new(), None);
         for &stamp in unit {
-            let found = select.query_map(columns(stamp), |row| row.get::<_, Vec<u8>>(0));
-            for bytes in found.map_err(plain)? {
-                let effects = rows::decode(&bytes.map_err(plain)?).map_err(io::Error::other)?;
-                effects.into_iter().for_each(|effect| writer.write(effect, &mut buffer));
+            for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
+                let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
+                let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
+                let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
+                for effect in rows::decode(&bytes).map_err(io::Error::other)? {
+                    match fitter.fit(&source, &effect) {
+                        Ok(Some(effect)) => writer.write(effect, &mut buffer),
+                        Ok(None) => {}
+                        Err(why) => _ = misfit.get_or_insert(why),
+                    }
+                }
                 spool.write_all(&buffer)?;
                 buffer.clear();
             }
         }
-        Ok(spool.finish()?)
+        Ok((spool.finish()?, misfit))
     }
 }
 

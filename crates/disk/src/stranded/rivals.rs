@@ -160,11 +160,16 @@ impl Rivals {
             self.replays.insert(stamp);
             return Ok(None);
         }
-        for_each_row(&live, effects, |row, _| {
+        self.skip(&live, effects)?;
+        Ok(objection)
+    }
+
+    /// Notes that these effects are not replayed, so that none is which builds on them.
+    pub fn skip(&mut self, live: &Catalog, effects: &[u8]) -> Result<(), Error> {
+        for_each_row(live, effects, |row, _| {
             self.rows.entry(row).or_default().was_skipped = true;
             Ok(())
-        })?;
-        Ok(objection)
+        })
     }
 }
 

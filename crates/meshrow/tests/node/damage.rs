@@ -34,7 +34,7 @@ fn lose_ledger_tail(dir: &Path) {
 }
 
 /// Leaves the row with id 0, and a log that cannot rebuild the tables.
-fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
+pub fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
     for _ in 0..11 {
         node.write("REPLACE INTO items VALUES (0, randomblob(9000000))").ok();
     }

@@ -1,11 +1,12 @@
 //! Restoring a backup, where that meets damage.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
-use crate::harness::{BINARY, ITEMS, eventually};
+use crate::harness::{BINARY, ITEMS, TestFleet, eventually};
 use crate::process::{Process, meshrow};
 
 /// A stopped fleet of one in `temp`, and a backup that lacks its last row.
@@ -52,4 +53,105 @@ fn a_file_whose_rows_are_out_of_order_gives_way_to_the_backup_that_init_asks_for
     let node = Process::start(&dir, &[]);
     node.http.await_health();
     assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [2], [3]]));
+}
+
+fn succeeds(verb: &str, dir: &Path, args: &[&str]) -> bool {
+    meshrow(verb, dir, args).status().unwrap().success()
+}
+
+#[test]
+fn a_restored_file_has_the_mode_of_any_other_nodes() {
+    let temp = tempfile::tempdir().unwrap();
+    let ((first, backup), dir) = (directory_and_backup(temp.path()), temp.path().join("restored"));
+    fs::set_permissions(&backup, fs::Permissions::from_mode(0o400)).unwrap();
+    assert!(succeeds("restore", &dir, &[&backup]));
+    let mode = |dir: &Path| dir.join("data.db").metadata().unwrap().permissions().mode();
+    assert_eq!(mode(&dir), mode(&first));
+}
+
+#[test]
+fn only_the_nodes_own_leftovers_are_removed_from_its_scratch_folder() {
+    let temp = tempfile::tempdir().unwrap();
+    let ((_, backup), dir) = (directory_and_backup(temp.path()), temp.path().join("volume"));
+    let (moved, leftover) = (dir.join("tmp/monday.db"), dir.join("tmp/0123456789abcdef.db-wal"));
+    fs::create_dir_all(dir.join("tmp")).unwrap();
+    fs::rename(backup, &moved).and_then(|()| fs::write(&leftover, "")).unwrap();
+    assert!(succeeds("restore", &dir, &[moved.to_str().unwrap(), "--new-fleet"]));
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    assert_eq!((node.http.count(), moved.exists(), leftover.exists()), (2, true, false));
+}
+
+#[test]
+fn another_programs_directory_is_refused_with_all_its_files() {
+    let temp = tempfile::tempdir().unwrap();
+    let ((_, backup), dir) = (directory_and_backup(temp.path()), temp.path().join("theirs"));
+    fs::create_dir_all(dir.join("tmp/uploads")).unwrap();
+    let theirs = [dir.join("tmp/uploads/a"), dir.join("lock")];
+    theirs.iter().for_each(|path| fs::write(path, "theirs").unwrap());
+    rusqlite::Connection::open(dir.join("data.db")).unwrap().execute_batch(ITEMS).unwrap();
+    assert!(!succeeds("node", &dir, &[]) && !succeeds("restore", &dir, &[&backup]));
+    assert!(theirs.iter().all(|path| fs::read(path).is_ok_and(|it| it == b"theirs")));
+    assert!(!dir.join("set-aside").exists());
+}
+
+#[test]
+fn a_restore_keeps_a_sound_file_that_has_pruned_writes_which_the_backup_lacks() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, backup) = directory_and_backup(temp.path());
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    node.http.write("DELETE FROM items WHERE id = 1").ok();
+    eventually("the node has pruned", || node.http.status()["markers"] == 0);
+    node.http.write("INSERT INTO items VALUES (4, 0)").ok();
+    drop(node);
+    fs::remove_dir_all(dir.join("log")).unwrap();
+    fs::remove_file(dir.join("ledger-tail")).unwrap();
+    let node = Process::start(&dir, &[]);
+    eventually("health says why", || node.http.get("/v1/health").body.contains("were damaged"));
+    drop(node);
+
+    assert!(succeeds("restore", &dir, &[&backup, "--new-fleet"]));
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    assert!(node.http.status()["warnings"].to_string().contains("set-aside"));
+    let kept = fs::read(dir.join("set-aside/0001/data.db")).unwrap();
+    assert!(kept.windows(16).any(|it| it == b"after the backup"));
+}
+
+#[test]
+fn a_backup_and_the_log_replace_a_file_that_was_emptied_or_removed() {
+    let losses: [fn(PathBuf) -> std::io::Result<()>; 2] = [|it| fs::write(it, ""), fs::remove_file];
+    for lose in losses {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, backup) = directory_and_backup(temp.path());
+        lose(dir.join("data.db")).unwrap();
+        assert!(
+            !succeeds("restore", &dir, &["no-such-backup.db"]) && !dir.join("set-aside").exists()
+        );
+        assert!(succeeds("restore", &dir, &[&backup, "--new-fleet"]));
+        let node = Process::start(&dir, &[]);
+        node.http.await_health();
+        assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [2], [3]]));
+    }
+}
+
+#[test]
+fn a_node_whose_log_is_behind_a_link_rebuilds_with_its_unsent_writes() {
+    let fleet = TestFleet::up(3, 1);
+    let dir = fleet.node("n2").unwrap().dir;
+    fleet.stop("n2").unwrap();
+    fs::rename(dir.join("log"), dir.with_file_name("fast-disk")).unwrap();
+    std::os::unix::fs::symlink("../fast-disk", dir.join("log")).unwrap();
+    fleet.start("n2").unwrap();
+    crate::damage::write_until_the_log_is_cut(&fleet.n(2), &dir);
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    fleet.n(2).write("INSERT INTO items VALUES (1, 'unsent')").ok();
+    fleet.kill("n2").unwrap();
+    fs::write(dir.join("data.db"), [0xff; 8192]).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).await_health();
+    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 1"), json!([["unsent"]]));
+    assert!(dir.join("log").is_symlink());
 }

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::json;
 
-use crate::harness::{StopOnDrop, TestFleet, eventually, numbers};
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
+use crate::process::{Process, meshrow};
 
 /// Three nodes with rows 1 to 10, each of value 0. Then n2 is cut off.
 fn with_n2_cut_off() -> TestFleet {
@@ -176,4 +177,141 @@ fn a_replay_that_is_killed_again_and_again_applies_each_transaction_once() {
     fleet.converge();
     assert_eq!(peer.rows("SELECT count(*), sum(value) FROM items"), json!([[2 * WRITES, edited]]));
     assert_eq!(node.status()["stranded"], 0);
+}
+
+#[test]
+fn listing_while_the_node_takes_its_snapshot_erases_nothing() {
+    let fleet = with_n2_cut_off();
+    transfer(&fleet, 20);
+    let bulk = "INSERT INTO items SELECT -i, randomblob(300) FROM n";
+    fleet.n(0).write(&format!("{} {bulk}", numbers(50_000))).ok();
+    let (done, node) = (AtomicBool::new(false), fleet.n(2));
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&done);
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                node.get("/v1/stranded");
+            }
+        });
+        strand(&fleet, 20);
+        eventually("it has the snapshot", || {
+            node.query("", "SELECT 1 FROM items WHERE id = -1").body.contains("\"row\"")
+        });
+    });
+    assert_eq!(node.get("/v1/stranded").ok()["transactions"].as_array().unwrap().len(), 20);
+}
+
+/// Gives how many were replayed, and the reasons for the rest.
+fn replay(node: &Http, force: bool) -> (u64, String) {
+    let outcome = node.post(&format!("/v1/stranded/replay?force={force}"), "").ok();
+    (outcome["transactions"].as_u64().unwrap(), outcome["reasons"].to_string())
+}
+
+/// Makes `stranded.db` what the releases before this one wrote.
+fn forget_bases(dir: &std::path::Path) {
+    let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
+    file.execute_batch("DROP TABLE IF EXISTS bases").unwrap();
+    if file.column_exists(None, "effects", "basis").unwrap() {
+        file.execute_batch("ALTER TABLE effects DROP COLUMN basis").unwrap();
+    }
+}
+
+#[test]
+fn a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped() {
+    let fleet = TestFleet::up(3, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    peer.migrate("CREATE TABLE gone (id INTEGER PRIMARY KEY)").ok();
+    node.rows_after(&peer.migrate("ALTER TABLE items ADD COLUMN old").token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    let both =
+        json!(["INSERT INTO items VALUES (1, 'kept', 'left out')", "INSERT INTO gone VALUES (1)"]);
+    node.post("/v1/transactions", both).ok();
+    for ddl in [
+        "ALTER TABLE items DROP COLUMN old",
+        "ALTER TABLE items RENAME COLUMN value TO worth",
+        "ALTER TABLE items RENAME TO things",
+        "DROP TABLE gone",
+        "CREATE TABLE gone (id INTEGER PRIMARY KEY)",
+    ] {
+        peer.migrate(ddl).ok();
+    }
+    strand(&fleet, 1);
+    assert_eq!(replay(&node, false).0, 1);
+    assert_eq!(
+        node.rows("SELECT *, (SELECT count(*) FROM gone) FROM things"),
+        json!([[1, "kept", 0]])
+    );
+}
+
+/// Forks n2 off by force, gives its next table and column the ids of others, and strands its writes.
+fn with_writes_of_a_fork() -> TestFleet {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true", "").status == 200
+    });
+    node.migrate("CREATE TABLE blocked (host TEXT PRIMARY KEY)").ok();
+    node.migrate("ALTER TABLE items ADD COLUMN note").ok();
+    node.write("INSERT INTO blocked VALUES ('evil.example')").ok();
+    node.write("UPDATE items SET note = 'moved' WHERE id = 1").ok();
+    peer.migrate("CREATE TABLE allowed (host TEXT PRIMARY KEY)").ok();
+    peer.migrate("ALTER TABLE items ADD COLUMN weight").ok();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its writes are stranded", || node.status()["stranded"] == 2);
+    eventually("it has the fleet's tables", || {
+        node.query("", "SELECT * FROM allowed").status == 200
+    });
+    fleet
+}
+
+const MISPLACED: &str =
+    "SELECT host FROM allowed UNION ALL SELECT weight FROM items WHERE weight NOTNULL";
+
+#[test]
+fn the_writes_of_a_fork_go_only_to_the_tables_and_columns_that_they_named() {
+    let fleet = with_writes_of_a_fork();
+    let node = fleet.n(2);
+    for force in [false, true] {
+        let (replayed, reasons) = replay(&node, force);
+        assert!(reasons.contains("no table blocked") && reasons.contains("no column items.note"));
+        assert_eq!(replayed, 0);
+    }
+    node.migrate("CREATE TABLE blocked (host TEXT PRIMARY KEY)").ok();
+    node.migrate("ALTER TABLE items ADD COLUMN note").ok();
+    assert_eq!((replay(&node, false).0, replay(&node, true).0), (0, 2));
+    assert_eq!(node.rows(MISPLACED), json!([]));
+    let placed = "SELECT host, note FROM blocked, items WHERE id = 1";
+    assert_eq!(node.rows(placed), json!([["evil.example", "moved"]]));
+}
+
+#[test]
+fn the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql() {
+    let fleet = with_writes_of_a_fork();
+    forget_bases(&fleet.node("n2").unwrap().dir);
+    assert_eq!(replay(&fleet.n(2), true).0, 0);
+    assert_eq!(fleet.n(2).rows(MISPLACED), json!([]));
+}
+
+#[test]
+fn after_a_new_founding_only_force_replays_what_the_old_fleet_stranded() {
+    for is_of_earlier_release in [false, true] {
+        let fleet = with_n2_cut_off();
+        fleet.n(2).write("UPDATE items SET value = 'stale' WHERE id = 1").ok();
+        fleet.n(0).write("UPDATE items SET value = 'newer' WHERE id = 1").ok();
+        strand(&fleet, 1);
+        fleet.converge();
+        fleet.kill("n0,n1,n2").unwrap();
+        let dir = fleet.node("n2").unwrap().dir;
+        if is_of_earlier_release {
+            forget_bases(&dir);
+        }
+        assert!(meshrow("init", &dir, &["--from-existing"]).status().unwrap().success());
+        let node = Process::start(&dir, &[]);
+        node.http.await_health();
+        let (replayed, reasons) = replay(&node.http, false);
+        assert!(replayed == 0 && reasons.contains("earlier fleet"), "{reasons}");
+        assert_eq!(replay(&node.http, true).0, 1);
+        assert_eq!(node.http.rows("SELECT value FROM items WHERE id = 1"), json!([["stale"]]));
+    }
 }

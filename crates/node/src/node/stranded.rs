@@ -18,6 +18,7 @@ impl Node {
     }
 
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
+        self.admit(Gate::admits_writes)?;
         let disk = self.0.disk.clone();
         Ok(StrandedOutcome {
             transactions: unblock(move || disk.discard_stranded()).await?,

@@ -188,6 +188,11 @@ impl Versions {
 }
 
 /// How far a file's versions may have been forgotten, if it says so.
+/// The time up to which a file says that it may have forgotten versions and markers.
+pub fn pruned_in(conn: &Connection) -> Result<Micros> {
+    Ok(read_pruned(conn)?.unwrap_or(0))
+}
+
 pub(crate) fn read_pruned(conn: &Connection) -> Result<Option<Micros>> {
     let bytes = file::read_meta(conn, PRUNED)?.map(|bytes| bytes.try_into());
     Ok(bytes.transpose().map_err(|_| damaged())?.map(Micros::from_le_bytes))

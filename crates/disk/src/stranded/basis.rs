@@ -1,0 +1,147 @@
+//! What the table and column ids of stranded effects stood for, and what they stand for now.
+//!
+//! An id keeps its meaning only along one sequence of decrees. The two sides of a fork give the same
+//! ids to different things, and so do a fleet and its restored backup.
+
+use meshrow_core::ids::FleetId;
+use meshrow_core::ledger::Ledger;
+use meshrow_core::rows::{Effect, Op};
+use meshrow_schema::{Catalog, Column, Table};
+use serde::{Deserialize, Serialize};
+
+use super::describe;
+
+const OTHER_FLEET: &str =
+    "it was written in an earlier fleet, and this node does not know what has changed since";
+const UNKNOWN: &str = "this node cannot tell which table or columns it changed";
+
+/// The fleet and the schema under which effects were written.
+#[derive(Serialize, Deserialize)]
+pub struct Basis {
+    pub fleet: FleetId,
+    /// The number and digest of a decree that left this schema, if one is known.
+    pub decree: Option<(u64, u64)>,
+    pub catalog: Catalog,
+}
+
+impl Basis {
+    /// For a `catalog` that the decrees of `ledger` have made.
+    pub fn new(catalog: Catalog, ledger: &Ledger) -> Self {
+        let decree = Some((ledger.decree_number(), ledger.latest_digest()));
+        Self { fleet: ledger.fleet(), decree, catalog }
+    }
+}
+
+/// Where a stranded effect came from.
+pub enum Source<'a> {
+    Known(&'a Basis),
+    /// An earlier release kept no basis, but only the change as SQL.
+    Described {
+        sql: &'a str,
+        is_of_this_fleet: bool,
+    },
+}
+
+/// The effect for today's schema, `None` if what it changed has been dropped, or why it is skipped.
+pub type Fit = Result<Option<Effect>, String>;
+
+/// Fits stranded effects to the node's present schema.
+pub struct Fitter<'a> {
+    pub catalog: &'a Catalog,
+    pub ledger: &'a Ledger,
+    pub force: bool,
+}
+
+impl Fitter<'_> {
+    pub fn fit(&self, source: &Source, effect: &Effect) -> Fit {
+        let is_of_this_fleet = match source {
+            Source::Known(basis) => basis.fleet == self.ledger.fleet(),
+            Source::Described { is_of_this_fleet, .. } => *is_of_this_fleet,
+        };
+        if !is_of_this_fleet && !self.force {
+            return Err(OTHER_FLEET.into());
+        }
+        let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
+        match source {
+            Source::Known(basis) if is_of_this_fleet && basis.decree.is_some_and(is_agreed) => {
+                Ok(Some(effect.clone()))
+            }
+            Source::Known(basis) => self.by_name(&basis.catalog, effect),
+            Source::Described { sql, .. } => self.by_description(sql, effect),
+        }
+    }
+
+    fn by_name(&self, then: &Catalog, effect: &Effect) -> Fit {
+        let Some(old) = then.table_by_id(effect.table) else {
+            return if has_dropped(then, effect.table) { Ok(None) } else { Err(UNKNOWN.into()) };
+        };
+        let name = &old.name;
+        let new = match self.catalog.table(name) {
+            None if has_dropped(self.catalog, old.id) => return Ok(None),
+            None => return Err(format!("the fleet has no table {name}")),
+            Some(new) if new.id != old.id && !self.force => {
+                return Err(format!("the table {name} may have been created anew since"));
+            }
+            Some(new) => new,
+        };
+        let is_same_key = old.key.len() == new.key.len()
+            && old.key_columns().zip(new.key_columns()).all(|(old, new)| are_alike(old, new));
+        if !is_same_key {
+            return Err(format!("the fleet's table {name} has another primary key"));
+        }
+        let mut cells = Vec::new();
+        for (id, value) in &effect.cells {
+            cells.extend(self.column_for(old, new, *id)?.map(|id| (id, value.clone())));
+        }
+        cells.sort_by_key(|(id, _)| *id);
+        let is_void = effect.op == Op::Update && cells.is_empty();
+        Ok((!is_void).then(|| Effect { table: new.id, cells, ..effect.clone() }))
+    }
+
+    /// The id in `new` of the column that had `id` in `old`.
+    fn column_for(&self, old: &Table, new: &Table, id: u32) -> Result<Option<u32>, String> {
+        let Some(column) = old.column_by_id(id) else {
+            return if id < old.next_column_id { Ok(None) } else { Err(UNKNOWN.into()) };
+        };
+        let name = format!("{}.{}", old.name, column.name);
+        let is_dropped =
+            old.id == new.id && id < new.next_column_id && new.column_by_id(id).is_none();
+        match new.column(&column.name) {
+            None if is_dropped => Ok(None),
+            None => Err(format!("the fleet has no column {name}")),
+            Some(now) if !are_alike(column, now) => {
+                Err(format!("the fleet's column {name} has another type"))
+            }
+            Some(now) if now.id != id && !self.force => {
+                Err(format!("the column {name} may have been created anew since"))
+            }
+            Some(now) => Ok(Some(now.id)),
+        }
+    }
+
+    /// Today's description must say what the old one did, though it lacks dropped columns.
+    fn by_description(&self, sql: &str, effect: &Effect) -> Fit {
+        if has_dropped(self.catalog, effect.table) {
+            return Ok(None);
+        }
+        let table = self.catalog.table_by_id(effect.table).ok_or(UNKNOWN)?;
+        let (mut then, now) = (words(sql), describe::effect(self.catalog, effect));
+        let is_same = effect.cells.iter().all(|(id, _)| *id < table.next_column_id)
+            && words(&now).all(|word| then.any(|old| old == word));
+        if is_same { Ok(Some(effect.clone())) } else { Err(UNKNOWN.into()) }
+    }
+}
+
+fn has_dropped(catalog: &Catalog, table: u32) -> bool {
+    table <= catalog.last_table_id && catalog.table_by_id(table).is_none()
+}
+
+fn are_alike(old: &Column, new: &Column) -> bool {
+    old.name.eq_ignore_ascii_case(&new.name)
+        && old.declared_type.eq_ignore_ascii_case(&new.declared_type)
+        && new.generated.is_none()
+}
+
+fn words(sql: &str) -> impl Iterator<Item = &str> {
+    sql.split([' ', ',', '(', ')']).filter(|word| !word.is_empty())
+}

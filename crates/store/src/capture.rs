@@ -322,13 +322,13 @@ impl Recorder {
             self.emit(layout, Op::Delete, old, Vec::new())?;
             return self.insert(layout, row);
         }
-        let respelt = |at| {
-            let mut parts = layout.key.iter().zip(key.iter().zip(&old));
-            parts.any(|(part, (new, old))| part.position == at && new != old)
-        };
+        let is_assigned = |at: usize| all || self.assigned[at];
+        // A key that has one spelling says nothing, but the update needs a cell to count as one.
+        let says_nothing = |at| layout.is_key_with_one_spelling(at, &key);
+        let has_news = (0..row.len()).any(|at| is_assigned(at) && !says_nothing(at));
         let cells = layout.columns.iter().zip(row).enumerate();
         let cells: Vec<Cell> = cells
-            .filter(|(at, (c, _))| if c.in_key { respelt(*at) } else { all || self.assigned[*at] })
+            .filter(|(at, _)| is_assigned(*at) && !(has_news && says_nothing(*at)))
             .map(|(_, (column, value))| (column.id, value))
             .collect();
         if cells.is_empty() { Ok(()) } else { self.emit(layout, Op::Update, key, cells) }

@@ -85,6 +85,21 @@ impl Layout {
         key::encode(self.id, key.iter().zip(self.key.iter().map(|part| part.collation)), out);
     }
 
+    /// Whether the column at `position` is part of `key`, and can hold no other value that equals
+    /// its value there.
+    pub fn is_key_with_one_spelling(&self, position: usize, key: &[Value]) -> bool {
+        let part = self.key.iter().zip(key).find(|(part, _)| part.position == position);
+        part.is_some_and(|(part, value)| match value {
+            Value::Null | Value::Blob(_) => true,
+            Value::Text(_) => part.collation == Collation::Binary,
+            // A numeric column keeps the real -2^63 as it is.
+            Value::Integer(number) => {
+                self.columns[position].affinity == Affinity::Numeric && *number != i64::MIN
+            }
+            Value::Real(_) => false,
+        })
+    }
+
     /// Whether SQLite takes the two for one key.
     pub fn same_key(&self, a: &[Value], b: &[Value]) -> bool {
         let (mut left, mut right) = (Vec::new(), Vec::new());

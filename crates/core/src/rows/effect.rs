@@ -42,7 +42,8 @@ pub struct Effect {
     pub op: Op,
     /// The primary key's values, in the key's order.
     pub key: Vec<Value>,
-    /// A key column is among them only when an update respells it: `'A'` for `'a'` under `NOCASE`.
+    /// A key column is among them only in an update that assigned it, and then gives its spelling:
+    /// `'A'` for `'a'` under `NOCASE`.
     pub cells: Vec<Cell>,
     /// It means nothing in an update.
     pub knew: Knew,

@@ -24,6 +24,11 @@ fn each_kind_of_statement_ships_the_effects_that_the_manual_states() {
         (&["UPDATE t SET a = a"], vec![update(&[1]); 2]),
         (&["UPDATE T SET (B, A) = (1, 2) WHERE k = 'x'"], vec![update(&[1, 2])]),
         (&["UPDATE t SET k = k, b = 1 WHERE k = 'x'"], vec![update(&[2])]),
+        (&["UPDATE t SET k = k WHERE k = 'x'"], vec![update(&[0])]),
+        (
+            &["INSERT INTO t (k) VALUES ('x') ON CONFLICT DO UPDATE SET k = excluded.k"],
+            vec![update(&[0])],
+        ),
         (&["UPDATE OR IGNORE t SET b = NULL", "UPDATE t SET a = 1"], vec![update(&[1]); 2]),
         (&["UPDATE t SET k = 'z' WHERE k = 'x'"], vec![delete.clone(), insert.clone()]),
         (&["REPLACE INTO t (k) VALUES ('x'), ('z')"], vec![update(&[1, 2]), insert.clone()]),
@@ -51,6 +56,26 @@ fn each_kind_of_statement_ships_the_effects_that_the_manual_states() {
         assert_eq!(shapes(&txn), expected, "{sql:?}");
         b.apply(&[&first, &txn]);
         assert_eq!(a.rows("t"), b.rows("t"), "{sql:?}");
+    }
+}
+
+#[test]
+fn the_latest_write_that_assigned_a_key_spells_it_even_if_it_found_that_spelling() {
+    for (key, usual, other) in [
+        ("TEXT COLLATE NOCASE", "'a'", "'A'"),
+        ("TEXT COLLATE RTRIM", "'a'", "'a '"),
+        ("", "1", "1.0"),
+    ] {
+        let update = |k, v| format!("UPDATE t SET k = {k}, v = {v}");
+        for latest in [update(usual, 2), format!("REPLACE INTO t VALUES ({usual}, 2)")] {
+            let [mut a, mut b] = fleet(&format!("CREATE TABLE t (k {key} PRIMARY KEY, v)"));
+            let first = a.write(1, &[&format!("INSERT INTO t VALUES ({usual}, 0)")]);
+            b.apply(&[&first]);
+            let (older, newer) = (a.write(2, &[&update(other, 1)]), b.write(3, &[&latest]));
+            a.apply(&[&newer]);
+            b.apply(&[&older]);
+            assert_eq!([a.rows("t"), b.rows("t")], [0; 2].map(|_| [format!("{usual} 2")]), "{key}");
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use meshrow_store::{Limits, Local, Request, Workspace, timed_out};
 use parking_lot::Mutex;
 
 use crate::shared::Shared;
+use crate::view;
 
 /// How long a client's statements may hold the writer without changing rows.
 pub const TURN: Duration = Duration::from_millis(20);
@@ -45,12 +46,12 @@ impl Aside {
         let limits = Limits { run_time, ..shared.options.limits };
         let (shared, cancel, outcome) = (shared.clone(), self.cancel.clone(), self.outcome.clone());
         let run = move || {
-            let mut workspace = Workspace::open(&shared.db_path);
-            let run = |workspace: &mut Workspace| workspace.run(&request, &limits, &cancel);
+            let mut workspace = view::open(&shared);
+            let run = |workspace: &mut Workspace| Ok(workspace.run(&request, &limits, &cancel)?);
             let local = workspace.as_mut().map_err(|error| error.clone()).and_then(run);
             drop((workspace, request));
             THREADS.fetch_sub(1, Relaxed);
-            *outcome.lock() = Some(local.map_err(ApiError::from));
+            *outcome.lock() = Some(local);
             // The writer holds this from its last look until it sleeps.
             drop(shared.queue.lock());
             shared.wake.notify_one();

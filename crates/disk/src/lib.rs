@@ -38,6 +38,7 @@ mod staging;
 mod stranded;
 mod supervisor;
 mod trim;
+mod view;
 mod vote;
 mod writer;
 

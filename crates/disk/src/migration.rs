@@ -3,18 +3,18 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
 use meshrow_api::{ApiError, Code, StatementResult};
 use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_schema::Change;
-use meshrow_store::{Limits, Request, Workspace};
+use meshrow_store::Error::{Client, Unappliable};
+use meshrow_store::{Limits, Local, Request};
 
 use crate::fence::Fence;
 use crate::queue::Status;
 use crate::shared::Shared;
 use crate::writer::Writer;
-use crate::{Error, random_id};
+use crate::{Error, random_id, view};
 
 /// What a transaction's statements do once its schema change is made.
 pub struct Draft {
@@ -35,7 +35,7 @@ pub fn draft(
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
     let fence = Fence::raise(shared, ddl, request)?;
-    let local = Workspace::open(&shared.db_path)?.run_after(change, request, &limits)?;
+    let mut local = view::open(shared)?.run_after(change, request, &limits)?;
     if local.rows.len() > MAX_MIGRATION_ROWS_BYTES {
         let error = format!(
             "a transaction that changes the schema may also change {} MiB of rows, and this one \
@@ -45,21 +45,22 @@ pub fn draft(
         );
         return Err(ApiError::new(Code::TooLarge, error));
     }
+    let results = std::mem::take(&mut local.results);
     if local.rows.is_empty() {
-        return Ok(Draft { results: local.results, rows: None, fence });
+        return Ok(Draft { results, rows: None, fence });
     }
-    let rows = shared.on_writer(move |writer| stamp(writer, &local.rows))??;
-    Ok(Draft { results: local.results, rows: Some(rows), fence })
+    let rows = shared.on_writer(move |writer| stamp(writer, &local))??;
+    Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), fence })
 }
 
-/// Gives the effects a stamp, and says what this node knew. The outer error is the disk's.
-fn stamp(writer: &mut Writer, effects: &Bytes) -> Result<Result<MigrationRows, ApiError>, Error> {
+/// Gives the effects a stamp, and says what they knew. The outer error is the disk's.
+fn stamp(writer: &mut Writer, local: &Local) -> Result<Result<MigrationRows, ApiError>, Error> {
     let (db, ledger) = (&mut writer.replica.db, &writer.replica.ledger);
     let time = writer.shared.wall().max(ledger.clock() + 1);
     let stamp = Stamp { time, origin: OriginId(random_id()?) };
     db.set_causal_deletes(ledger.has_causal_deletes());
-    let effects = match db.name_markers(effects, stamp) {
-        Err(error @ meshrow_store::Error::Unappliable(_)) => return Ok(Err(error.into())),
+    let effects = match db.name_markers(local, stamp) {
+        Err(error @ (Unappliable(_) | Client(_))) => return Ok(Err(error.into())),
         named => named?,
     };
     let settled = ledger.report().settled.max(ledger.prune_point());

@@ -9,12 +9,13 @@ mod rows;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_schema::{Catalog, Change};
@@ -50,6 +51,8 @@ pub struct Local {
     pub alone_since: Option<Micros>,
     /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
     pub locks: Vec<String>,
+    /// The transactions that its statements saw, if they ran in a workspace.
+    pub seen: Option<Arc<Ledger>>,
 }
 
 /// Work that the open batch has done.
@@ -103,6 +106,8 @@ pub struct Database {
     rivals: Option<Arc<dyn Rivals>>,
     feed: Feed,
     lost_inserts: u64,
+    /// What each workspace holds whose rows are yet to be taken in.
+    views: Vec<Weak<Ledger>>,
 }
 
 impl Database {
@@ -181,6 +186,7 @@ impl Database {
             rivals: None,
             feed: Feed::default(),
             lost_inserts: 0,
+            views: Vec::new(),
         };
         database.reload_schema()?;
         Ok(database)
@@ -296,15 +302,16 @@ impl Database {
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
     pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
-        if local.rows.len() >= SORTED_BYTES {
-            self.widen_cache(local.rows.len())?;
+        let rows = self.without_lost_inserts(&local)?;
+        if rows.len() >= SORTED_BYTES {
+            self.widen_cache(rows.len())?;
         }
-        let recorded = self.replica.record(Some(&self.conn), stamp, &local.rows, &self.dir);
+        let recorded = self.replica.record(Some(&self.conn), stamp, &rows, &self.dir);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
         self.note_locks(&local.locks, stamp);
-        Ok(Local { rows, row_count, deps, ..local })
+        Ok(Local { rows, row_count, deps, seen: None, ..local })
     }
 
     /// Counts every table as locked at this time. See [`Script::locks`](crate::Script::locks).

@@ -6,4 +6,5 @@ mod identity;
 mod large;
 mod racing;
 mod released;
+mod views;
 mod writes;

@@ -1,17 +1,46 @@
 //! Versions and delete markers: how many are kept, and forgetting them.
 
+use std::sync::{Arc, Weak};
+
 use bytes::Bytes;
 use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ledger::Ledger;
 
 use super::Database;
-use crate::{Error, Result};
+use crate::{Error, Local, Result, Workspace};
 
 impl Database {
-    /// Makes this node's inserts and deletes say which deletes it knows of, without applying
+    /// Moves a workspace that [stands by](Workspace::stand_by) to the last commit, whose ledger
+    /// this is. Call it between batches. It says `false` if the workspace is of an older schema,
+    /// and so of no use.
+    pub fn show(&mut self, workspace: &mut Workspace, ledger: &Ledger) -> Result<bool> {
+        let seen = Arc::new(ledger.clone());
+        self.views.retain(|view| view.strong_count() > 0);
+        self.views.push(Arc::downgrade(&seen));
+        workspace.move_to(seen)
+    }
+
+    /// How far towards `point` pruning may go. A workspace's inserts have yet to meet the markers
+    /// that came after it was [shown](Self::show).
+    fn spare_views(&self, point: Micros) -> Micros {
+        let views = self.views.iter().filter_map(Weak::upgrade);
+        views.map(|seen| seen.prune_point()).fold(point, Micros::min)
+    }
+
+    /// A workspace's effects, less the inserts that lose to a delete which it had not seen.
+    pub(super) fn without_lost_inserts(&mut self, local: &Local) -> Result<Bytes> {
+        let Some(seen) = &local.seen else { return Ok(local.rows.clone()) };
+        let (rows, lost) = self.replica.skip_uninformed_inserts(&local.rows, seen, &self.dir)?;
+        self.lost_inserts += lost;
+        Ok(rows)
+    }
+
+    /// Makes a workspace's inserts and deletes say which deletes they knew of, without applying
     /// them. Call it between batches. Effects of tables that do not exist yet stay as they are.
-    pub fn name_markers(&mut self, rows: &Bytes, stamp: Stamp) -> Result<Bytes> {
+    pub fn name_markers(&mut self, local: &Local, stamp: Stamp) -> Result<Bytes> {
         self.begin()?;
-        let recorded = self.replica.record(None, stamp, rows, &self.dir);
+        let rows = self.without_lost_inserts(local);
+        let recorded = rows.and_then(|rows| self.replica.record(None, stamp, &rows, &self.dir));
         self.rollback()?;
         Ok(recorded?.rows)
     }
@@ -40,7 +69,7 @@ impl Database {
 
     /// Whether [`prune_step`](Self::prune_step) has work to do.
     pub fn needs_pruning(&self, point: Micros) -> bool {
-        self.replica.versions.needs_pruning(point)
+        self.replica.versions.needs_pruning(self.spare_views(point))
     }
 
     /// Forgets some of the versions and markers that have nothing newer than `point`, looking at
@@ -49,6 +78,7 @@ impl Database {
     /// `point` must be one that the ledger has found prunable.
     pub fn prune_step(&mut self, point: Micros, budget: usize) -> Result<bool> {
         if self.needs_pruning(point) {
+            let point = self.spare_views(point);
             self.replica.versions.prune(point, budget).map_err(Error::blame_storage)?;
         }
         Ok(self.needs_pruning(point))

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_api::StatementResult;
+use meshrow_core::ledger::Ledger;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
@@ -38,6 +39,8 @@ pub struct Workspace {
     layouts: Vec<Arc<Layout>>,
     /// SQLite's number for the file's schema, unless this has changed its own.
     schema: Option<u32>,
+    /// The transactions that it holds, once the writer has said so.
+    seen: Option<Arc<Ledger>>,
     /// Counts the work of the next attempt.
     progress: Option<Arc<AtomicU64>>,
 }
@@ -54,9 +57,33 @@ impl Workspace {
         let (sandbox, capture) = (Sandbox::install(&mut conn, true)?, Capture::install(&mut conn)?);
         let catalog = Catalog::load(&conn)?;
         let layouts = Vec::new();
-        let mut workspace =
-            Self { sandbox, conn, capture, overlay, dir, layouts, schema, progress: None };
+        let mut workspace = Self {
+            sandbox,
+            conn,
+            capture,
+            overlay,
+            dir,
+            layouts,
+            schema,
+            seen: None,
+            progress: None,
+        };
         workspace.adopt(&catalog).map(|()| workspace)
+    }
+
+    /// Lets go of its commit, and waits until [`Database::show`](crate::Database::show) can give
+    /// it another at once.
+    pub fn stand_by(&mut self) -> Result<()> {
+        let mut overlay = self.overlay.lock();
+        overlay.clear()?;
+        overlay.base.as_mut().map_or(Ok(()), Snapshot::reserve)
+    }
+
+    /// Moves to the latest commit, which holds exactly `seen`. Says `false` if the schema is no
+    /// longer the same.
+    pub(crate) fn move_to(&mut self, seen: Arc<Ledger>) -> Result<bool> {
+        self.seen = Some(seen);
+        self.renew()
     }
 
     /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
@@ -68,7 +95,8 @@ impl Workspace {
     ) -> Result<Local> {
         Cache::of(&self.conn).widen();
         let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
-        Ok(Local { alone_since: request.alone_since(), locks: request.locks().to_vec(), ..local })
+        let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
+        Ok(Local { alone_since, locks, seen: self.seen.clone(), ..local })
     }
 
     /// Makes a schema change, and then runs a client's transaction.

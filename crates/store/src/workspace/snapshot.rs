@@ -41,6 +41,8 @@ pub(super) struct Snapshot {
     conn: Connection,
     drain: Arc<Drain>,
     lease: Option<Lease>,
+    /// For the next read.
+    reserved: Option<Lease>,
     pub page_bytes: u64,
     pub pages: u32,
     /// The frames that this read sees, and that are not in the database file yet, counted from 1.
@@ -57,6 +59,7 @@ impl Snapshot {
             conn,
             drain: Drain::of(path),
             lease: None,
+            reserved: None,
             page_bytes,
             pages: 0,
             first_frame: 1,
@@ -69,8 +72,8 @@ impl Snapshot {
         // This also opens the log, if the connection has not read yet.
         number(&self.conn, "PRAGMA schema_version")?;
         loop {
-            self.end()?;
-            self.lease = Some(self.drain.lease(ReadKind::Firm));
+            self.reserve()?;
+            self.lease = self.reserved.take();
             let before = self.commit_words()?;
             self.conn.prepare_cached("BEGIN")?.execute([])?;
             let schema = number(&self.conn, "PRAGMA schema_version")?;
@@ -83,6 +86,13 @@ impl Snapshot {
                 return Ok(schema);
             }
         }
+    }
+
+    /// Ends the read, and waits until the next may begin.
+    pub fn reserve(&mut self) -> Result<()> {
+        self.end()?;
+        self.reserved.get_or_insert_with(|| self.drain.lease(ReadKind::Firm));
+        Ok(())
     }
 
     /// Lets the log start over.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::{Code, Value};
+use meshrow_core::ledger::Ledger;
 use meshrow_store::{Error, Feed, Limits, Line, Local, Pin, Rehearsal, Rehearsals};
 use meshrow_store::{Request, Workspace};
 
@@ -103,6 +104,36 @@ fn work_from_a_workspace_merges_with_what_peers_did_meanwhile_alike_everywhere()
     b.apply(&[&Txn { stamp, rows, deps }]);
     assert_eq!(a.rows("t"), ["2 20 7", "3 30 7"]);
     assert_eq!(b.rows("t"), a.rows("t"));
+}
+
+#[test]
+fn a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_are_refused() {
+    for is_replaced in [false, true] {
+        let [mut a, mut b] = fleet(DDL);
+        let mut workspace = Workspace::open(&a.path()).unwrap();
+        workspace.stand_by().unwrap();
+        assert!(a.db.show(&mut workspace, &Ledger::default()).unwrap());
+        let local = run(&mut workspace, "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)");
+        drop(workspace);
+        a.apply(&[
+            &b.write(1, &["INSERT INTO t VALUES (1, 0, 0)"]),
+            &b.write(2, &["DELETE FROM t"]),
+        ]);
+        a.prune(2);
+        if is_replaced {
+            b.prune(2);
+            a.db.replace_with(&b.db).unwrap();
+        }
+        let stamp = a.stamp(3);
+        let outcome = a.batch(|db| db.adopt_local(local, stamp));
+        if is_replaced {
+            assert_eq!(client_error(outcome.unwrap_err()).code, Code::Conflict);
+        } else {
+            assert_eq!((a.rows("t"), a.db.take_lost_inserts()), (vec!["2 2 2".to_owned()], 1));
+            a.prune(2);
+            assert_eq!(a.db.markers(), 0);
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,138 @@
+//! Writes that run on a private view, while peers' deletes arrive.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, SystemTime};
+
+use meshrow_api::ApiError;
+use meshrow_core::control::{Control, Decree, Migration};
+use meshrow_disk::{Disk, Options};
+use meshrow_schema::Catalog;
+use meshrow_store::{Input, Line, Pin, Record, Script};
+use parking_lot::Mutex;
+use tempfile::{TempDir, tempdir};
+
+use crate::host::{Host, PATIENCE, block_on, card, wait_until};
+use crate::writes::everything;
+
+/// A value this large sends a write to a private view at once.
+const LARGE: &str = "SELECT length(printf('%.*c', 2000000, 'x'))";
+
+/// Holds a statement up until the test lets it go on.
+#[derive(Debug)]
+struct Pause(Sender<()>, Mutex<Receiver<()>>);
+
+impl Input for Pause {
+    fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
+        self.0.send(()).unwrap();
+        self.1.lock().recv_timeout(PATIENCE).unwrap();
+        Box::new(std::iter::empty())
+    }
+}
+
+struct Pair {
+    here: Host,
+    peer: Host,
+    _dirs: [TempDir; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let _dirs = [tempdir().unwrap(), tempdir().unwrap()];
+        let here = Host::found(_dirs[0].path(), Options::default());
+        let peer = Host::open(_dirs[1].path(), Options::default());
+        here.author(Control::Join { member: peer.opened.member, card: card("b") });
+        peer.opened.run.apply(everything(&here));
+        peer.start_origin();
+        Self { here, peer, _dirs }
+    }
+
+    fn peer_writes(&self, sql: &[&str]) {
+        let token = sql.iter().map(|sql| self.peer.write(sql).unwrap().token).max().unwrap();
+        self.here.opened.run.apply(everything(&self.peer));
+        block_on(self.here.disk.wait_for(token));
+    }
+
+    /// Gives `run` a script of `sql`, and calls `meanwhile` once that has run on its view.
+    fn racing<T: Send>(
+        &self,
+        sql: &[&str],
+        run: impl FnOnce(&Disk, Script) -> T + Send,
+        meanwhile: impl FnOnce(),
+    ) -> T {
+        let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
+        let line = |sql: &str, input| {
+            let pin = Pin::at(SystemTime::now());
+            Arc::new(Line { statement: sql.into(), pin, input, copies: false })
+        };
+        let mut new: Vec<_> = [LARGE].iter().chain(sql).map(|sql| line(sql, None)).collect();
+        new.push(line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait))))));
+        std::thread::scope(|scope| {
+            let disk = &self.here.disk;
+            let running = scope.spawn(|| run(disk, Script { new, ..Script::default() }));
+            arrived.recv_timeout(PATIENCE).unwrap();
+            meanwhile();
+            go_on.send(()).unwrap();
+            running.join().unwrap()
+        })
+    }
+
+    fn commit(&self, sql: &[&str], meanwhile: &dyn Fn()) {
+        let run =
+            |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
+        self.racing(sql, run, meanwhile).unwrap();
+    }
+
+    fn commit_with_ddl(&self, sql: &[&str], meanwhile: &dyn Fn()) {
+        let (ddl, disk) = (["CREATE INDEX by_v ON t (v)".to_owned()], &self.here.disk);
+        let catalog = self.here.readers().with(|conn| Ok(Catalog::load(conn).unwrap())).unwrap();
+        let change = meshrow_schema::plan(&catalog, &ddl).unwrap();
+        let run = |disk: &Disk, script| disk.draft(&ddl, &change, script, Duration::MAX);
+        let draft = self.racing(sql, run, meanwhile).unwrap();
+        let (number, base) = disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
+        let (change, rows) = (change.encode().into(), draft.rows.clone());
+        let decree = Decree::Migration(Box::new(Migration { base, change, key: None, rows }));
+        self.here.author(Control::Decree { number, decree });
+    }
+
+    /// The rows that both hold once they have all of each other's writes.
+    fn rows(&self) -> String {
+        self.peer.opened.run.apply(everything(&self.here));
+        let clock = |host: &Host| host.disk.with_ledger(|ledger| ledger.clock());
+        wait_until("the peer has caught up", || clock(&self.peer) == clock(&self.here));
+        let [here, peer] = [&self.here, &self.peer].map(|host| {
+            let sql = "SELECT coalesce(group_concat(k || v, ' '), '') FROM t NOT INDEXED";
+            host.readers().with(|conn| Ok(conn.query_row(sql, [], |row| row.get::<_, String>(0))?))
+        });
+        let rows = here.unwrap();
+        assert_eq!(rows, peer.unwrap());
+        rows
+    }
+}
+
+fn inserts_lose_to_unseen_deletes(commit: fn(&Pair, &[&str], &dyn Fn())) {
+    let pair = Pair::new();
+    pair.peer_writes(&["INSERT INTO t VALUES (1, 'old'), (5, 'old')", "DELETE FROM t WHERE k = 1"]);
+    let sql = [
+        "INSERT INTO t VALUES (1, 'slow'), (2, 'slow'), (3, 'slow'), (4, 'slow'), (6, 'slow')",
+        "DELETE FROM t WHERE k = 5",
+        "INSERT INTO t VALUES (5, 'slow')",
+    ];
+    let meanwhile = [
+        "INSERT INTO t VALUES (2, 'peer'), (3, 'peer'), (4, 'peer')",
+        "DELETE FROM t WHERE k IN (2, 3, 5)",
+        "INSERT INTO t VALUES (3, 'again')",
+    ];
+    commit(&pair, &sql, &|| pair.peer_writes(&meanwhile));
+    assert_eq!(pair.rows(), "1slow 3again 4slow 5slow 6slow");
+}
+
+#[test]
+fn a_slow_write_undoes_only_the_deletes_that_its_view_held() {
+    inserts_lose_to_unseen_deletes(Pair::commit);
+}
+
+#[test]
+fn the_rows_of_a_migration_undo_only_the_deletes_that_their_view_held() {
+    inserts_lose_to_unseen_deletes(Pair::commit_with_ddl);
+}

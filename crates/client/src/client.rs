@@ -179,13 +179,32 @@ impl Client {
         statements: &[Statement],
         options: &WriteOptions,
     ) -> Result<WriteReply, Error> {
+        self.write("transactions", statements, options).await
+    }
+
+    /// [`migrate`](Self::migrate), with the options of a write.
+    pub async fn migrate_as_write(
+        &self,
+        ddl: &[impl AsRef<str>],
+        options: &WriteOptions,
+    ) -> Result<MigrationReply, Error> {
+        let ddl: Vec<_> = ddl.iter().map(|sql| Statement::new(sql.as_ref(), [])).collect();
+        self.write("migrations", &ddl, options).await
+    }
+
+    async fn write(
+        &self,
+        route: &str,
+        statements: &[Statement],
+        options: &WriteOptions,
+    ) -> Result<WriteReply, Error> {
         let settings = [
             ("strict", options.strict.map(|strict| strict.to_string())),
             flag("other_region", options.other_region),
             ("after", options.after.clone()),
             timeout_setting(options.timeout),
         ];
-        let request = self.http.post(self.url(&["transactions"], &settings)).json(statements);
+        let request = self.http.post(self.url(&[route], &settings)).json(statements);
         self.call(keyed(request, options.idempotency_key.as_deref()), patience(options.timeout))
             .await
     }

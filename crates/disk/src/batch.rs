@@ -1,6 +1,7 @@
 //! Carries out the writer's batches on the SQLite file and the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -124,6 +125,7 @@ impl Storage for Batch<'_> {
             }
             Ok(Done::Refused(error)) => replies.push((reply, Err(error))),
             Ok(Done::Later(work)) => {
+                work.is_taken().inspect(|it| it.store(false, SeqCst));
                 self.shared.queue.lock().put_back(Write { work, terms, reply, since });
             }
             Err(error) => {
@@ -208,14 +210,14 @@ impl<'a> Batch<'a> {
         run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
     }
 
-    /// Gives the write back, unless its client has gone or it must wait for a fence.
+    /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a fence.
     fn admit(&self, write: Write) -> Option<Write> {
         if write.reply.is_closed() {
             return None;
         }
         let fences = self.shared.queue.lock().fences.clone();
         if !fence::stops(&fences, self.replica.db.catalog(), &write.work) {
-            return Some(write);
+            return write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write);
         }
         let mut queue = self.shared.queue.lock();
         queue.schedule.hold(write);

@@ -1,6 +1,7 @@
 //! Work that waits for the writer.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,21 @@ pub enum Work {
     Slow(Arc<Request>, Duration),
     Aside(Aside),
     Replay(Replay),
+}
+
+impl Work {
+    /// Present if its client may withdraw it while it waits.
+    pub fn is_taken(&self) -> Option<&AtomicBool> {
+        match self {
+            Self::Client(request, _) | Self::Heavy(request, _) | Self::Slow(request, _) => {
+                match &**request {
+                    Request::Script(script) => Some(&script.is_taken),
+                    Request::Statements(_) => None,
+                }
+            }
+            Self::Aside(_) | Self::Replay(_) => None,
+        }
+    }
 }
 
 /// What a client asks of its transaction, besides its statements.

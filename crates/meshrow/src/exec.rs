@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{anyhow, bail, ensure};
 use meshrow_client::api::words::count;
-use meshrow_client::{Code, Error, MigrationOptions, WriteOptions, WriteReply};
+use meshrow_client::{Code, Error, WriteOptions, WriteReply};
 use meshrow_schema::lexer::{self, Token, tokenize};
 
 use crate::output::{Format, Printer, print_json};
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if args.sql == ["-"] => vec![read_text("-".as_ref())?],
         None => args.sql.clone(),
     };
-    let script = Script::split(&texts);
+    let script = Script::split(&texts)?;
     ensure!(!script.statements.is_empty(), "there is no statement to run");
     if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {
         bail!("parameters need exactly one statement, and a schema change takes none");
@@ -59,9 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     args.target.run(async |client| {
         let reply = if script.has_ddl {
-            let WriteOptions { idempotency_key, timeout, .. } = options;
-            let options = MigrationOptions { idempotency_key, timeout, if_version: None };
-            client.migrate_with(&script.statements, &options).await
+            client.migrate_as_write(&script.statements, &options).await
         } else {
             let bound: Vec<_> = script.statements.iter().map(|sql| args.flags.bind(sql)).collect();
             client.execute_with(&bound, &options).await
@@ -76,27 +74,37 @@ struct Script<'a> {
 }
 
 impl<'a> Script<'a> {
-    fn split(texts: &'a [String]) -> Self {
-        let mut pieces: Vec<(Token, &str)> = Vec::new();
-        for text in texts {
-            pieces.extend(lexer::statements(&tokenize(text)).map(|tokens| {
-                (tokens[0], &text[tokens[0].offset..tokens[tokens.len() - 1].end()])
-            }));
+    fn split(texts: &'a [String]) -> anyhow::Result<Self> {
+        let tokens: Vec<_> = texts.iter().map(|text| tokenize(text)).collect();
+        let mut pieces: Vec<(&[Token], &str)> = Vec::new();
+        for (text, tokens) in texts.iter().zip(&tokens) {
+            let piece = |it: &[Token]| &text[it[0].offset..it[it.len() - 1].end()];
+            pieces.extend(lexer::statements(tokens).map(|tokens| (tokens, piece(tokens))));
         }
         // The whole script is one transaction anyway.
         let inner = match &pieces[..] {
             [(first, _), inner @ .., (last, _)]
-                if first.is("BEGIN") && last.is_any(&["COMMIT", "END"]) =>
+                if first[0].is("BEGIN") && last[0].is_any(&["COMMIT", "END"]) =>
             {
+                check_bare(first)?;
+                check_bare(last)?;
                 inner
             }
             all => all,
         };
-        Self {
+        Ok(Self {
             statements: inner.iter().map(|(_, sql)| *sql).collect(),
-            has_ddl: inner.iter().any(|(verb, _)| verb.is_any(&["CREATE", "ALTER", "DROP"])),
-        }
+            has_ddl: inner.iter().any(|(it, _)| it[0].is_any(&["CREATE", "ALTER", "DROP"])),
+        })
     }
+}
+
+/// `BEGIN` and `COMMIT` are not sent, so they must have no words that ask for anything.
+fn check_bare(tokens: &[Token]) -> anyhow::Result<()> {
+    let idle = ["TRANSACTION", "WORK", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"];
+    let Some(word) = tokens[1..].iter().find(|it| !it.is_any(&idle)) else { return Ok(()) };
+    let (verb, word) = (tokens[0].text, word.text);
+    bail!("nothing was run: {verb} takes no options here, so it needs a semicolon before {word:?}")
 }
 
 /// Says whether the write is there, where the node's words may not.

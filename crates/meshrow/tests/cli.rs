@@ -117,6 +117,27 @@ fn a_script_runs_whole_or_not_at_all() {
 }
 
 #[test]
+fn exec_drops_no_words_and_no_flags() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["exec", NOTES]).ok();
+    let insert = "INSERT INTO notes (id) VALUES ('a')";
+    for script in [
+        format!("BEGIN TRANSACTION\nDELETE FROM notes; {insert}; COMMIT"),
+        format!("BEGIN; {insert}; COMMIT\nDELETE FROM notes"),
+        format!("BEGIN READ ONLY; {insert}; COMMIT"),
+    ] {
+        shell.run(&["exec", &script]).fails_with("nothing was run");
+    }
+    shell.run(&["exec", "--strict", "DROP TABLE notes"]).fails_with("3 members");
+    shell.run(&["exec", "--other-region", "DROP TABLE notes"]).fails_with("3 members");
+    let unseen = "9c07fc8c7d4859d1-7f451c2b5c275";
+    shell
+        .run(&["exec", "--after", unseen, "--timeout", "0.2", "DROP TABLE notes"])
+        .fails_with("did not reach");
+    shell.run(&["exec", &format!("BEGIN IMMEDIATE TRANSACTION; {insert}; END TRANSACTION")]).ok();
+}
+
+#[test]
 fn mistakes_fail_with_their_cause() {
     let shell = Shell::with_nodes(1);
     shell.run(&["exec", NOTES]).ok();

@@ -25,7 +25,7 @@ pub use access::{Access, AccessOptions, Role, User};
 pub use config::{Config, LogFormat, Options};
 pub use listen::Arrival;
 pub use meshrow_disk::{Reading, check_backup};
-pub use node::{MigrationOptions, Node, ReadOptions, WaitOptions, WriteOptions};
+pub use node::{Node, ReadOptions, WaitOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;
 pub use threads::bring_along;

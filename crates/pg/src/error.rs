@@ -20,6 +20,7 @@ pub(crate) mod state {
     pub const READ_ONLY: &str = "25006";
     pub const NO_TRANSACTION: &str = "25P01";
     pub const FAILED_TRANSACTION: &str = "25P02";
+    pub const IDLE_TOO_LONG: &str = "25P03";
     pub const NO_STATEMENT: &str = "26000";
     pub const NOT_AUTHORIZED: &str = "28000";
     pub const NO_PORTAL: &str = "34000";

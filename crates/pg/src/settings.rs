@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_core::token::Token;
-use meshrow_node::Config;
+use meshrow_node::{Config, Node, WriteOptions};
 use meshrow_values::{Interval, Zone};
 
 use crate::error::{Error, Result, fail, state};
@@ -14,6 +14,7 @@ use crate::types::parse_bool;
 /// The oldest version whose clients' catalog queries are all answered.
 pub(crate) const SERVER_VERSION: &str = "14.0";
 pub(crate) const TOKEN: &str = "meshrow.token";
+const MAX_UNFOLLOWED: usize = 16;
 
 /// Facts about the server. Setting one is fine only to the value that it has.
 const FIXED: &[(&str, &str)] = &[
@@ -35,7 +36,6 @@ const INERT: &[(&str, &str)] = &[
     ("client_min_messages", "notice"),
     ("DateStyle", "ISO, MDY"),
     ("extra_float_digits", "1"),
-    ("idle_in_transaction_session_timeout", "0"),
     ("IntervalStyle", "postgres"),
     ("jit", "off"),
     ("lock_timeout", "0"),
@@ -113,11 +113,18 @@ impl PartialEq for Reading {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Settings {
     pub reading: Arc<Reading>,
-    pub strict: bool,
-    pub other_region: bool,
+    /// `None` takes the node's setting.
+    strict: Option<bool>,
+    node_is_strict: bool,
+    other_region: bool,
     /// Writes that the session has waited for.
     pub after: Vec<Token>,
+    /// Earlier values of that, which no write of the session has followed yet.
+    unfollowed: Option<Arc<[Token]>>,
+    /// A write has followed `after`.
+    is_followed: bool,
     pub timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
     pub isolation: Isolation,
     pub read_only: bool,
     pub user: String,
@@ -130,7 +137,7 @@ impl Settings {
     pub fn at_startup(node: &Config, parameters: &BTreeMap<String, String>) -> Result<Self> {
         let user = parameters.get("user").cloned().unwrap_or_default();
         let database = parameters.get("database").unwrap_or(&user).clone();
-        let mut settings = Self { strict: node.strict, user, database, ..Self::default() };
+        let mut settings = Self { node_is_strict: node.strict, user, database, ..Self::default() };
         for (name, value) in parameters {
             match name.as_str() {
                 "user" | "database" => {}
@@ -154,7 +161,41 @@ impl Settings {
         Ok(())
     }
 
-    /// What a client is told without asking.
+    /// What a commit takes from the settings.
+    pub fn write_options(&self) -> WriteOptions {
+        let after = self.unfollowed.iter().flat_map(|it| it.iter()).chain(&self.after);
+        let Self { strict, other_region, timeout, .. } = *self;
+        let after = after.cloned().collect();
+        WriteOptions { strict, other_region, after, timeout, idempotency_key: None }
+    }
+
+    /// Tokens add up until a write has followed them. Setting none drops them all.
+    fn follow(&mut self, tokens: Vec<Token>) {
+        let mut earlier = self.write_options().after;
+        earlier.retain(|token| !tokens.is_empty() && !self.is_followed && !tokens.contains(token));
+        self.unfollowed = (!earlier.is_empty()).then(|| earlier.into());
+        (self.after, self.is_followed) = (tokens, false);
+    }
+
+    /// A session that only reads may set tokens for ever. The node holds all of those, so its own
+    /// position can stand for them.
+    pub fn bound_unfollowed(&mut self, node: &Node) {
+        if self.unfollowed.as_ref().is_some_and(|tokens| tokens.len() > MAX_UNFOLLOWED) {
+            self.unfollowed = Some([node.position()].into());
+        }
+    }
+
+    /// Call it after a write, which every later write of the node follows anyway.
+    pub fn forget_followed(&mut self) {
+        (self.unfollowed, self.is_followed) = (None, true);
+    }
+
+    /// A quick test, which is true whenever what is [reported](Self::reported) differs.
+    pub fn may_report_otherwise(&self, other: &Self) -> bool {
+        !Arc::ptr_eq(&self.reading, &other.reading) || self.read_only != other.read_only
+    }
+
+    /// What a client is told without asking, and again when it changes.
     pub fn reported(&self) -> HashMap<String, String> {
         let fixed = FIXED.iter().map(|(name, _)| *name);
         let others = ["application_name", "DateStyle", "IntervalStyle", "TimeZone"];
@@ -164,17 +205,19 @@ impl Settings {
 
     pub fn get(&self, name: &str) -> Result<String> {
         let on = |flag: bool| if flag { "on" } else { "off" }.to_owned();
+        let time = |limit: Option<Duration>| {
+            limit.map_or("0".to_owned(), |limit| format!("{}ms", limit.as_millis()))
+        };
         Ok(match name.to_ascii_lowercase().as_str() {
-            "meshrow.strict" => on(self.strict),
+            "meshrow.strict" => on(self.strict.unwrap_or(self.node_is_strict)),
             "meshrow.dialect" => format!("{:?}", self.reading.dialect).to_ascii_lowercase(),
             "timezone" => self.reading.zone_name.clone(),
             "meshrow.other_region" => on(self.other_region),
             "meshrow.after" => {
                 self.after.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
             }
-            "statement_timeout" => {
-                self.timeout.map_or("0".to_owned(), |limit| format!("{}ms", limit.as_millis()))
-            }
+            "statement_timeout" => time(self.timeout),
+            "idle_in_transaction_session_timeout" => time(self.idle_timeout),
             "default_transaction_isolation" => self.isolation.name().to_owned(),
             "default_transaction_read_only" => on(self.read_only),
             _ => {
@@ -185,10 +228,19 @@ impl Settings {
         })
     }
 
+    pub fn reset(&mut self, name: &str, initial: &Self) -> Result<()> {
+        self.set(name, &initial.get(name)?)?;
+        if name.eq_ignore_ascii_case("meshrow.strict") {
+            self.strict = initial.strict;
+        }
+        Ok(())
+    }
+
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let invalid =
             || Error::new(state::BAD_SETTING, format!("invalid value for \"{name}\": \"{value}\""));
         let flag = || parse_bool(value).ok_or_else(invalid);
+        let limit = || duration(value).ok_or_else(invalid).map(|it| (!it.is_zero()).then_some(it));
         let lower = value.to_ascii_lowercase();
         match name.to_ascii_lowercase().as_str() {
             "meshrow.dialect" => {
@@ -201,19 +253,20 @@ impl Settings {
             "timezone" => {
                 let zone_name = zone_name(value).ok_or_else(invalid)?;
                 let reading = Arc::make_mut(&mut self.reading);
-                (reading.zone, reading.zone_name) = (Zone::named(&zone_name)?, zone_name);
+                reading.zone = Zone::named(&zone_name)?;
+                let listed = reading.zone.listed_name().filter(|_| zone_name.contains('/'));
+                reading.zone_name = listed.map_or(zone_name, str::to_owned);
             }
-            "meshrow.strict" => self.strict = flag()?,
+            "meshrow.strict" => self.strict = Some(flag()?),
             "meshrow.other_region" => self.other_region = flag()?,
             "meshrow.after" => {
                 let tokens = value.split(',').map(str::trim).filter(|token| !token.is_empty());
-                self.after =
-                    tokens.map(str::parse).collect::<Result<_, _>>().map_err(|_| invalid())?;
+                self.follow(
+                    tokens.map(str::parse).collect::<Result<_, _>>().map_err(|_| invalid())?,
+                );
             }
-            "statement_timeout" => {
-                self.timeout =
-                    Some(duration(value).ok_or_else(invalid)?).filter(|it| !it.is_zero());
-            }
+            "statement_timeout" => self.timeout = limit()?,
+            "idle_in_transaction_session_timeout" => self.idle_timeout = limit()?,
             "default_transaction_isolation" => {
                 self.isolation = Isolation::named(value).ok_or_else(invalid)?;
             }
@@ -224,19 +277,21 @@ impl Settings {
                 (Some((_, fixed)), _) if fixed.eq_ignore_ascii_case(value) => {}
                 (Some((name, fixed)), _) => fail!(NOT_SUPPORTED, "{name} can only be {fixed}"),
                 (_, Some((name, _))) => {
+                    let value = match name {
+                        "DateStyle" => date_style(&self.get(name)?, value).ok_or_else(invalid)?,
+                        "IntervalStyle" => lower.clone(),
+                        _ => value.to_owned(),
+                    };
                     let reading = Arc::make_mut(&mut self.reading);
                     match name {
                         "IntervalStyle" => reading.prints_intervals = lower == "postgres",
                         "extra_float_digits" => {
                             reading.prints_floats = value.trim().parse().unwrap_or(1) > 0;
                         }
-                        "DateStyle" => {
-                            let others = ["sql", "postgres", "german"];
-                            reading.prints_times = !others.iter().any(|it| lower.contains(it));
-                        }
+                        "DateStyle" => reading.prints_times = value.starts_with("ISO"),
                         _ => {}
                     }
-                    self.inert.insert(name, value.to_owned());
+                    self.inert.insert(name, value);
                 }
                 (None, None) => return Err(unknown(name)),
             },
@@ -256,19 +311,50 @@ fn unknown(name: &str) -> Error {
 }
 
 /// A number of hours or an interval counts east of Greenwich, and PostgreSQL names it as POSIX does.
+/// It must be whole minutes.
 fn zone_name(value: &str) -> Option<String> {
-    let seconds = match value.strip_prefix("INTERVAL ") {
-        Some(text) => text.trim_matches('\'').parse::<Interval>().ok()?.micros / 1_000_000,
+    let minutes = match value.strip_prefix("INTERVAL ") {
+        Some(text) => {
+            let Interval { months: 0, days: 0, micros } = text.trim_matches('\'').parse().ok()?
+            else {
+                return None;
+            };
+            micros as f64 / 60e6
+        }
         None => match value.parse::<f64>() {
-            Ok(hours) => (hours * 3600.0) as i64,
-            Err(_) if ["utc", "etc/utc", "z"].contains(&&*value.to_ascii_lowercase()) => 0,
+            Ok(hours) => hours * 60.0,
+            Err(_) if ["utc", "etc/utc", "z"].contains(&&*value.to_ascii_lowercase()) => {
+                return Some("UTC".to_owned());
+            }
             Err(_) => return (!value.contains('\'')).then(|| value.to_owned()),
         },
     };
-    let (east, west) = if seconds < 0 { ('-', '+') } else { ('+', '-') };
-    let offset =
-        format!("{:02}:{:02}", seconds.unsigned_abs() / 3600, seconds.unsigned_abs() / 60 % 60);
-    Some(if seconds == 0 { "UTC".to_owned() } else { format!("<{east}{offset}>{west}{offset}") })
+    let (east, west) = if minutes < 0.0 { ('-', '+') } else { ('+', '-') };
+    let offset = match (minutes.abs() as u64 / 60, minutes.abs() as u64 % 60) {
+        _ if minutes.fract() != 0.0 => return None,
+        (0, 0) => return Some("UTC".to_owned()),
+        (hours, 0) => format!("{hours:02}"),
+        (hours, minutes) => format!("{hours:02}:{minutes:02}"),
+    };
+    Some(format!("<{east}{offset}>{west}{offset}"))
+}
+
+/// A style and an order, as PostgreSQL spells them. Drivers go by that spelling.
+fn date_style(old: &str, value: &str) -> Option<String> {
+    let (mut style, mut order) = old.split_once(", ")?;
+    for word in value.split(',').map(|word| word.trim().to_ascii_lowercase()) {
+        match word.as_str() {
+            "iso" => style = "ISO",
+            "sql" => style = "SQL",
+            "postgres" => style = "Postgres",
+            "german" => (style, order) = ("German", "DMY"),
+            "ymd" => order = "YMD",
+            "dmy" | "euro" | "european" => order = "DMY",
+            "mdy" | "us" | "noneuro" | "noneuropean" => order = "MDY",
+            _ => return None,
+        }
+    }
+    Some(format!("{style}, {order}"))
 }
 
 /// `SQL_ASCII` asks for no conversion.

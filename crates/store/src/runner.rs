@@ -119,10 +119,10 @@ impl<'a> Runner<'a> {
         Ok((result, seen))
     }
 
-    /// Fails with [`Code::Conflict`] unless every statement gives what it gave before.
+    /// Fails with [`Code::Conflict`] unless every statement of the last stage gives what it gave before.
     pub fn repeat(&mut self, steps: &[Step]) -> Result<()> {
         let mut marks = 0_usize;
-        for (index, step) in steps.iter().enumerate() {
+        for (index, step) in Step::last_stage(steps).iter().enumerate() {
             let (sql, change) = match step {
                 Step::Line(line, seen) => {
                     self.confirm(line, *seen, marks > 0)
@@ -131,6 +131,7 @@ impl<'a> Runner<'a> {
                 }
                 Step::Mark => (&["SAVEPOINT mark"][..], 1),
                 Step::Undo => (&["ROLLBACK TO mark", "RELEASE mark"][..], -1),
+                Step::Stage(_) => continue,
             };
             sql.iter().try_for_each(|sql| self.visit.step_out(sql))?;
             marks = marks.saturating_add_signed(change);

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{self, Op};
+use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::layout::Layout;
@@ -41,6 +42,9 @@ pub enum Step {
     Mark,
     /// Their end.
     Undo,
+    /// The end of a *stage*: steps that left no row changed, and were followed by DDL. They ran on
+    /// the schema that this change gave, and may make no sense on a later one.
+    Stage(Option<Arc<Change>>),
 }
 
 /// A hash of a statement's result, and of which rows it changed.
@@ -85,12 +89,16 @@ impl Touched {
 /// Statements for the writer to run as one transaction.
 #[derive(Clone, Debug, Default)]
 pub struct Script {
-    /// These run first. If one gives another result, the script fails with [`Code::Conflict`].
+    /// Those of the [last stage](Step::last_stage) run first. If one gives another result, the
+    /// script fails with [`Code::Conflict`].
     pub steps: Arc<Vec<Step>>,
     /// These run next, and their results are returned.
     pub new: Vec<Arc<Line>>,
     /// Once set, it stops the statement that is running.
     pub cancel: Arc<AtomicBool>,
+    /// Set by the writer as it takes the script up, or by its client to withdraw it, whichever is
+    /// first. The writer clears it if the script must wait again.
+    pub is_taken: Arc<AtomicBool>,
     /// The script also fails with [`Code::Conflict`] if another transaction has written, after this
     /// time, a row that it updates or deletes, or has locked rows of that row's table.
     pub alone_since: Option<Micros>,
@@ -103,7 +111,7 @@ impl Script {
     pub fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
         let rehearsed = self.steps.iter().filter_map(|step| match step {
             Step::Line(line, _) => Some(line),
-            Step::Mark | Step::Undo => None,
+            Step::Mark | Step::Undo | Step::Stage(_) => None,
         });
         rehearsed.chain(&self.new)
     }
@@ -114,8 +122,25 @@ impl Step {
     pub fn size(&self) -> usize {
         match self {
             Self::Line(line, _) => line.statement.size(),
-            Self::Mark | Self::Undo => 0,
+            Self::Mark | Self::Undo | Self::Stage(_) => 0,
         }
+    }
+
+    /// The stages that DDL has followed, each with the change that it ran after.
+    pub fn earlier_stages(steps: &[Self]) -> impl Iterator<Item = (Option<&Change>, &[Self])> {
+        steps.split_inclusive(Self::ends_stage).filter_map(|stage| match stage {
+            [steps @ .., Self::Stage(change)] => Some((change.as_deref(), steps)),
+            _ => None,
+        })
+    }
+
+    /// The steps that run once all of the transaction's DDL is made.
+    pub fn last_stage(steps: &[Self]) -> &[Self] {
+        steps.rsplit(Self::ends_stage).next().unwrap_or_default()
+    }
+
+    fn ends_stage(&self) -> bool {
+        matches!(self, Self::Stage(_))
     }
 }
 

@@ -49,6 +49,11 @@ impl Zone {
         })
     }
 
+    /// Its name as the list of zones spells it.
+    pub fn listed_name(&self) -> Option<&str> {
+        self.0.iana_name()
+    }
+
     fn offset_at(&self, utc: DateTime) -> Offset {
         self.0.to_offset(Offset::UTC.to_timestamp(utc).unwrap_or(Timestamp::MAX))
     }

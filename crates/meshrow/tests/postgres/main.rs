@@ -7,8 +7,10 @@ mod copy;
 mod dialect;
 mod differential;
 mod migrations;
+mod options;
 mod programs;
 mod protocol;
+mod shortcuts;
 mod transactions;
 mod typed;
 
@@ -55,6 +57,10 @@ impl Cluster {
         self.fleet.node(node).unwrap().pg
     }
 
+    fn raw(&self, node: &str) -> differential::wire::Client {
+        differential::wire::Client::of_node(&self.url(node))
+    }
+
     async fn connect(&self, node: &str) -> Client {
         connect(&self.url(node)).await.unwrap()
     }
@@ -64,6 +70,13 @@ async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
     let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
+}
+
+/// Sends each statement by itself.
+async fn send(client: &Client, statements: &str) {
+    for sql in statements.split(';') {
+        client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    }
 }
 
 /// Waits until `reader`'s node has `writer`'s last write.

@@ -4,14 +4,7 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
-use crate::{Cluster, catch_up, connect, state, text};
-
-/// Sends each statement by itself.
-async fn send(client: &Client, statements: &str) {
-    for sql in statements.split(';') {
-        client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
-    }
-}
+use crate::{Cluster, catch_up, connect, send, state, text};
 
 #[tokio::test]
 async fn a_transaction_sees_its_own_writes_and_others_see_them_only_after_the_commit() {

@@ -17,7 +17,7 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
-use crate::{MigrationOptions, Node, ReadOptions, WaitOptions, WriteOptions};
+use crate::{Node, ReadOptions, WaitOptions, WriteOptions};
 
 #[derive(Clone)]
 pub(super) struct App {
@@ -58,16 +58,20 @@ async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (mut statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
-    let options = WriteOptions {
+    let options = write_options(&params, &head.headers)?;
+    let wait = ReadOptions { after: options.after.clone(), timeout: options.timeout };
+    app.node.normalise(&mut statements, &wait).await?;
+    app.node.write(statements, options).await
+}
+
+fn write_options(params: &Params, headers: &HeaderMap) -> Result<WriteOptions, ApiError> {
+    Ok(WriteOptions {
         strict: params.flag("strict")?,
         other_region: params.flag("other_region")?.unwrap_or(false),
         after: params.after()?,
         timeout: params.timeout()?,
-        idempotency_key: idempotency_key(&head.headers)?,
-    };
-    let wait = ReadOptions { after: options.after.clone(), timeout: options.timeout };
-    app.node.normalise(&mut statements, &wait).await?;
-    app.node.write(statements, options).await
+        idempotency_key: idempotency_key(headers)?,
+    })
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
@@ -80,17 +84,15 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
 async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
-    let params = Params::of(&head.uri, &["timeout", "if_version"])?;
-    let options = MigrationOptions {
-        timeout: params.timeout()?,
-        idempotency_key: idempotency_key(&head.headers)?,
-        if_version: params.number("if_version")?,
-    };
+    let known = ["strict", "other_region", "after", "timeout", "if_version"];
+    let params = Params::of(&head.uri, &known)?;
+    let options = write_options(&params, &head.headers)?;
     if let Some(index) = statements.iter().position(|statement| !statement.params.is_empty()) {
         let error = ApiError::new(Code::BadRequest, "DDL cannot have parameters");
         return Err(ApiError { statement: Some(index), ..error });
     }
-    app.node.migrate(statements.into_iter().map(|statement| statement.sql).collect(), options).await
+    let ddl = statements.into_iter().map(|statement| statement.sql).collect();
+    app.node.migrate(ddl, params.number("if_version")?, &options).await
 }
 
 async fn query(State(app): State<App>, request: Request) -> Reply {

@@ -8,32 +8,27 @@ use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::STRICT_COPIES;
+use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::{Script, budget};
+use meshrow_store::{Script, Step, budget, timed_out};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
+use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
+use super::write::is_too_small_for_strict;
 use super::{Node, WriteOptions, allowed, internal, unblock};
 use crate::gate::Gate;
-
-/// How one schema change is to run.
-#[derive(Clone, Debug, Default)]
-pub struct MigrationOptions {
-    /// Limits the wait for the voters.
-    pub timeout: Option<Duration>,
-    /// A change that repeats an earlier one's key, on any node, gets that one's token and does not run.
-    pub idempotency_key: Option<String>,
-    /// Refuse the change unless the agreed schema has this version.
-    pub if_version: Option<u64>,
-}
 
 /// DDL, and the terms on which it is to be made.
 struct Order {
     ddl: Arc<[String]>,
     key: Option<MigrationKey>,
     if_version: Option<u64>,
+    /// For the voters. It is set once the wait for `after` is over.
     deadline: Instant,
 }
 
@@ -66,88 +61,165 @@ impl Node {
         self.0.disk.with_ledger(Ledger::schema_number)
     }
 
-    /// Applies DDL statements as one change, on this node before it returns.
+    /// Applies DDL statements as one change, on this node before it returns. With `if_version` it
+    /// is refused unless the agreed schema has that version. A change that repeats an earlier one's
+    /// idempotency key, on any node, gets that one's token and does not run.
     pub async fn migrate(
         &self,
         ddl: Vec<String>,
-        options: MigrationOptions,
+        if_version: Option<u64>,
+        options: &WriteOptions,
     ) -> Result<MigrationReply, ApiError> {
-        let started = Instant::now();
-        let key = options.idempotency_key.map(|key| migration_key(&key, &ddl)).transpose()?;
-        let order =
-            Order { key, if_version: options.if_version, ..Order::new(ddl, options.timeout)? };
-        let _turn = self.turn_to_propose(order.deadline).await?;
-        let (schema_number, notes) = loop {
-            let (base, change) = match self.plan(&order).await? {
-                Plan::Repeated(schema_number) => break (schema_number, Vec::new()),
-                Plan::Change { base, change } => (base, change),
-            };
-            // Even one that does nothing today must use up its key, or its retry might do something.
-            if change.is_empty() && key.is_none() {
-                break (base, change.notes);
-            }
-            if let Some(number) = self.enact(&order, base, &change, None).await? {
-                break (if change.is_empty() { base } else { number }, change.notes);
-            }
-        };
-        Ok(MigrationReply {
-            results: vec![StatementResult::default(); order.ddl.len()],
-            time: started.elapsed().as_secs_f64(),
-            token: self.schema_token(schema_number).to_string(),
-            notes,
-            ..MigrationReply::default()
-        })
+        options.check()?;
+        let results = vec![StatementResult::default(); ddl.len()];
+        let key = options.idempotency_key.as_ref().map(|key| migration_key(key, &ddl));
+        let order = Order { key: key.transpose()?, if_version, ..Order::new(ddl)? };
+        let reply = self.carry_out(order, None, options, &mut Cancel::default()).await?;
+        Ok(MigrationReply { results, ..reply })
     }
 
-    /// Applies DDL and then a script, so that every node shows both or neither.
+    /// Applies DDL and then a script, so that every node shows both or neither. Until the vote
+    /// begins, waking the waiters of `cancel` gives it up.
     pub async fn migrate_and_commit(
         &self,
         ddl: Vec<String>,
         script: Script,
         options: &WriteOptions,
+        cancel: &Notify,
+    ) -> Result<WriteReply, ApiError> {
+        let mut cancel = Cancel::new(cancel, &script);
+        self.carry_out(Order::new(ddl)?, Some(script), options, &mut cancel).await
+    }
+
+    async fn carry_out(
+        &self,
+        mut order: Order,
+        script: Option<Script>,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
-        self.wait_for(&options.after, options.timeout).await?;
-        let mut order = Order::new(ddl, options.timeout)?;
+        cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
+        order.deadline = Instant::now() + allowed(options.timeout, DECREE_TIME);
+        // A fleet whose nodes are strict by default must be able to get its schema before its third member.
+        let is_waived = self.0.config.strict
+            && (options.strict, options.other_region) == (None, false)
+            && self.0.disk.with_ledger(is_too_small_for_strict);
+        let options = &WriteOptions {
+            strict: if is_waived { Some(false) } else { options.strict },
+            ..options.clone()
+        };
         let slot = self.strict_slot(options)?;
-        let turn = self.turn_to_propose(order.deadline).await?;
-        // Other writes will wait for the vote, so there must be voters to hold one.
-        self.catch_up_on_decrees(order.deadline).await?;
-        let (results, notes) = loop {
-            let Plan::Change { base, change } = self.plan(&order).await? else {
-                return Err(internal("a migration with no key was taken for a repeat"));
+        let turn = cancel.unless(self.turn_to_propose(order.deadline)).await??;
+        // A vote cannot be cancelled, and other writes may wait for it. So there must be voters to hold one.
+        if script.is_some() {
+            cancel.unless(self.catch_up_on_decrees(order.deadline)).await??;
+        }
+        let script = script.filter(|script| script.lines().next().is_some());
+        let (schema_number, mut reply) = loop {
+            let (base, change) = match cancel.unless(self.plan(&order)).await?? {
+                Plan::Repeated(schema_number) => break (schema_number, WriteReply::default()),
+                Plan::Change { base, change } => (base, change),
             };
-            if change.is_empty() {
+            let notes = change.notes.clone();
+            // Even one that does nothing today must use up its key, or its retry might do something.
+            if change.is_empty() && order.key.is_none() {
+                let Some(script) = script else {
+                    break (base, WriteReply { notes, ..WriteReply::default() });
+                };
                 drop((turn, slot));
-                return Ok(WriteReply {
-                    notes: change.notes,
-                    ..self.commit(script, options).await?
-                });
+                let script = cancel.unless(self.without_stages(script, options)).await??;
+                return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
-            let (again, ddl) = (script.clone(), order.ddl.clone());
-            let (disk, planned) = (self.0.disk.clone(), change.clone());
-            let (began, run_time) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
-            let drafted = unblock(move || disk.draft(&ddl, &planned, again, run_time)).await;
+            let began = Instant::now();
+            let drafted = match &script {
+                Some(script) => {
+                    cancel.unless(self.draft(&order, &change, script, options)).await?.map(Some)
+                }
+                None => Ok(None),
+            };
             if drafted.is_err() && self.schema_number() != base {
                 order.check_time()?;
                 continue;
             }
-            let Draft { results, rows, fence: _fence } = drafted?;
             order.deadline += began.elapsed();
+            let (results, rows, _fence) = match drafted? {
+                Some(Draft { results, rows, fence }) => (results, rows, Some(fence)),
+                None => Default::default(),
+            };
+            let follows = !options.after.is_empty() && !change.is_empty();
+            let rows = rows.or_else(|| follows.then(|| self.no_rows()));
             if rows.is_some() {
-                self.spread_causes(order.deadline).await?;
+                cancel.unless(self.spread_causes(order.deadline)).await??;
             }
-            if self.enact(&order, base, &change, rows).await?.is_some() {
-                break (results, change.notes);
+            if let Some(number) = self.enact(&order, base, &change, rows).await? {
+                let reply = WriteReply { results, notes, ..WriteReply::default() };
+                break (if change.is_empty() { base } else { number }, reply);
             }
         };
         drop(turn);
-        let token = Token::from(self.0.disk.with_ledger(Ledger::position));
+        let token = script.map_or_else(|| self.schema_token(schema_number), |_| self.position());
         if slot.is_some() {
-            self.confirm(None, &token, options).await?;
+            self.confirm(None, &token, options, cancel).await?;
         }
-        let (time, token) = (started.elapsed().as_secs_f64(), token.to_string());
-        Ok(WriteReply { results, time, token, notes, ..WriteReply::default() })
+        if is_waived {
+            reply.notes.push("the fleet has under 3 members, so this change was not strict".into());
+        }
+        Ok(WriteReply { time: started.elapsed().as_secs_f64(), token: token.to_string(), ..reply })
+    }
+
+    /// Finds what the script does after the change. Its fence also covers the steps before the DDL.
+    async fn draft(
+        &self,
+        order: &Order,
+        change: &Change,
+        script: &Script,
+        options: &WriteOptions,
+    ) -> Result<Draft, ApiError> {
+        let (disk, ddl, change) = (self.0.disk.clone(), order.ddl.clone(), change.clone());
+        let (again, run_time) = (script.clone(), options.timeout.unwrap_or(Duration::MAX));
+        let drafting = unblock(move || disk.draft(&ddl, &change, again, run_time));
+        // The fence waits for the writer, and that counts too.
+        let draft = timeout(run_time, drafting).await.unwrap_or_else(|_| Err(timed_out()))?;
+        self.confirm_earlier_stages(script, options).await.map(|()| draft)
+    }
+
+    async fn confirm_earlier_stages(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+    ) -> Result<(), ApiError> {
+        if Step::earlier_stages(&script.steps).next().is_none() {
+            return Ok(());
+        }
+        let (rehearsals, steps) = (self.rehearsals()?, script.steps.clone());
+        self.read_aside(options.timeout, move |_, deadline, cancel| {
+            Ok(rehearsals.confirm_earlier_stages(&steps, deadline, &cancel)?)
+        })
+        .await
+    }
+
+    /// The script for the writer, when its DDL comes to nothing. What ran before any DDL is then
+    /// checked with the rest.
+    async fn without_stages(
+        &self,
+        script: Script,
+        options: &WriteOptions,
+    ) -> Result<Script, ApiError> {
+        self.confirm_earlier_stages(&script, options).await?;
+        let unchanged = Step::earlier_stages(&script.steps).filter(|(change, _)| change.is_none());
+        let steps = unchanged.flat_map(|(_, steps)| steps).chain(Step::last_stage(&script.steps));
+        Ok(Script { steps: Arc::new(steps.cloned().collect()), ..script.clone() })
+    }
+
+    /// Only a decree's rows can follow other writes, so one that must follow some gets an empty set.
+    fn no_rows(&self) -> MigrationRows {
+        self.0.disk.with_ledger(|ledger| MigrationRows {
+            stamp: Stamp { time: ledger.clock() + 1, origin: OriginId(fastrand::u64(1..)) },
+            settled: ledger.report().settled.max(ledger.prune_point()),
+            deps: ledger.frontier(),
+            effects: Default::default(),
+        })
     }
 
     /// A voter accepts a decree only once it holds the writes that its rows follow. While those
@@ -235,15 +307,14 @@ impl Node {
 }
 
 impl Order {
-    fn new(ddl: Vec<String>, timeout: Option<Duration>) -> Result<Self, ApiError> {
+    fn new(ddl: Vec<String>) -> Result<Self, ApiError> {
         if ddl.is_empty() {
             return Err(ApiError::new(
                 Code::BadRequest,
                 "a migration needs at least one statement",
             ));
         }
-        let deadline = Instant::now() + allowed(timeout, DECREE_TIME);
-        Ok(Self { ddl: ddl.into(), key: None, if_version: None, deadline })
+        Ok(Self { ddl: ddl.into(), key: None, if_version: None, deadline: Instant::now() })
     }
 
     fn check_time(&self) -> Result<(), ApiError> {

@@ -1,6 +1,7 @@
 //! The handle through which every client interface uses a node.
 
 mod backup;
+mod cancel;
 mod decree;
 mod handover;
 mod live;
@@ -32,7 +33,6 @@ use tokio::task::JoinHandle;
 
 pub(crate) use self::handover::NOT_HANDED_OVER;
 pub(crate) use self::members_table::Sighting;
-pub use self::migrate::MigrationOptions;
 pub use self::read::ReadOptions;
 pub use self::wait::WaitOptions;
 pub use self::write::WriteOptions;

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::{Micros, TxnId};
+use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use super::cancel::Cancel;
 use super::throttle::{Throttle, Turn};
 use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
@@ -33,6 +35,15 @@ pub struct WriteOptions {
     pub idempotency_key: Option<String>,
 }
 
+impl WriteOptions {
+    pub(super) fn check(&self) -> Result<(), ApiError> {
+        if self.other_region && self.strict == Some(false) {
+            return Err(ApiError::new(Code::BadRequest, "`other_region` needs a strict write"));
+        }
+        Ok(())
+    }
+}
+
 pub(super) struct Writes {
     unconfirmed: Semaphore,
     pub throttle: Throttle,
@@ -51,7 +62,11 @@ impl Node {
         statements: Vec<Statement>,
         options: WriteOptions,
     ) -> Result<WriteReply, ApiError> {
-        check(&statements, &options)?;
+        if statements.is_empty() {
+            let mistake = "a transaction needs at least one statement";
+            return Err(ApiError::new(Code::BadRequest, mistake));
+        }
+        options.check()?;
         let key = options.idempotency_key.clone();
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
@@ -62,22 +77,40 @@ impl Node {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
             })
         };
-        self.save(&options, turn, submit).await
+        self.save(&options, turn, &mut Cancel::default(), submit).await
     }
 
-    /// Like [`write`](Self::write), for a script. It takes no idempotency key.
+    /// Like [`write`](Self::write), for a script. It takes no idempotency key. Waking the waiters
+    /// of `cancel` gives it up, and the timeout covers its wait for the writer too.
     pub async fn commit(
         &self,
         script: Script,
         options: &WriteOptions,
+        cancel: &Notify,
+    ) -> Result<WriteReply, ApiError> {
+        let mut cancel = Cancel::new(cancel, &script);
+        self.run_script(script, options, &mut cancel).await
+    }
+
+    pub(super) async fn run_script(
+        &self,
+        script: Script,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         let bytes = script.lines().map(|line| line.statement.size()).sum();
         let first = script.lines().next().map_or("", |line| &line.statement.sql);
-        let turn = self.0.writes.throttle.admit(first, bytes, options.timeout).await?;
-        self.save(options, turn, |run_time| {
+        let turn = self.0.writes.throttle.admit(first, bytes, options.timeout);
+        let turn = cancel.unless(turn).await??;
+        self.save(options, turn, cancel, |run_time| {
             self.0.disk.run_script(script, run_time, options.after.clone())
         })
         .await
+    }
+
+    /// A token that covers every row change that this node has applied, and its schema.
+    pub fn position(&self) -> Token {
+        self.0.disk.with_ledger(Ledger::position).into()
     }
 
     /// Every write that a read which begins now does not see will be stamped later than this.
@@ -95,22 +128,24 @@ impl Node {
         &self,
         options: &WriteOptions,
         turn: Turn<'_>,
+        cancel: &mut Cancel<'_>,
         submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         crate::threads::note_write();
-        self.wait_for(&options.after, options.timeout).await?;
+        cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
         self.admit(Gate::admits_writes)?;
         let slot = self.strict_slot(options)?;
 
         let running = turn.begin();
-        let written = submit(options.timeout.unwrap_or(Duration::MAX)).await;
+        let answer = submit(options.timeout.unwrap_or(Duration::MAX));
+        let written = cancel.answer(answer, options.timeout).await;
         running.end(written.as_ref().map_or(0, |written| written.bytes));
         let written = written?;
         let token = written.client_token();
         if slot.is_some() {
-            Box::pin(self.confirm(written.txn.filter(|_| written.changed), &token, options))
-                .await?;
+            let txn = written.txn.filter(|_| written.changed);
+            Box::pin(self.confirm(txn, &token, options, cancel)).await?;
         }
         Ok(WriteReply {
             results: written.results,
@@ -134,7 +169,7 @@ impl Node {
         }
         let lacking = self.0.disk.with_ledger(|ledger| {
             let mut regions = ledger.members().map(|(_, member)| &member.card.region);
-            if ledger.members().nth(STRICT_COPIES).is_none() {
+            if is_too_small_for_strict(ledger) {
                 Some("a strict write needs a fleet of at least 3 members")
             } else if other_region && own.is_empty() {
                 Some("`other_region` needs this node to have a `--region`")
@@ -162,10 +197,11 @@ impl Node {
         txn: Option<TxnId>,
         token: &Token,
         options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
     ) -> Result<(), ApiError> {
         let wait = allowed(options.timeout, CONFIRM_TIME);
         let confirmed = self.0.engine.confirm(txn, token.found.clone(), options.other_region, wait);
-        let shortfall = match confirmed.await {
+        let shortfall = match cancel.unless(confirmed).await.unwrap_or(None) {
             Some((true, _)) => return Ok(()),
             Some((false, STRICT_COPIES..)) => {
                 format!("no node in another region confirmed it within {wait:?}")
@@ -185,13 +221,6 @@ impl Node {
     }
 }
 
-fn check(statements: &[Statement], options: &WriteOptions) -> Result<(), ApiError> {
-    let mistake = if statements.is_empty() {
-        "a transaction needs at least one statement"
-    } else if options.other_region && options.strict == Some(false) {
-        "`other_region` needs a strict write"
-    } else {
-        return Ok(());
-    };
-    Err(ApiError::new(Code::BadRequest, mistake))
+pub(super) fn is_too_small_for_strict(ledger: &Ledger) -> bool {
+    ledger.members().nth(STRICT_COPIES).is_none()
 }

@@ -5,6 +5,7 @@ use meshrow_node::Role;
 use super::Session;
 use super::transaction::Transaction;
 use crate::error::{Result, fail, state};
+use crate::prepared::Prepared;
 use crate::settings::{Isolation, Settings};
 use crate::sql::Command;
 
@@ -12,6 +13,25 @@ impl Session {
     /// The open transaction. If there is none, one begins that lasts until the client waits.
     pub(super) fn begin(&mut self) -> &mut Transaction {
         self.transaction.get_or_insert_with(|| Box::new(Transaction::new(&self.settings)))
+    }
+
+    /// Every statement comes through here before it runs. Only one that is `last` before the client
+    /// waits, and is the first too, and changes no table, does without a transaction.
+    pub(super) fn enter(&mut self, statement: &Prepared, last: bool) -> Result<()> {
+        use Command::{Catalog, Copy, Ddl, Read, Write};
+        let changes = matches!(statement.command, Write(_) | Ddl(_) | Copy(_));
+        if statement.locking && self.is_read_only() {
+            fail!(READ_ONLY, "cannot lock or write rows in a read-only transaction");
+        }
+        if last && !changes && self.transaction.is_none() {
+            return Ok(());
+        }
+        let transaction = self.begin();
+        transaction.has_queried |= changes || matches!(statement.command, Read { .. } | Catalog);
+        if statement.locking {
+            transaction.locks.on_locking_read(statement);
+        }
+        Ok(())
     }
 
     /// The transaction that `BEGIN` opened.
@@ -84,10 +104,14 @@ impl Session {
                 "permission denied: this takes the role {needed}, and yours is {role}"
             );
         }
-        if self.transaction.as_ref().map_or(self.settings.read_only, |it| it.read_only) {
+        if self.is_read_only() {
             fail!(READ_ONLY, "cannot write in a read-only transaction");
         }
         Ok(())
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.transaction.as_ref().map_or(self.settings.read_only, |it| it.read_only)
     }
 
     pub(super) fn isolation(&self) -> Isolation {
@@ -103,6 +127,7 @@ impl Session {
         if local {
             self.begin();
         } else if let Some(transaction) = &mut self.transaction {
+            transaction.keep_options(&self.settings);
             change(&mut transaction.settings_after)?;
         }
         change(&mut self.settings)

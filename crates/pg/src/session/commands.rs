@@ -8,7 +8,7 @@ use crate::catalog::{self, Context};
 use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
-use crate::settings::TOKEN;
+use crate::settings::{Settings, TOKEN};
 use crate::sql::{Argument, Command};
 
 impl Session {
@@ -20,8 +20,9 @@ impl Session {
         layout: Layout,
         last: bool,
     ) -> Result<Outcome> {
+        self.enter(prepared, last)?;
         match &prepared.command {
-            Command::Read { locking } => self.read(prepared, values, layout, *locking).await,
+            Command::Read { .. } => self.read(prepared, values, layout).await,
             // The rarer paths are boxed, so that every session need not have room for them.
             Command::Write(_) => Box::pin(self.write(prepared, values, layout, last)).await,
             _ => Box::pin(self.command(prepared, values, layout, last)).await,
@@ -151,9 +152,13 @@ impl Session {
         local: bool,
         last: bool,
     ) -> Result<()> {
-        let value = value.map_or_else(|| self.initial.get(name), |value| Ok(value.to_owned()))?;
+        let initial = self.initial.clone();
+        let change = |settings: &mut Settings| match value {
+            Some(value) => settings.set(name, value),
+            None => settings.reset(name, &initial),
+        };
         let mut changed = self.settings.clone();
-        changed.set(name, &value)?;
+        change(&mut changed)?;
         if changed.after != self.settings.after {
             // Reads never go backwards, so waiting once is enough.
             self.link.attend(self.server.node.wait_for(&changed.after, changed.timeout)).await?;
@@ -162,7 +167,10 @@ impl Session {
             return self
                 .warn(state::NO_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
         }
-        self.change_settings(local, |settings| settings.set(name, &value))
+        let server = self.server.clone();
+        self.change_settings(local, |settings| {
+            change(settings).map(|()| settings.bound_unfollowed(&server.node))
+        })
     }
 
     fn reset_settings(&mut self) -> Result<()> {

@@ -24,7 +24,7 @@ impl Session {
         let named =
             |tokens: &[Token]| schema.catalog.named_in(tokens).0.into_iter().map(|it| it.id);
         let (mut updated, mut unseen, mut writes) = (HashSet::new(), Vec::new(), false);
-        let mut is_locked = self.transaction.as_deref().is_some_and(|it| it.locks.is_explicit);
+        let mut is_locked = self.transaction.as_deref().is_some_and(|it| it.locks.held.is_explicit);
         let count = statements
             .iter()
             .take_while(|&&tokens| match Command::parse(tokens, &schema.catalog) {
@@ -73,15 +73,13 @@ impl Session {
             last.iter().try_for_each(|&tokens| {
                 let command = Command::parse(tokens, &schema.catalog)?;
                 let (statement, values) = self.prepare_simple(command, (text, tokens), schema)?;
+                self.enter(&statement, false)?;
                 lines.push(Arc::new(self.line(&statement, values)));
                 prepared.push(statement);
                 Ok::<_, Error>(())
             })
         })?;
         self.check_may(Role::Write)?;
-        for read in prepared.iter().filter(|it| it.locking) {
-            self.begin().locks.on_locking_read(read);
-        }
         let results = self.commit(lines).await.inspect_err(|error| {
             // As if a statement had failed, and so the COMMIT had been skipped.
             if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {

@@ -6,12 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meshrow_api::StatementResult;
 use meshrow_core::ids::Micros;
-use meshrow_store::{Line, Step};
+use meshrow_store::Step;
 
-use super::Session;
-use crate::error::{Result, state};
 use crate::prepared::Prepared;
 use crate::sql::Command;
 
@@ -26,82 +23,92 @@ pub(super) enum Check {
 
 #[derive(Default)]
 pub(super) struct Locks {
+    pub held: Held,
+    /// The tables of the locking reads.
+    pub tables: BTreeSet<String>,
+    /// Steps that only the commit takes, in order.
+    guarded: Vec<Guarded>,
+}
+
+/// The locks that stand. Rolling back to a savepoint gives up those that were taken since.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Held {
     /// The transaction has made a locking read.
     pub is_explicit: bool,
-    /// The tables of those reads.
-    pub tables: BTreeSet<String>,
     /// When it first wrote a row that may have existed.
     since: Option<Micros>,
-    /// The reads that are checked if it is contended, each with the number of steps before it.
-    guarded: Vec<(usize, Step)>,
+}
+
+struct Guarded {
+    /// How many of the transaction's other steps come before it.
+    place: usize,
+    step: Step,
+    check: Check,
+}
+
+impl Held {
+    /// The check for a read that is made under these.
+    pub fn check(self) -> Option<Check> {
+        self.is_explicit.then_some(Check::Always).or(self.since.map(|_| Check::IfContended))
+    }
 }
 
 impl Locks {
     /// `before` is the node's committed time from before the write ran.
     pub fn on_write(&mut self, write: &Prepared, before: Micros) {
         if write.computes || write.command == Command::Write("DELETE") {
-            self.since.get_or_insert(before);
+            self.held.since.get_or_insert(before);
         }
     }
 
     pub fn on_locking_read(&mut self, read: &Prepared) {
-        self.is_explicit = true;
+        self.held.is_explicit = true;
         self.tables.extend(read.reads.iter().cloned());
     }
 
-    /// The check for a read that is made now.
-    pub fn check(&self) -> Option<Check> {
-        self.is_explicit.then_some(Check::Always).or(self.since.map(|_| Check::IfContended))
-    }
-
-    pub fn guard(&mut self, steps_before: usize, read: Step) {
-        self.guarded.push((steps_before, read));
+    pub fn guard(&mut self, place: usize, steps: impl IntoIterator<Item = Step>, check: Check) {
+        self.guarded.extend(steps.into_iter().map(|step| Guarded { place, step, check }));
     }
 
     pub fn guarded(&self) -> usize {
         self.guarded.len()
     }
 
-    pub fn forget_from(&mut self, first: usize) -> impl Iterator<Item = Step> {
-        self.guarded.drain(first..).map(|(_, read)| read)
+    /// Takes out the `steps` from `first` on, and among them the guarded ones from `first_guarded` on.
+    pub fn cut(&mut self, steps: &mut Vec<Step>, first: usize, first_guarded: usize) -> Vec<Step> {
+        let cut = merge(steps, first, &self.guarded.split_off(first_guarded));
+        steps.truncate(first);
+        cut
     }
 
-    /// For [`Script::alone_since`](meshrow_store::Script::alone_since).
-    pub fn alone_since(&self) -> Option<Micros> {
-        self.since.filter(|_| !self.guarded.is_empty())
-    }
-
-    /// `steps` with the guarded reads in their places, which need no guard from then on.
-    fn take_all(&mut self, steps: &[Step]) -> Arc<Vec<Step>> {
-        let (mut all, mut taken) = (Vec::new(), 0);
-        for (before, read) in std::mem::take(&mut self.guarded) {
-            all.extend(steps[taken..before].iter().cloned().chain([read]));
-            taken = before;
+    /// What the commit must check if no other transaction has written the rows that this one has,
+    /// and the time since which that must be so. There is no time if that is all there is to check.
+    pub fn if_alone(&self, steps: &Arc<Vec<Step>>) -> (Arc<Vec<Step>>, Option<Micros>) {
+        let always = || self.guarded.iter().filter(|it| it.check == Check::Always);
+        let since = self.held.since.filter(|_| always().count() < self.guarded.len());
+        match always().next() {
+            Some(_) => (Arc::new(merge(steps, 0, always())), since),
+            None => (steps.clone(), since),
         }
-        all.extend_from_slice(&steps[taken..]);
-        Arc::new(all)
+    }
+
+    /// `steps` with all the guarded ones in their places.
+    pub fn all(&self, steps: &[Step]) -> Arc<Vec<Step>> {
+        Arc::new(merge(steps, 0, &self.guarded))
     }
 }
 
-impl Session {
-    /// Commits without the guarded reads, and again with them if the transaction was contended.
-    pub(super) async fn save_checked(
-        &mut self,
-        last: Vec<Arc<Line>>,
-    ) -> Result<Vec<StatementResult>> {
-        let Some(open) = self.transaction.as_deref().filter(|it| it.locks.guarded() > 0) else {
-            return self.save(last).await;
-        };
-        let steps = open.steps.clone();
-        // A schema change cannot be tried twice.
-        if open.ddl.is_empty() {
-            match Box::pin(self.save(last.clone())).await {
-                Err(error) if error.state == state::SERIALIZATION => {}
-                outcome => return outcome,
-            }
-        }
-        let open = self.begin();
-        (open.steps, open.rehearsal) = (open.locks.take_all(&steps), None);
-        Box::pin(self.save(last)).await
+/// The `steps` from `first` on, with `guarded` in their places.
+fn merge<'a>(
+    steps: &[Step],
+    mut first: usize,
+    guarded: impl IntoIterator<Item = &'a Guarded>,
+) -> Vec<Step> {
+    let mut all = Vec::new();
+    for Guarded { place, step, .. } in guarded {
+        all.extend(steps[first..*place].iter().chain([step]).cloned());
+        first = *place;
     }
+    all.extend_from_slice(&steps[first..]);
+    all
 }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod commands;
+mod commit;
 mod copy;
 mod doom;
 mod extended;
@@ -13,9 +14,8 @@ mod prepare;
 mod statements;
 mod transaction;
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use meshrow_node::{Reading, Role};
 use meshrow_schema::lexer::{self, Token};
@@ -23,7 +23,9 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
+use pgwire::messages::startup::ParameterStatus;
 use tokio::task::block_in_place;
+use tokio::time::sleep;
 
 use self::extended::Extended;
 use self::transaction::Transaction;
@@ -31,7 +33,7 @@ use crate::Server;
 use crate::error::{Error, Result, fail, state};
 use crate::rows::{Layout, Rows};
 use crate::schema::{QUICK_SQL_BYTES, Schema};
-use crate::settings::{Dialect, Settings};
+use crate::settings::{Dialect, Isolation, Settings};
 use crate::sql::{Command, tokenize};
 use crate::startup::{Admitted, Seat};
 use crate::wire::Wire;
@@ -46,11 +48,15 @@ pub(crate) struct Session {
     settings: Settings,
     /// What `RESET` goes back to.
     initial: Settings,
+    /// The settings when the client was last told of those that are reported.
+    told: Settings,
     /// Of the last write that this session committed.
     token: String,
     /// From where `meshrow.read_token` counts.
     reading: Reading,
     has_committed: Committed,
+    /// The client has been told that the session is ready, and has sent nothing since.
+    is_ready: bool,
     /// The query string that is running also ends the transaction, so the client waits for all of it.
     commit_follows: bool,
     transaction: Option<Box<Transaction>>,
@@ -114,24 +120,6 @@ impl Link {
         }
     }
 
-    /// Waits for the writer's `work` to its end, since only that tells whether it committed. A
-    /// cancel request sets `cancel`.
-    async fn attend_writer<T>(
-        &self,
-        cancel: &AtomicBool,
-        work: Pin<&mut impl Future<Output = T>>,
-    ) -> T {
-        let relay = async {
-            self.seat.signals.cancel.notified().await;
-            cancel.store(true, SeqCst);
-            std::future::pending().await
-        };
-        tokio::select! {
-            outcome = work => outcome,
-            never = relay => never,
-        }
-    }
-
     /// Sends up to `limit` rows, and says whether that completed the statement.
     async fn deliver(&mut self, outcome: &mut Outcome, limit: u64) -> Result<bool> {
         let (messages, count) = outcome.rows.take(limit);
@@ -163,9 +151,11 @@ impl Session {
             link: Link { wire, seat },
             role,
             initial: settings.clone(),
+            told: settings.clone(),
             settings,
             token: String::new(),
             has_committed: Committed::Nothing,
+            is_ready: true,
             commit_follows: false,
             transaction: None,
             live: None,
@@ -225,6 +215,7 @@ impl Session {
     }
 
     async fn receive(&mut self) -> Result<Request> {
+        let is_idle_in_block = std::mem::take(&mut self.is_ready) && self.transaction.is_some();
         let Link { wire, seat } = &mut self.link;
         // Drivers take an error anywhere in an exchange to mean that its write failed.
         if self.has_committed != Committed::Nothing {
@@ -234,9 +225,14 @@ impl Session {
         if seat.signals.closing.load(SeqCst) {
             return Err(stopping());
         }
+        let patience = self.settings.idle_timeout.filter(|_| is_idle_in_block);
         tokio::select! {
             biased;
             request = wire.receive() => request,
+            () = async { sleep(patience.unwrap_or_default()).await }, if patience.is_some() => {
+                let why = "terminating connection due to idle-in-transaction timeout";
+                Err(Error::fatal(state::IDLE_TOO_LONG, why))
+            }
             () = seat.signals.close.notified() => Err(stopping()),
         }
     }
@@ -250,7 +246,15 @@ impl Session {
         if self.transaction.is_none() {
             self.extended.close_portals();
         }
-        self.has_committed = Committed::Nothing;
+        (self.has_committed, self.is_ready) = (Committed::Nothing, true);
+        if self.settings.may_report_otherwise(&self.told) {
+            let told = std::mem::replace(&mut self.told, self.settings.clone()).reported();
+            for (name, value) in self.settings.reported() {
+                if told.get(&name) != Some(&value) {
+                    self.link.wire.send(ParameterStatus::new(name, value))?;
+                }
+            }
+        }
         self.link.wire.send(ReadyForQuery::new(status))?;
         self.link.wire.flush().await
     }
@@ -289,9 +293,11 @@ impl Session {
             let explicit = self.transaction.as_deref().is_some_and(|it| it.explicit);
             self.commit_follows = last_commit > Some(at) || !explicit && last_begin < Some(at);
             let command = Command::parse(statement, &schema.catalog)?;
-            if matches!(command, Command::Write(_) | Command::Read { locking: true })
-                && at >= searched
-            {
+            let is_checked = match command {
+                Command::Read { locking } => locking || self.isolation() == Isolation::Serializable,
+                _ => matches!(command, Command::Write(_)),
+            };
+            if is_checked && at >= searched {
                 let (run, writes) = self.for_the_writer(&statements[at..], &schema);
                 searched = at + run;
                 if writes

@@ -5,20 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value, WriteReply};
-use meshrow_node::{MigrationOptions, ReadOptions, Role, WriteOptions};
-use meshrow_store::{Line, Pin, Script, Seen};
-use pgwire::messages::startup::ParameterStatus;
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value};
+use meshrow_node::{ReadOptions, Role};
+use meshrow_store::{Line, Pin, Seen};
 use tokio::time::Instant;
 
 use super::lease::Lease;
 use super::locks::Check;
-use super::transaction::Transaction;
-use super::{Committed, Outcome, Session, Tag, doom};
-use crate::error::{Error, Result, fail};
+use super::{Outcome, Session, Tag, doom};
+use crate::error::{Result, fail};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
-use crate::settings::{Isolation, Settings, TOKEN};
+use crate::settings::Isolation;
 use crate::sql::Command;
 
 /// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
@@ -40,10 +38,9 @@ impl Session {
         prepared: &Prepared,
         values: Vec<Value>,
         layout: Layout,
-        locking: bool,
     ) -> Result<Outcome> {
-        if let Some(transaction) = &mut self.transaction {
-            let check = transaction.check_for(prepared, locking);
+        if let Some(transaction) = &self.transaction {
+            let check = transaction.check_for(prepared);
             if transaction.affects(prepared) {
                 return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;
             }
@@ -134,9 +131,6 @@ impl Session {
         line: Arc<Line>,
         last: bool,
     ) -> Result<StatementResult> {
-        if prepared.locking {
-            self.begin().locks.on_locking_read(prepared);
-        }
         if self.commits(last) {
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
@@ -219,8 +213,10 @@ impl Session {
 
     pub(super) async fn change_schema(&mut self, sql: &str, last: bool) -> Result<()> {
         self.check_may(Role::Admin)?;
-        if last && self.transaction.is_none() {
-            return self.migrate(vec![sql.to_owned()]).await;
+        if self.commits(last) && self.begin().is_empty() {
+            // No statement needs the new schema, so only the voters' schema judges the change.
+            self.begin().ddl.push(sql.to_owned());
+            return self.commit(Vec::new()).await.map(drop);
         }
         // At the commit the schema changes first, which is the same only for what is new.
         let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
@@ -232,78 +228,6 @@ impl Session {
         }
         let live = self.live_schema().await?.clone();
         self.begin().add_ddl(&live, sql)
-    }
-
-    async fn migrate(&mut self, ddl: Vec<String>) -> Result<()> {
-        let reply = self
-            .server
-            .node
-            .migrate(ddl, MigrationOptions { timeout: self.settings.timeout, ..Default::default() })
-            .await;
-        self.acknowledge(reply.map_err(Error::of_ddl)?).map(drop)
-    }
-
-    /// Sends a commit's notes and token, and gives its results.
-    fn acknowledge(&mut self, reply: WriteReply) -> Result<Vec<StatementResult>> {
-        for note in reply.notes {
-            self.link.wire.send_notice("NOTICE", &Error::new("00000", note))?;
-        }
-        self.set_token(reply.token)?;
-        Ok(reply.results)
-    }
-
-    /// Ends the transaction, if there is one, with `last` as its last statements. Gives their results.
-    pub(super) async fn commit(&mut self, last: Vec<Arc<Line>>) -> Result<Vec<StatementResult>> {
-        let outcome = self.save_checked(last).await;
-        let saved = outcome.as_ref().map_or_else(|error| error.token.is_some(), |_| true);
-        if let Some(transaction) = self.transaction.take() {
-            self.settings =
-                if saved { transaction.settings_after } else { transaction.settings_before };
-        }
-        if let Err(Error { token: Some(token), .. }) = &outcome {
-            self.set_token(token.clone())?;
-        }
-        outcome
-    }
-
-    pub(super) async fn save(&mut self, last: Vec<Arc<Line>>) -> Result<Vec<StatementResult>> {
-        let transaction = self.transaction.as_deref();
-        let writes = !last.is_empty() || transaction.is_some_and(Transaction::has_writes);
-        let ddl = transaction.map(|transaction| transaction.ddl.clone()).unwrap_or_default();
-        if !writes {
-            if !ddl.is_empty() {
-                Box::pin(self.migrate(ddl)).await?;
-            }
-            return Ok(Vec::new());
-        }
-        let steps = self.transaction.as_deref_mut().map(Transaction::finish).unwrap_or_default();
-        let alone_since = self.transaction.as_deref().and_then(|it| it.locks.alone_since());
-        let locks = self.transaction.iter().flat_map(|it| it.locks.tables.clone()).collect();
-        let script = Script { steps, new: last, alone_since, locks, ..Script::default() };
-        let Settings { strict, other_region, timeout, .. } = self.settings;
-        let after = self.settings.after.clone();
-        let options = WriteOptions {
-            strict: Some(strict),
-            other_region,
-            after,
-            timeout,
-            ..Default::default()
-        };
-        let cancel = script.cancel.clone();
-        let node = &self.server.node;
-        let commit = async {
-            match ddl.is_empty() {
-                true => node.commit(script, &options).await,
-                false => Box::pin(node.migrate_and_commit(ddl, script, &options)).await,
-            }
-        };
-        let reply = self.link.attend_writer(&cancel, pin!(commit)).await?;
-        self.acknowledge(reply)
-    }
-
-    fn set_token(&mut self, token: String) -> Result<()> {
-        (self.token, self.has_committed) = (token, Committed::InStatement);
-        self.link.wire.send(announcement(&self.token))
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
@@ -332,26 +256,5 @@ impl Session {
             _ => Tag::Select,
         };
         Ok(Outcome { rows, tag })
-    }
-}
-
-/// Drivers take a parameter status of over 30,000 bytes for a broken connection. A token that long
-/// gives way to words that no node accepts as one.
-fn announcement(token: &str) -> ParameterStatus {
-    let value = if token.len() < 29_000 { token } else { "too long: use SHOW meshrow.token" };
-    ParameterStatus::new(TOKEN.to_owned(), value.to_owned())
-}
-
-#[cfg(test)]
-mod tests {
-    use pgwire::messages::Message;
-
-    #[test]
-    fn a_commit_is_announced_however_long_its_token() {
-        for length in [30, 28_999, 29_999, 200_000] {
-            let status = super::announcement(&"x".repeat(length));
-            status.encode(&mut bytes::BytesMut::new()).unwrap();
-            assert_eq!(status.value.len() == length, length < 29_000);
-        }
     }
 }

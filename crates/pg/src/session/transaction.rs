@@ -9,12 +9,13 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use meshrow_node::WriteOptions;
 use meshrow_schema::{Catalog, Change, Draft};
 use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 use tokio::task::block_in_place;
 
 use super::lease::Lease;
-use super::locks::{Check, Locks};
+use super::locks::{Check, Held, Locks};
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
 use crate::schema::Schema;
@@ -30,21 +31,27 @@ pub(super) struct Transaction {
     pub failed: bool,
     pub isolation: Isolation,
     pub read_only: bool,
+    /// A statement has used the database, so the modes can no longer be loosened.
+    pub has_queried: bool,
     /// What its statements take the time to be.
     pub time: SystemTime,
     /// The settings after a rollback, and after a commit.
     pub settings_before: Settings,
     pub settings_after: Settings,
+    /// What the settings asked for when it made its changes, if they have since been changed.
+    asked: WriteOptions,
     /// The writes, and the reads that must still hold at the commit.
     pub steps: Arc<Vec<Step>>,
     /// How many of them are writes that have not been rolled back.
     writes: usize,
     /// Some are writes that have been.
     has_undone: bool,
+    /// How many reads have been remembered.
+    reads: usize,
     bytes: usize,
     pub ddl: Vec<String>,
-    /// How many steps came before each of those.
-    steps_before_ddl: Vec<usize>,
+    /// What came before each of those.
+    before_ddl: Vec<Place>,
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
@@ -62,10 +69,19 @@ struct Drafted {
     change: Arc<Change>,
 }
 
-struct Savepoint {
-    name: String,
+/// How many steps, guarded steps and reads a transaction had at some point.
+#[derive(Clone, Copy)]
+struct Place {
     steps: usize,
     guarded: usize,
+    reads: usize,
+}
+
+struct Savepoint {
+    name: String,
+    place: Place,
+    held: Held,
+    read_only: bool,
     writes: usize,
     ddl: usize,
     settings: Settings,
@@ -87,15 +103,18 @@ impl Transaction {
             failed: false,
             isolation: settings.isolation,
             read_only: settings.read_only,
+            has_queried: false,
             time: SystemTime::now(),
             settings_before: settings.clone(),
             settings_after: settings.clone(),
+            asked: WriteOptions::default(),
             steps: Arc::default(),
             writes: 0,
             has_undone: false,
+            reads: 0,
             bytes: 0,
             ddl: Vec::new(),
-            steps_before_ddl: Vec::new(),
+            before_ddl: Vec::new(),
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
@@ -106,8 +125,14 @@ impl Transaction {
     }
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
-        if modes.isolation.is_some_and(|level| level != self.isolation) && !self.steps.is_empty() {
-            fail!(ACTIVE_TRANSACTION, "the isolation level must be set before any query");
+        if self.has_queried || !self.savepoints.is_empty() {
+            let when = "must be set before any query, and outside any savepoint";
+            if modes.isolation.is_some_and(|level| level != self.isolation) {
+                fail!(ACTIVE_TRANSACTION, "the isolation level {when}");
+            }
+            if self.read_only && modes.read_only == Some(false) {
+                fail!(ACTIVE_TRANSACTION, "READ WRITE {when}");
+            }
         }
         self.isolation = modes.isolation.unwrap_or(self.isolation);
         self.read_only = modes.read_only.unwrap_or(self.read_only);
@@ -116,6 +141,32 @@ impl Transaction {
 
     pub fn has_writes(&self) -> bool {
         self.writes > 0
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.has_writes() || !self.ddl.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.ddl.is_empty()
+    }
+
+    /// Call it before the session's settings change. `SET meshrow.strict = on; UPDATE …; RESET
+    /// meshrow.strict` commits after the `RESET`, and must still be strict.
+    pub fn keep_options(&mut self, settings: &Settings) {
+        if self.has_changes() {
+            self.asked = self.options(settings);
+        }
+    }
+
+    /// How it is to commit.
+    pub fn options(&self, settings: &Settings) -> WriteOptions {
+        let (mut options, asked) = (settings.write_options(), &self.asked);
+        options.strict = asked.strict.filter(|&is_strict| is_strict).or(options.strict);
+        options.other_region |= asked.other_region;
+        let dropped = asked.after.iter().filter(|token| !options.after.contains(token));
+        options.after.extend(dropped.cloned().collect::<Vec<_>>());
+        options
     }
 
     /// It has neither failed, nor anything but rows to commit, nor a savepoint to return to.
@@ -134,21 +185,19 @@ impl Transaction {
 
     /// When a read's result must still hold at the commit. In PostgreSQL an updated row stays
     /// locked, so clients rely on what they read back from it.
-    pub fn check_for(&mut self, read: &Prepared, locking: bool) -> Option<Check> {
-        if locking {
-            self.locks.on_locking_read(read);
-        }
+    pub fn check_for(&self, read: &Prepared) -> Option<Check> {
         let always = self.isolation == Isolation::Serializable
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
-        if always { Some(Check::Always) } else { self.locks.check() }
+        if always { Some(Check::Always) } else { self.locks.held.check() }
     }
 
     pub fn remember_read(&mut self, line: Arc<Line>, seen: Seen, check: Check) -> Result<()> {
         self.remember(line, seen)?;
+        self.reads += 1;
         if check == Check::IfContended {
             let steps = Arc::make_mut(&mut self.steps);
-            let read = steps.pop().expect("it was just remembered");
-            self.locks.guard(steps.len(), read);
+            let read = steps.pop();
+            self.locks.guard(steps.len(), read, check);
         }
         Ok(())
     }
@@ -165,11 +214,9 @@ impl Transaction {
 
     /// A write that broke a constraint has read rows too, and the client may go on from a savepoint.
     pub fn remember_failure(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
-        if self.isolation != Isolation::Serializable {
-            return Ok(());
-        }
+        let place = self.place();
         let outcome = self.remember(line, seen);
-        self.keep_undone(self.steps.len() - 1);
+        self.undo(place, self.locks.held);
         outcome
     }
 
@@ -200,6 +247,7 @@ impl Transaction {
 
     /// Checks one more DDL statement. `live` matters only for the first.
     pub fn add_ddl(&mut self, live: &Arc<Schema>, sql: &str) -> Result<()> {
+        let before = self.change();
         let (base, draft) = match self.draft.take() {
             Some(drafted) => (drafted.base, Some(drafted.draft)),
             None => (live.clone(), None),
@@ -211,7 +259,11 @@ impl Transaction {
             self.ddl.pop();
             self.redraft(base, None)?;
         } else {
-            self.steps_before_ddl.push(self.steps.len());
+            self.before_ddl.push(self.place());
+            let has_steps = !Step::last_stage(&self.steps).is_empty() || self.locks.guarded() > 0;
+            if has_steps && !self.has_writes() && (before.is_some() || self.change().is_some()) {
+                Arc::make_mut(&mut self.steps).push(Step::Stage(before));
+            }
         }
         added
     }
@@ -239,8 +291,9 @@ impl Transaction {
         }
         self.savepoints.push(Savepoint {
             name: name.to_owned(),
-            steps: self.steps.len(),
-            guarded: self.locks.guarded(),
+            place: self.place(),
+            held: self.locks.held,
+            read_only: self.read_only,
             writes: self.writes,
             ddl: self.ddl.len(),
             settings: settings.clone(),
@@ -250,50 +303,74 @@ impl Transaction {
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
-        self.savepoints.truncate(self.find(name)?);
+        let at = self.find(name)?;
+        self.read_only = self.savepoints[at].read_only;
+        self.savepoints.truncate(at);
         Ok(())
     }
 
     /// Gives the settings as they were at the savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let at = self.find(name)?;
-        let Savepoint { steps, guarded, writes, ddl, .. } = self.savepoints[at];
-        if self.isolation != Isolation::Serializable {
-            let dropped = Arc::make_mut(&mut self.steps).drain(steps..);
-            let dropped = dropped.chain(self.locks.forget_from(guarded));
-            self.bytes -= dropped.map(|step| step.size()).sum::<usize>();
-        } else if self.steps_before_ddl.get(ddl).is_some_and(|&before| before < self.steps.len()) {
-            fail!(
-                NOT_SUPPORTED,
-                "a serializable transaction cannot roll back a schema change that other \
-                 statements have followed: ROLLBACK all of it"
-            );
-        } else if writes < self.writes {
-            self.keep_undone(steps);
+        let Savepoint { place, held, read_only, writes, ddl, .. } = self.savepoints[at];
+        let is_serializable = self.isolation == Isolation::Serializable;
+        // What followed the DDL cannot be checked without it.
+        if let Some(&before) = self.before_ddl.get(ddl) {
+            let followed = self.steps[before.steps..].iter().any(|it| matches!(it, Step::Line(..)));
+            if is_serializable && followed || held.check().is_some() && before.reads < self.reads {
+                fail!(
+                    NOT_SUPPORTED,
+                    "a transaction that is serializable or holds locks cannot roll back a schema \
+                     change that other statements have followed: ROLLBACK all of it"
+                );
+            }
+            self.forget(before);
+        }
+        if !is_serializable || writes < self.writes {
+            self.undo(place, held);
         }
         if writes < self.writes || ddl < self.ddl.len() {
             self.rehearsal = None;
         }
         (self.writes, self.failed) = (writes, false);
+        (self.locks.held, self.read_only) = (held, read_only);
         if let Some(drafted) = self.draft.take_if(|_| ddl < self.ddl.len()) {
             self.ddl.truncate(ddl);
-            self.steps_before_ddl.truncate(ddl);
+            self.before_ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;
         }
         self.savepoints.truncate(at + 1);
-        let savepoint = &mut self.savepoints[at];
-        savepoint.steps = self.steps.len();
-        self.settings_after = savepoint.settings_after.clone();
-        Ok(savepoint.settings.clone())
+        self.savepoints[at].place = self.place();
+        self.settings_after = self.savepoints[at].settings_after.clone();
+        Ok(self.savepoints[at].settings.clone())
     }
 
-    /// A rollback does not make the client forget what it saw. So the steps from `first` on are
-    /// still taken and checked, and then undone.
-    fn keep_undone(&mut self, first: usize) {
-        let steps = Arc::make_mut(&mut self.steps);
-        steps.insert(first, Step::Mark);
-        steps.push(Step::Undo);
-        (self.has_undone, self.moment) = (true, None);
+    fn place(&self) -> Place {
+        Place { steps: self.steps.len(), guarded: self.locks.guarded(), reads: self.reads }
+    }
+
+    fn cut(&mut self, from: Place) -> Vec<Step> {
+        self.locks.cut(Arc::make_mut(&mut self.steps), from.steps, from.guarded)
+    }
+
+    fn forget(&mut self, from: Place) {
+        self.bytes -= self.cut(from).iter().map(Step::size).sum::<usize>();
+    }
+
+    /// A rollback does not make the client forget what it saw. So if the transaction is serializable,
+    /// or locks from before are `held`, the steps are still taken and checked, and then undone.
+    fn undo(&mut self, from: Place, held: Held) {
+        let marked = |steps: Vec<Step>| [Step::Mark].into_iter().chain(steps).chain([Step::Undo]);
+        if self.isolation == Isolation::Serializable {
+            let undone = marked(self.cut(from));
+            Arc::make_mut(&mut self.steps).extend(undone);
+            (self.has_undone, self.moment) = (true, None);
+        } else if let Some(check) = held.check() {
+            let undone = Some(self.cut(from)).filter(|steps| !steps.is_empty());
+            self.locks.guard(from.steps, undone.into_iter().flat_map(marked), check);
+        } else {
+            self.forget(from);
+        }
     }
 
     fn find(&self, name: &str) -> Result<usize> {

@@ -209,10 +209,19 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
         }
         None => fail!(SYNTAX, "syntax error: write SET name = value"),
     };
-    if let [interval, offset, ..] = value
+    if let [interval, offset, unit @ ..] = value
         && interval.is("INTERVAL")
     {
-        return Ok(Command::Set { name, value: Some(format!("INTERVAL {}", offset.text)), local });
+        let offset = offset.unquoted();
+        let offset = match unit {
+            [] => offset,
+            [hour] if hour.is("HOUR") && offset.parse::<i32>().is_ok() => offset + " hours",
+            [_, _, _] if starts_with(unit, &["HOUR", "TO", "MINUTE"]) && offset.contains(':') => {
+                offset
+            }
+            _ => fail!(NOT_SUPPORTED, "this unit is not supported: write INTERVAL '9 hours'"),
+        };
+        return Ok(Command::Set { name, value: Some(format!("INTERVAL '{offset}'")), local });
     }
     let word = |tokens: &&[Token]| tokens.iter().map(Token::unquoted).collect::<String>();
     let value = match value {

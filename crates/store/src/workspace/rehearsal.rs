@@ -111,7 +111,22 @@ impl Rehearsals {
         if !steps.is_empty() {
             rehearsal.attempt(deadline, cancel, |runner| runner.repeat(steps))?;
         }
+        // The reads from before any DDL are cheap to check now. The commit checks every stage.
+        if let Some((None, first)) = Step::earlier_stages(steps).next() {
+            self.begin(None, first, deadline, cancel)?;
+        }
         Ok(rehearsal)
+    }
+
+    /// Fails with [`Code::Conflict`] unless the steps that DDL has followed give what they gave.
+    pub fn confirm_earlier_stages(
+        &self,
+        steps: &[Step],
+        deadline: Instant,
+        cancel: &Arc<AtomicBool>,
+    ) -> Result<()> {
+        Step::earlier_stages(steps)
+            .try_for_each(|(change, steps)| self.begin(change, steps, deadline, cancel).map(drop))
     }
 }
 

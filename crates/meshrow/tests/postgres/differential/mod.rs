@@ -4,7 +4,7 @@
 
 mod grammar;
 mod statements;
-mod wire;
+pub mod wire;
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,6 @@
 //! A real PostgreSQL server, and a client that shows every byte of an answer.
 
+use std::collections::HashMap;
 use std::io::{BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, chown};
@@ -54,7 +55,8 @@ impl Drop for Postgres {
 trait Socket: Read + Write {}
 impl<T: Read + Write> Socket for T {}
 
-pub struct Client(BufReader<Box<dyn Socket>>);
+/// With the settings that the server has reported.
+pub struct Client(BufReader<Box<dyn Socket>>, pub HashMap<String, String>);
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Answer {
@@ -97,7 +99,7 @@ impl Client {
     }
 
     fn new(socket: Box<dyn Socket>) -> Self {
-        let mut client = Self(BufReader::new(socket));
+        let mut client = Self(BufReader::new(socket), HashMap::new());
         client.exchange(&message(0, b"\0\x03\0\0user\0me\0database\0postgres\0\0")[1..]).unwrap();
         client
     }
@@ -108,6 +110,15 @@ impl Client {
 
     /// Each parameter is in text, with an OID or 0.
     pub fn extended(&mut self, sql: &str, parameters: &[(u32, String)], binary: bool) -> Outcome {
+        self.exchange(&[Self::execution(sql, parameters, binary), message(b'S', &[])].concat())
+    }
+
+    /// Runs a statement of a pipeline, and leaves the pipeline open.
+    pub fn without_sync(&mut self, sql: &str) -> Outcome {
+        self.exchange_until(&[Self::execution(sql, &[], false), message(b'H', &[])].concat(), b"CE")
+    }
+
+    fn execution(sql: &str, parameters: &[(u32, String)], binary: bool) -> Vec<u8> {
         let count = (parameters.len() as u16).to_be_bytes();
         let mut parse = [format!("\0{sql}\0").as_bytes(), &count].concat();
         let mut bind = [&[0; 4][..], &count].concat();
@@ -116,12 +127,15 @@ impl Client {
             bind.extend((text.len() as u32).to_be_bytes().iter().chain(text.as_bytes()));
         }
         bind.extend([0, 1, 0, binary.into()]);
-        let messages =
-            [(b'P', &parse[..]), (b'B', &bind), (b'D', b"P\0"), (b'E', &[0; 5]), (b'S', &[])];
-        self.exchange(&messages.map(|(kind, body)| message(kind, body)).concat())
+        let messages = [(b'P', &parse[..]), (b'B', &bind), (b'D', b"P\0"), (b'E', &[0; 5])];
+        messages.map(|(kind, body)| message(kind, body)).concat()
     }
 
     fn exchange(&mut self, request: &[u8]) -> Outcome {
+        self.exchange_until(request, b"Z")
+    }
+
+    fn exchange_until(&mut self, request: &[u8], ends: &[u8]) -> Outcome {
         self.0.get_mut().write_all(request).unwrap();
         let (mut answer, mut failure) = (Answer::default(), None);
         loop {
@@ -131,7 +145,7 @@ impl Client {
             self.0.read_exact(&mut body).unwrap();
             let body = &mut &body[..];
             match head[0] {
-                b'Z' => return failure.map_or(Ok(answer), Err),
+                b'S' => _ = self.1.insert(string(body), string(body)),
                 b'C' => answer.tag = string(body),
                 b'T' => {
                     let count = number(body, 2);
@@ -154,6 +168,9 @@ impl Client {
                     failure = Some(Failure { state: field('C'), message: field('M') });
                 }
                 _ => {}
+            }
+            if ends.contains(&head[0]) {
+                return failure.map_or(Ok(answer), Err);
             }
         }
     }

@@ -1,6 +1,8 @@
 //! Reading synced records, from any thread.
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use meshrow_core::engine::Want;
@@ -8,7 +10,7 @@ use meshrow_core::ids::OriginId;
 
 use crate::format::SEGMENT_HEADER;
 use crate::index::{self, Part};
-use crate::segment::Segment;
+use crate::segment::{self, Segment};
 use crate::{Error, Position, Record};
 
 /// A view of the log's synced records. Clones share it.
@@ -46,6 +48,12 @@ impl Reader {
     /// Where the synced records end.
     pub fn end(&self) -> Position {
         self.parts().last().map_or(0, Part::end)
+    }
+
+    /// Whether `test` holds for the open file of any segment, and the path that it should have in `dir`.
+    pub fn any_segment(&self, dir: &Path, test: impl Fn(&File, &Path) -> bool) -> bool {
+        let parts = self.parts();
+        parts.iter().any(|it| test(&it.segment.file, &segment::path(dir, it.segment.start)))
     }
 
     /// The newest version of `origin` that the log has.

@@ -62,8 +62,8 @@ pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use drain::{Lease, ReadKind};
 pub use durable::{
-    Blanked, Exposure, Graft, Still, Usage, consolidate, disconnect_orphans, disconnect_readers,
-    has_lost_name, repair, unseal,
+    Blanked, Companions, Exposure, Graft, Still, Usage, consolidate, disconnect_orphans,
+    disconnect_readers, has_lost_name, repair, unseal,
 };
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};

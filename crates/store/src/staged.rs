@@ -5,8 +5,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rusqlite::{Connection, OpenFlags};
+
 use crate::mapped::Mapped;
-use crate::seal;
+use crate::{Result, seal, vfs};
 
 /// For as long as this lives, each page that is read from the file is checked against what was
 /// written there. The file goes when this is dropped.
@@ -32,6 +34,11 @@ impl StagedFile {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// A connection that checks each page that it reads.
+    pub fn connect(&self) -> Result<Connection> {
+        vfs::connect(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE)
     }
 
     /// For a file that SQLite fills, through the store's own file layer.

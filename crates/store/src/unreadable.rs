@@ -1,4 +1,4 @@
-//! Starts the program again when a mapped page cannot be read.
+//! Starts the program again when a mapped page cannot be read, or a mapped file is removed.
 //!
 //! The kernel reports a bad sector under a memory map as `SIGBUS`, in the middle of whatever was
 //! reading. There is nothing right to give that code in the page's place, so the node must stop.
@@ -88,14 +88,19 @@ extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_
         "error: cannot read {}: the disk has failed there, or another program has cut the file short",
         place.as_deref().unwrap_or("a file in the data directory")
     );
-    let Some(restarter) = RESTARTER.get().filter(|_| MAY_RESTART.load(SeqCst)) else {
-        say(&format!(
-            "{cause}. If this comes again, move the data directory away and start the node empty, on \
-             a sound disk\n"
-        ));
-        end();
-    };
+    restart(&cause, || {});
+    say(&format!(
+        "{cause}. If this comes again, move the data directory away and start the node empty, on a \
+         sound disk\n"
+    ));
+    end();
+}
+
+/// Runs `last` and starts the program again, as after a crash. It returns only if that is not allowed.
+pub(crate) fn restart(cause: &str, last: impl FnOnce()) {
+    let Some(restarter) = RESTARTER.get().filter(|_| MAY_RESTART.load(SeqCst)) else { return };
     say(&format!("{cause}. The node starts again, and repairs itself\n"));
+    last();
     HAS_FAULTED.store(true, SeqCst);
     restarter.unpark();
     loop {

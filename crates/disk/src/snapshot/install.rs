@@ -17,7 +17,6 @@ use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
 use meshrow_store::{Database, StagedFile};
-use rusqlite::Connection;
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
@@ -77,7 +76,7 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
         let Moment { pages, ledger, .. } = local;
         drop(pages);
         let Received { staged, recent } = image.wait()?;
-        let file = Connection::open(staged.path())?;
+        let file = staged.connect()?;
         file.execute_batch("BEGIN")?;
         let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, theirs);
         (with_changes_of(context.dir, file, &ledger, image.cancel, merge)?, recent)

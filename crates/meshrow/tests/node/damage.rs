@@ -404,3 +404,35 @@ fn a_flipped_value_in_a_stranded_write_is_not_replayed() {
     node.post("/v1/stranded/replay", "").refused(500, "internal", "stranded.db is damaged");
     assert_eq!(node.count(), 0);
 }
+
+#[test]
+fn a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table() {
+    const ROUTE: &[u8] = b"backend=10.0.0.1";
+    let fleet = TestFleet::up(2, 1);
+    let (node, donor, scratch) = (fleet.n(0), fleet.n(1), dir_of(&fleet, "n0").join("tmp"));
+    donor.rows_after(
+        &node.migrate("CREATE TABLE bulk (id INTEGER PRIMARY KEY, v)").token(),
+        "SELECT 1",
+    );
+    fleet.partition("n1").unwrap();
+    let fill =
+        |rows| format!("{} REPLACE INTO bulk SELECT i, randomblob(300) FROM n", numbers(rows));
+    (0..15).for_each(|_| drop(donor.write(&fill(15_000)).ok()));
+    let token = donor.write("INSERT INTO items VALUES (1, 'backend=10.0.0.1')").token();
+    // With more transactions than its donor, the node merges the image into its own file.
+    (0..200).for_each(|_| drop(node.write(&fill(300)).ok()));
+    fleet.kill("n0").unwrap();
+    let link = |mbit| meshrow_fleet::LinkSettings { link_mbit: Some(mbit), ..Default::default() };
+    fleet.set_links(link(10.0)).and_then(|_| fleet.heal()).unwrap();
+    fleet.run(meshrow_fleet::Verb::Start { names: "n0".into(), wait: Default::default() }).unwrap();
+    let has_route = |path: &PathBuf| {
+        fs::read(path).is_ok_and(|it| it.windows(ROUTE.len()).any(|it| it == ROUTE))
+    };
+    eventually("the route is staged", || {
+        let staged = scratch.read_dir().unwrap().map(|entry| entry.unwrap().path()).find(has_route);
+        staged.inspect(|path| flip_in(path, ROUTE, ROUTE.len() - 1, 2)).is_some()
+    });
+    fleet.set_links(link(1000.0)).unwrap();
+    node.await_health();
+    assert_eq!(node.rows_after(&token, "SELECT value FROM items"), json!([["backend=10.0.0.1"]]));
+}

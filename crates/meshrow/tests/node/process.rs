@@ -138,6 +138,11 @@ fn a_full_disk_acknowledges_nothing_keeps_reads_going_and_is_recovered_from() {
     http.write("INSERT INTO items VALUES (3, 'refused')").refused(503, "not_ready", "storage");
     assert_eq!(http.status()["state"], "read_only");
     assert_eq!(http.rows("SELECT value FROM items"), json!([["before"]]));
+    let verified = http.get("/v1/verify");
+    assert!(
+        verified.json()["identical"] == false && verified.body.contains("checked"),
+        "{verified:?}"
+    );
 
     limit_files(None);
     http.await_health();

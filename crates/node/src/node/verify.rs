@@ -116,15 +116,15 @@ impl Node {
 
     /// A wrong index or a misordered tree leaves the digest as it is.
     async fn check_structure(&self) -> Result<(), String> {
-        let Some(run) = self.0.engine.inspect(|running| running.run.clone()).await else {
-            return Ok(());
-        };
         self.readers().map_err(|error| error.error)?;
+        let Some(run) = self.0.engine.inspect(|running| running.run.clone()).await else {
+            return Err("its indexes cannot be checked while its storage is failing".into());
+        };
         let _turn = self.0.audits.scanning.lock().await;
         match unblock(move || Ok(run.check_structure())).await.map_err(|error| error.error)? {
             Err(meshrow_disk::Error::Damaged(fault)) => Err(format!("it is damaged: {fault}")),
-            // A node whose disk is full can still give its digest.
-            _ => Ok(()),
+            Err(error) => Err(format!("its indexes could not be checked: {error}")),
+            Ok(()) => Ok(()),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Database, Step};
 use crate::durable::{self, Checkpointer, Pages};
-use crate::{Commit, Error, Exposure, Graft, Result, Still};
+use crate::{Commit, Companions, Error, Exposure, Graft, Result, Still};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
@@ -13,6 +13,11 @@ impl Database {
         // Each still adds a frame to the log, and an idle node has no batches to checkpoint them.
         self.tend()?;
         self.live()?.stills.take(&self.conn, &self.path, scratch)
+    }
+
+    pub fn companions(&mut self) -> Result<Companions> {
+        let path = self.path.clone();
+        Ok(self.live()?.companions(&path))
     }
 
     /// While the file is hidden, every read by another program fails, on open connections too. It

@@ -32,7 +32,7 @@ const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
 /// While it lives, no other program writes to the file, checkpoints it or deletes its log.
 pub(crate) struct Fence {
     main: Mapped,
-    index: Option<Arc<File>>,
+    pub(super) index: Option<Arc<File>>,
     path: PathBuf,
     dir: PathBuf,
     admits: bool,

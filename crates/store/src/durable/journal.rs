@@ -114,6 +114,10 @@ impl Journal {
         Ok(Self { number, bytes: 0, file, buffer, runs, hasher: Xxh3Default::new() })
     }
 
+    pub fn is_missing_from(&self, folder: &Folder) -> bool {
+        super::has_lost_name(&self.file, &folder.path(self.number))
+    }
+
     pub fn start_record(&mut self, mark: Mark) {
         let Mark { generation, frames, page_size, pages } = mark;
         for number in [FORMAT, generation, frames.into(), page_size as u64, pages.into()] {

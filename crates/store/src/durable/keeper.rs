@@ -139,6 +139,10 @@ impl Keeper {
         settle(&self.folder, &self.main, Some(&self.wal))
     }
 
+    pub fn has_lost_journal(&self) -> bool {
+        self.journal.is_missing_from(&self.folder)
+    }
+
     fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.failure.clone().map_or(Ok(()), Err)?;
         work(self).inspect_err(|error| self.failure = Some(error.clone()))

@@ -12,6 +12,7 @@
 //! the writer copies the last few pages itself.
 
 mod commit;
+mod companions;
 mod fence;
 mod flush;
 mod gaps;
@@ -40,6 +41,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::commit::{Pages, patch, replace};
+pub use self::companions::Companions;
 pub(crate) use self::fence::Fence;
 pub use self::fence::{disconnect_readers, has_lost_name};
 use self::gaps::Gaps;
@@ -150,6 +152,11 @@ impl Checkpointer {
             copied,
             thread: Some(thread),
         })
+    }
+
+    pub fn companions(&self, database: &Path) -> Companions {
+        let (index, keeper) = (self.fence.index.clone(), Arc::downgrade(&self.keeper));
+        Companions { database: database.to_owned(), index, keeper }
     }
 
     /// The number that the seal gives the last commit.

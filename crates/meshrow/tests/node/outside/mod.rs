@@ -4,6 +4,7 @@ mod cases;
 mod identity;
 mod random;
 mod rebuilds;
+mod removals;
 mod trims;
 mod volume;
 mod wipes;

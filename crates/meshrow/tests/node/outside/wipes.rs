@@ -12,7 +12,7 @@ use super::Program;
 use crate::harness::{BINARY, ITEMS, eventually};
 use crate::process::{Process, meshrow};
 
-const VALUE: &str = "SELECT value FROM items";
+pub const VALUE: &str = "SELECT value FROM items";
 
 fn with_value(node: Process, value: &str) -> Process {
     node.http.await_health();
@@ -21,11 +21,11 @@ fn with_value(node: Process, value: &str) -> Process {
     node
 }
 
-fn start_with(dir: &Path, value: &str) -> Process {
+pub fn start_with(dir: &Path, value: &str) -> Process {
     with_value(Process::start(dir, &[]), value)
 }
 
-fn is_error(answer: &str) -> bool {
+pub fn is_error(answer: &str) -> bool {
     ["unable to open", "not a database", "disk I/O error"].iter().any(|it| answer.contains(it))
 }
 

@@ -1,13 +1,14 @@
 //! Reads all of the SQLite file in the background, so that damage is found before anyone needs the
 //! page, and where only other programs read. `journal/damage.md` has the costs.
 
-use std::os::unix::fs::MetadataExt;
+mod removals;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_store::Alarm;
 
-use crate::directory::if_there;
+use self::removals::Removals;
 use crate::snapshot::Moment;
 use crate::{Error, Run};
 
@@ -31,20 +32,17 @@ const STRUCTURE: Pass = Pass {
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub fn run(run: &Run) {
+    let Ok(removals) = Removals::watch(run) else { return };
     // On Linux this concerns only the calling thread.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
     let (mut alarm, began) = (Alarm::listen(), Instant::now());
     // Nodes that start together do not check together, and one that restarts often still checks.
     let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
-    // The open file keeps its number from being used again.
-    let inode = || if_there(run.shared.db_path.metadata()).map(|it| it.map(|it| it.ino())).ok();
-    let opened = inode().flatten();
     while run.is_current() {
         let is_alarmed = alarm.wait(LOOK_EVERY);
-        if inode().is_some_and(|now| now.is_none() || now != opened) {
-            let why = "data.db was removed or replaced while the node ran";
-            return run.shared.fail(run.origin, Error::Damaged(why.into()));
+        if let Err(error) = removals.check() {
+            return run.shared.fail(run.origin, error);
         }
         let gib = run.shared.stats.lock().db_bytes as f64 / f64::from(1 << 30);
         for (pass, since, share) in &mut passes {

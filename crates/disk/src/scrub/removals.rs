@@ -1,0 +1,64 @@
+//! Notices that one of the node's open files has been removed or replaced. The node could go on
+//! writing to it, and nothing that it wrote would outlast the process.
+
+use std::os::unix::fs::MetadataExt;
+
+use meshrow_log::Reader;
+use meshrow_store::{Companions, has_lost_name};
+
+use crate::directory::{LOG, if_there};
+use crate::writer::Writer;
+use crate::{Error, Run};
+
+pub struct Removals<'a> {
+    run: &'a Run,
+    /// The open file keeps its number from being used again.
+    inode: Option<u64>,
+    log: Reader,
+    companions: Companions,
+}
+
+impl<'a> Removals<'a> {
+    pub fn watch(run: &'a Run) -> Result<Self, Error> {
+        let inode = inode(run).flatten();
+        let (log, companions) = run.on_writer(|writer| {
+            Ok((writer.replica.log.reader().clone(), writer.replica.db.companions()?))
+        })?;
+        Ok(Self { run, inode, log, companions })
+    }
+
+    /// Fails if the directory must be opened again.
+    pub fn check(&self) -> Result<(), Error> {
+        let lost =
+            |what| Error::Damaged(format!("{what} was removed or replaced while the node ran"));
+        if inode(self.run).is_some_and(|now| now.is_none() || now != self.inode) {
+            return Err(lost("data.db"));
+        }
+        let log_path = self.run.shared.db_path.with_file_name(LOG);
+        let error = if self.log.any_segment(&log_path, has_lost_name) {
+            lost("a file of the log")
+        } else if self.companions.has_lost_patches() {
+            lost("data.db-patches")
+        } else {
+            self.companions.restart_if_index_is_lost();
+            return Ok(());
+        };
+        // No write comes between this and the failure.
+        self.run.on_writer(|writer| stand_alone(writer).and(Err(error)))
+    }
+}
+
+/// Syncs the tables, which have every write, and gives the log a new file that continues them.
+fn stand_alone(writer: &mut Writer) -> Result<(), Error> {
+    writer.replica.settle()?;
+    writer.dir.check_in_place()?;
+    std::fs::create_dir_all(writer.dir.log_path())?;
+    meshrow_log::sync_dir(writer.dir.path())?;
+    writer.replica.log.seal()?;
+    writer.replica.settle()
+}
+
+/// Gives `None` if the disk does not say.
+fn inode(run: &Run) -> Option<Option<u64>> {
+    if_there(run.shared.db_path.metadata()).map(|it| it.map(|it| it.ino())).ok()
+}

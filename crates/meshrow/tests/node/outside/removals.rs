@@ -1,0 +1,68 @@
+//! Files that are removed from the directory of a running node.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use tempfile::tempdir;
+
+use super::Program;
+use super::wipes::{VALUE, is_error, start_with};
+use crate::harness::{Http, TestFleet, eventually};
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
+
+fn set_value(node: &Http, value: &str) {
+    let replace = format!("REPLACE INTO items VALUES (1, '{value}')");
+    eventually("it takes writes", || node.write(&replace).status == 200);
+}
+
+#[test]
+fn a_fleet_of_one_whose_log_or_patches_are_removed_starts_new_ones_and_loses_nothing() {
+    for folder in ["log", "data.db-patches"] {
+        let temp = tempdir().unwrap();
+        let (node, folder) = (start_with(temp.path(), "old"), temp.path().join(folder));
+        files_in(&folder).into_iter().try_for_each(fs::remove_file).unwrap();
+        eventually("it has new files", || !files_in(&folder).is_empty());
+        eventually("it answers", || node.http.query("", VALUE).body.contains("old"));
+        set_value(&node.http, "new");
+        drop(node);
+        let node = crate::process::Process::start(temp.path(), &[]);
+        node.http.await_health();
+        assert_eq!(node.http.rows(VALUE), json!([["new"]]));
+    }
+}
+
+#[test]
+fn the_unsent_writes_of_a_node_whose_log_is_removed_reach_the_fleet() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, log) = (fleet.n(2), fleet.node("n2").unwrap().dir.join("log"));
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (2, 'unsent')").ok();
+    fs::remove_dir_all(&log).unwrap();
+    eventually("it has a new log", || !files_in(&log).is_empty());
+    set_value(&node, "still cut off");
+    fleet.heal().unwrap();
+    eventually("a peer has both", || {
+        fleet.n(0).rows(VALUE) == json!([["still cut off"], ["unsent"]])
+    });
+}
+
+#[test]
+fn programs_read_no_frozen_state_after_the_index_of_the_wal_is_removed() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, dir) = (fleet.n(0), fleet.node("n0").unwrap().dir);
+    set_value(&node, "old");
+    let mut before = Program::open(&dir);
+    assert_eq!(before.ask(VALUE), "old");
+    fs::remove_file(dir.join("data.db-shm")).unwrap();
+    let mut after = Program::open(&dir);
+    after.ask(VALUE);
+    eventually("the first program gets an error", || is_error(&before.ask(VALUE)));
+    set_value(&node, "new");
+    let answer = after.ask(VALUE);
+    assert!(answer == "new" || is_error(&answer), "{answer}");
+    assert_eq!(Program::open(&dir).ask(VALUE), "new");
+}

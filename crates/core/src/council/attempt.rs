@@ -206,12 +206,13 @@ impl Attempt {
     }
 
     /// Failure detection lags, and a council that hands over to members that are dead or yet to
-    /// start needs force.
+    /// start needs force. So does one that leaves too few from whom the rest can recover their votes.
     pub fn awaits_successors(&self) -> bool {
-        let answered = self.successors.iter().filter(|id| self.canvass.answers.contains_key(id));
-        matches!(self.phase, Phase::Prepare)
-            && !self.successors.is_empty()
-            && answered.count() < majority(self.successors.len())
+        let answers = || self.successors.iter().filter_map(|id| self.canvass.answers.get(id));
+        let (seats, answered) = (self.successors.len(), answers().count());
+        let recovered = answers().filter(|answer| answer.recovered).count();
+        let can_decide = answered >= majority(seats) && recovered + majority(seats) > seats;
+        matches!(self.phase, Phase::Prepare) && answered < seats && !can_decide
     }
 
     fn without_quorum(&self, now: Micros) -> Progress {

@@ -367,9 +367,26 @@ fn the_council_does_not_hand_over_to_voters_that_are_mostly_silent() {
     let behind_it = fleet.propose(0);
     assert_eq!(fleet.outcome(behind_it), Ok(2));
     assert_eq!(fleet.outcome(request), Err(Refusal::Busy));
+    // Of three voters, one that has restarted needs both of the others to recover its votes.
     fleet.start(1);
+    let request = fleet.ask(0, all.clone(), false);
+    assert_eq!(fleet.outcome(request), Err(Refusal::Busy));
+    fleet.start(2);
     let request = fleet.ask(0, all, false);
     assert_eq!(fleet.outcome(request), Ok(3));
+}
+
+#[test]
+fn the_council_does_not_hand_over_to_restarted_members_that_could_not_recover_their_votes() {
+    let mut fleet = Fleet::new(11, 7, 3);
+    [2, 4, 5].into_iter().for_each(|node| fleet.stop(node));
+    fleet.start(4);
+    let seated = Decree::Voters([0, 2, 3, 4, 6].map(id).into());
+    let request = fleet.ask(0, seated.clone(), false);
+    assert_eq!(fleet.outcome(request), Err(Refusal::Busy));
+    fleet.start(2);
+    let request = fleet.ask(0, seated, false);
+    assert_eq!(fleet.outcome(request), Ok(2));
 }
 
 #[test]

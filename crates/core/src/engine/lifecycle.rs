@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use super::strict::strands_none;
 use super::{Action, CHORE, Engine, Now, PROBE};
 use crate::control::{Control, Decree};
 use crate::council::{Refusal, majority};
@@ -137,11 +136,15 @@ impl Engine {
         if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
             self.out.act(Action::Author(Control::Report(report)));
         }
-        self.upkeep.note_replaced(now, &self.durable);
         self.propose_admissions(now);
         let voters = self.durable.voters();
         let is_short = voters.iter().filter(|id| self.is_up(**id)).count() < majority(voters.len());
         self.timers.short_since = is_short.then(|| self.timers.short_since.unwrap_or(now));
+        if is_short {
+            // It is more likely to be cut off itself than to have outlived the others.
+            self.upkeep.forget_silence(|_| true);
+        }
+        self.upkeep.note_replaced(now, &self.durable);
         self.probe_voters(now);
         self.record_level(now);
         if now >= self.timers.busy_until && now < self.timers.reviewed_at + IDLE_REVIEW {
@@ -159,11 +162,13 @@ impl Engine {
         };
         let is_alive = |peer| self.overlay.is_alive(peer) || is_sole && is_fresh(peer);
         if self.council.is_idle()
+            && !self.is_calling_roll()
             && self.has_voice()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
             && !(self.repair.is_snapshot_running() && matches!(decree, Decree::Seal(_)))
         {
-            self.council.propose_if(now, CHORE, decree, CHORE_TIMEOUT, strands_none);
+            let called = self.upkeep.taken_for_gone(now, &decree, &self.durable);
+            self.propose_if_silent(now, CHORE, (decree, called), CHORE_TIMEOUT);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use super::strict::strands_none;
 use crate::control::{Card, Decree, Report};
 use crate::council::{Candidate, Presence, desired_voters};
 use crate::ids::{MILLI, MemberId, Micros, SECOND, Stamp};
@@ -20,6 +21,8 @@ const WORD_GAP: Micros = 5 * MILLI;
 /// The time between two retirements at the end of a grace. Dozens in a row would keep outbidding
 /// any schema change.
 const RETIREMENT_GAP: Micros = 2 * SECOND;
+/// How long a voter leaves a chore to each voter that is ahead of it, beyond the time between seals.
+const TURN: Micros = 3 * SECOND;
 /// How long pruning waits for a member whose place another has taken, unless a setting says otherwise.
 pub const REPLACED_GRACE: Micros = 3600 * SECOND;
 
@@ -28,6 +31,15 @@ pub const REPLACED_GRACE: Micros = 3600 * SECOND;
 pub fn report_period(ledger: &Ledger) -> Micros {
     (ledger.members().count() as Micros * 50 * MILLI).clamp(3 * SECOND, 45 * SECOND)
 }
+
+/// Whether a chore may still pass after the decrees that have come since it was proposed.
+pub fn is_still_due(ledger: &Ledger, decree: &Decree) -> bool {
+    strands_none(ledger, decree)
+        && !matches!(decree, Decree::Retire { member, .. } if !ledger.is_replaced(*member))
+}
+
+/// All that chores change: the prune point, the voters, the format and how many members are left.
+type Tended = (Micros, Vec<MemberId>, u32, usize);
 
 #[derive(Debug)]
 pub struct Upkeep {
@@ -47,6 +59,8 @@ pub struct Upkeep {
     /// transaction. Wall clocks could cut a grace short.
     replaced_since: BTreeMap<(MemberId, u64, Micros), Micros>,
     down_since: BTreeMap<MemberId, Micros>,
+    /// Since when some chore has been due, and none has been done.
+    untended: Option<(Tended, Micros)>,
     rng: fastrand::Rng,
 }
 
@@ -64,6 +78,7 @@ impl Upkeep {
             first_published: None,
             replaced_since: BTreeMap::new(),
             down_since: BTreeMap::new(),
+            untended: None,
             rng,
         }
     }
@@ -120,6 +135,24 @@ impl Upkeep {
             ledger.replaced().filter_map(heard).map(|it| (it, since(it))).collect();
     }
 
+    /// These members' silence so far proves nothing, so it is timed afresh.
+    pub fn forget_silence(&mut self, of: impl Fn(MemberId) -> bool) {
+        self.down_since.retain(|member, _| !of(*member));
+        self.replaced_since.retain(|(member, ..), _| !of(*member));
+    }
+
+    /// The members that a chore retires or unseats because this node has not heard from them.
+    pub fn taken_for_gone(&self, now: Micros, chore: &Decree, ledger: &Ledger) -> Vec<MemberId> {
+        match chore {
+            Decree::Retire { member, .. } => vec![*member],
+            Decree::Voters(seated) => {
+                let unseated = ledger.voters().iter().filter(|id| !seated.contains(id));
+                unseated.copied().filter(|id| self.presence(now, *id) == Presence::Gone).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The replaced members, each with what is left of its grace.
     pub fn graces(&self, now: Micros) -> impl Iterator<Item = (MemberId, Micros)> {
         let left = move |since: Micros| since.saturating_add(self.grace).saturating_sub(now);
@@ -136,6 +169,7 @@ impl Upkeep {
     ) -> Option<Decree> {
         if !ledger.voters().contains(&self.me) {
             self.down_since.clear();
+            self.untended = None;
             return None;
         }
         // Whoever answers at an address is the member that started there last.
@@ -153,35 +187,54 @@ impl Upkeep {
         let since = |id| self.down_since.get(&id).copied().unwrap_or(now);
         self.down_since = down.map(|(id, _)| (id, since(id))).collect();
 
-        // Any voter may propose. Leaving it to the first that is up only avoids duels.
-        let first_up = ledger.voters().iter().find(|voter| !self.down_since.contains_key(voter));
-        if first_up != Some(&self.me) {
-            return None;
-        }
-        self.overdue_retirement(now, ledger)
+        let chore = self
+            .overdue_retirement(now, ledger)
             .or_else(|| self.better_voters(now, ledger))
             .or_else(|| ledger.next_format().map(Decree::Format))
-            .or_else(|| self.seal(now, ledger))
+            .or_else(|| self.seal(now, ledger));
+        self.untended.take_if(|_| chore.is_none());
+        let chore = chore.filter(|_| self.has_turn(now, ledger))?;
+        match chore {
+            Decree::Retire { .. } => self.retire_at = now + RETIREMENT_GAP,
+            Decree::Seal(_) => self.seal_at = now + report_period(ledger),
+            _ => {}
+        }
+        Some(chore)
     }
 
-    fn overdue_retirement(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+    /// Any voter may propose, and taking turns only avoids duels. One that is up may still lack a
+    /// majority, so the turn passes on while nothing gets done.
+    fn has_turn(&mut self, now: Micros, ledger: &Ledger) -> bool {
+        let voters = ledger.voters();
+        let tended =
+            (ledger.prune_point(), voters.to_vec(), ledger.format(), ledger.unretired().count());
+        self.untended.take_if(|(then, _)| *then != tended);
+        let (_, since) = self.untended.get_or_insert((tended, now));
+        let before = voters.iter().take_while(|voter| **voter != self.me);
+        let ahead = before.filter(|voter| !self.down_since.contains_key(voter)).count() as Micros;
+        now >= *since + ahead * (report_period(ledger) + TURN)
+    }
+
+    fn overdue_retirement(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
         if now < self.retire_at {
             return None;
         }
-        let overdue = self.graces(now).filter(|(_, left)| *left == 0).map(|(member, _)| member);
-        let overdue: Vec<_> = overdue.collect();
-        self.retire_at = now + if overdue.is_empty() { 0 } else { RETIREMENT_GAP };
+        let mut overdue = self.graces(now).filter(|(_, left)| *left == 0).map(|(member, _)| member);
         let is_safe = |it: &MemberId| ledger.is_outlived_by_all(*it) && ledger.can_spare(*it);
-        let member = overdue.into_iter().find(is_safe)?;
+        let member = overdue.find(is_safe)?;
         ledger.retirement(member, self.me)
     }
 
-    fn better_voters(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
-        let presence = |id| match self.down_since.get(&id) {
+    fn presence(&self, now: Micros, member: MemberId) -> Presence {
+        match self.down_since.get(&member) {
             None => Presence::Up,
             Some(since) if now < since + VOTER_GONE => Presence::Away,
             Some(_) => Presence::Gone,
-        };
+        }
+    }
+
+    fn better_voters(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+        let presence = |id| self.presence(now, id);
         let members: Vec<_> = ledger
             .members()
             .map(|(id, m)| Candidate { id, region: &m.card.region, presence: presence(id) })
@@ -191,7 +244,7 @@ impl Upkeep {
         (desired != current).then(|| Decree::Voters(desired.into_iter().collect()))
     }
 
-    fn seal(&mut self, now: Micros, ledger: &Ledger) -> Option<Decree> {
+    fn seal(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {
         if now < self.seal_at || !ledger.awaits_seal() {
             return None;
         }
@@ -207,7 +260,6 @@ impl Upkeep {
                 return None;
             }
         }
-        self.seal_at = now + report_period(ledger);
         Some(Decree::Seal(seal))
     }
 }

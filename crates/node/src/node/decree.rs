@@ -39,17 +39,13 @@ impl Node {
         Ok(Retired { id: id.to_string(), name, token })
     }
 
-    /// A running member may acknowledge a write at any moment, and a retirement would strand it.
+    /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.
     async fn await_silence(&self, id: MemberId, name: &str) -> Result<(), ApiError> {
         let deadline = Instant::now() + SILENCE_TIME;
         let is_running = move |running: &Running| running.engine.is_running(id);
         while self.0.engine.inspect(is_running).await == Some(true) {
             if deadline <= Instant::now() {
-                let message = format!(
-                    "nothing changed: {name} is running, and would lose its last writes. Stop it \
-                     first, or use --force"
-                );
-                return Err(ApiError::new(Code::Conflict, message));
+                return Err(still_running(name));
             }
             tokio::time::sleep(SILENCE_TIME / 100).await;
         }
@@ -70,6 +66,9 @@ impl Node {
     async fn retire_with_care(&self, member: MemberId, name: &str) -> Result<(), ApiError> {
         let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         let outcome = self.0.engine.retire(member, DECREE_TIME).await;
+        if let Err(Refusal::Running(_)) = outcome {
+            return Err(still_running(name));
+        }
         // It is also stale if another decree has retired that member, or this one.
         let is_risky =
             self.0.disk.with_ledger(|it| !it.is_retired(member) && !it.can_spare(member));
@@ -126,13 +125,23 @@ impl Node {
                 return Err(error);
             }
             Refusal::Busy => Code::Overloaded,
-            Refusal::Stale | Refusal::TooFewLeft | Refusal::MajorityAnswers | Refusal::Blocked => {
-                Code::Conflict
-            }
+            Refusal::Stale
+            | Refusal::Running(_)
+            | Refusal::TooFewLeft
+            | Refusal::MajorityAnswers
+            | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };
         Err(ApiError::new(code, refusal))
     }
+}
+
+/// A running member may acknowledge a write at any moment, and a retirement would strand it.
+fn still_running(name: &str) -> ApiError {
+    let message = format!(
+        "nothing changed: {name} is running, and would lose its last writes. Stop it first, or use --force"
+    );
+    ApiError::new(Code::Conflict, message)
 }
 
 fn find_member(ledger: &Ledger, who: &str) -> Result<(MemberId, String), ApiError> {

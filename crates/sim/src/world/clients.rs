@@ -228,6 +228,16 @@ impl World {
         self.propose(host, disk.ledger.retirement(member, disk.member)?, false)
     }
 
+    /// Asks as an operator does who gives no `--force`.
+    pub fn retire_with_care(&mut self, host: Host, member: MemberId) -> Option<u64> {
+        let heir = self.answers(host).then(|| self.disk(host).member).filter(|it| *it != member)?;
+        trace!(self, 1, host, "is asked to retire {member}, without force");
+        let request = self.next_serial();
+        self.run_mut(host).proposals.insert(request, Decree::Retire { member, heir });
+        self.notify(host, Event::Retire { request, member, timeout: DECREE_TIMEOUT });
+        Some(request)
+    }
+
     /// Makes the host the only voter, without a majority.
     pub fn force(&mut self, host: Host) -> Option<u64> {
         self.propose(host, Decree::Voters(vec![self.disk(host).member]), true)
@@ -272,6 +282,7 @@ impl World {
             Err(Refusal::Blocked) => "reply: blocked by a seal",
             Err(Refusal::TooFewLeft) => "reply: too few voters would be left",
             Err(Refusal::Stale) => "reply: stale",
+            Err(Refusal::Running(_)) => "reply: the member is running",
             Err(Refusal::MajorityAnswers) => "reply: force refused",
             Err(Refusal::Undecided) => "reply: undecided",
         });

@@ -15,6 +15,7 @@ mod latecomers;
 mod migrations;
 mod seats;
 mod seeds;
+mod silence;
 mod spread;
 mod stage;
 mod voters;

@@ -4,6 +4,7 @@
 //! A member answers once it holds the token, so nobody polls. The asker repeats the question for those
 //! that it has not heard of.
 
+mod roll_call;
 mod routing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use self::roll_call::RollCall;
 use self::routing::{Duty, Subject};
 use super::{Action, Engine};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
@@ -65,6 +67,8 @@ pub struct Reach {
     waits: BTreeMap<u64, Wait>,
     /// By ticket and asker, who is `None` if that is this node.
     questions: BTreeMap<(u64, Option<SocketAddr>), Question>,
+    /// By ticket.
+    roll_calls: BTreeMap<u64, RollCall>,
 }
 
 #[derive(Debug)]
@@ -102,6 +106,7 @@ impl Reach {
 
     pub fn deadline(&self) -> Option<Micros> {
         let waits = self.waits.values().map(|wait| wait.ask_at.min(wait.expires));
+        let waits = waits.chain(self.roll_calls.values().map(|call| call.ask_at));
         waits.chain(self.questions.values().map(|it| it.send_at.unwrap_or(it.expires))).min()
     }
 }
@@ -150,6 +155,7 @@ impl Engine {
         for ticket in due.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
             self.ask_round(now, ticket);
         }
+        self.tick_roll_calls(now);
         self.answer_reach(now);
     }
 
@@ -204,6 +210,7 @@ impl Engine {
                         }
                     }
                 }
+                self.on_present(now, ticket, &by);
                 self.count_holders(ticket, by, admission);
             }
         }

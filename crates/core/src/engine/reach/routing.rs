@@ -116,7 +116,12 @@ impl Engine {
         self.ask_through(choices[turn], &wait.subject, group);
     }
 
-    fn ask_through(&mut self, gatherer: MemberId, subject: &Subject, group: &[MemberId]) {
+    pub(super) fn ask_through(
+        &mut self,
+        gatherer: MemberId,
+        subject: &Subject,
+        group: &[MemberId],
+    ) {
         if let Some(member) = self.durable.member(gatherer) {
             let others = group.iter().copied().filter(|id| *id != gatherer).collect();
             self.ask(member.card.address, subject, Duty::Gatherer, others);

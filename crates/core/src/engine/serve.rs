@@ -22,6 +22,8 @@ const MAX_SERVING: usize = 128;
 pub struct Server {
     serving: BTreeMap<u64, (SocketAddr, Pull)>,
     requests: u64,
+    /// Whether its log has lacked something that a peer wanted, who must then come for a snapshot.
+    pub has_fallen_short: bool,
 }
 
 impl Server {
@@ -43,6 +45,7 @@ impl Server {
         let Some((to, pull)) = self.serving.remove(&request) else { return };
         let request = pull.request;
         let Found::Txns { txns, remaining_bytes, snapshot_bytes } = found else {
+            self.has_fallen_short = true;
             return answer(to, request, Vec::new(), Rest::Gone, out);
         };
         let resume: BTreeMap<_, _> = pull.resume.into_iter().collect();

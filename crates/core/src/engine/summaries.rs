@@ -4,10 +4,13 @@ use std::net::SocketAddr;
 
 use super::{Action, Engine, FORKED, Now, State, surroundings};
 use crate::ids::{MemberId, Micros};
+use crate::ledger::Hindrance;
 use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
 const DONORS_ASKED: usize = 6;
+/// A peer that lacks more of one origin than this is fetching a backlog, and not just live writes.
+const BACKLOG: u64 = 64;
 
 impl Engine {
     pub(super) fn on_summary(
@@ -48,9 +51,8 @@ impl Engine {
         let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
         let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
         if self.durable.is_retired(sender) || is_ignored {
-            // Whatever only it holds stays out of the fleet's history.
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
-            return;
+            return self.pull_from_retired(now.steady, (from, sender), summary);
         }
         self.unshared.on_summary(&summary);
         self.alone &= summary.standing == Standing::Outsider;
@@ -61,6 +63,7 @@ impl Engine {
         if self.double.on_summary(now.steady, (sender, &summary), reply.as_ref(), &self.durable) {
             self.move_to(State::Outcast);
         }
+        let reply = reply.map(|it| Reply { lacks: self.refused_by(&summary, it.lacks), ..it });
         if let Some(gate) = &mut self.gate {
             // Only a reply says whether this disk was rolled back.
             let Some(reply) = &reply else { return };
@@ -78,6 +81,50 @@ impl Engine {
             self.look_for_donors(now.steady, from);
         }
         self.review_state(now);
+    }
+
+    /// A retired member's own writes stay out of the fleet's history, since they are frozen. But it may
+    /// be the last holder of other members' writes, until a seal shows that those have been heard from.
+    fn pull_from_retired(
+        &mut self,
+        now: Micros,
+        (from, sender): (SocketAddr, MemberId),
+        mut summary: Summary,
+    ) {
+        let held = &self.durable;
+        if self.is_ready()
+            && held.is_retired(sender)
+            && !held.holdings_of(sender).is_empty()
+            && held.decree_digest(summary.decree) == Some(summary.decree_digest)
+        {
+            summary.standing = Standing::Outsider;
+            let around = surroundings(&self.inbox, &self.nearest, self.state);
+            self.repair.on_summary(now, from, summary, &around);
+        }
+    }
+
+    /// Makes a peer's count of what it lacks of a new member's directory into a count of what it may be
+    /// refusing. Gives `None` while it is still fetching, which may take any time.
+    fn refused_by(&self, summary: &Summary, lacks: Option<u64>) -> Option<u64> {
+        let held = &self.durable;
+        if lacks.is_none_or(|it| it == 0) || held.has_started(self.member) {
+            return lacks;
+        }
+        let may_be_closed = summary.prune_point > held.prune_point();
+        let theirs = |origin| Some(summary.version(origin)).filter(|it| *it > 0 || !may_be_closed);
+        let unknown = || summary.held.iter().filter(|(origin, _)| held.version(*origin) == 0);
+        let has_backlog = held.origins().iter().any(|(origin, it)| {
+            (1..it.version.saturating_sub(BACKLOG)).contains(&summary.version(*origin))
+                && !held.is_retired(it.member)
+        });
+        match held.hindrance(theirs) {
+            _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,
+            Hindrance::Branch => lacks,
+            _ if may_be_closed || unknown().next().is_some() => None,
+            Hindrance::None => Some(0),
+            Hindrance::Start if !has_backlog && !self.server.has_fallen_short => lacks,
+            Hindrance::Start | Hindrance::Backlog => None,
+        }
     }
 
     /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick
@@ -134,11 +181,14 @@ impl Engine {
             _ => Standing::Starting,
         };
         let mut summary = Summary::of(&self.durable, standing);
-        // A retired node may be the only one that holds the decree that retired it. Peers that
-        // know of that decree ignore it.
+        // A retired node may be the only one that holds the decree that retired it. Any outcast may
+        // be the only one that holds some writes of another member.
         let retired = self.durable.is_retired(self.member) && !self.durable.is_closed_out();
         if self.state == State::Outcast && !retired {
-            summary.held.clear();
+            let is_another_s = |origin| self.durable.origins()[&origin].member != self.member;
+            summary
+                .held
+                .retain(|(origin, _)| is_another_s(*origin) && !self.durable.is_ended(*origin));
         } else if self.may_be_clone() {
             let ran_here = |origin| {
                 let held = &self.durable.origins()[&origin];

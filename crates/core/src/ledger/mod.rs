@@ -31,6 +31,7 @@ pub use self::install::Install;
 pub use self::migration::MIGRATION_KEYS;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
+pub use self::succession::Hindrance;
 use crate::control::{Card, Control, Decree, MigrationKey, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;

@@ -5,13 +5,28 @@
 //! an ended origin: a node takes it only when a running origin depends on it. So whoever took it
 //! first did so before the reports that a seal rests on, and its own report brings it to the rest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::{Ledger, Origin};
 use crate::control::{Control, digest};
 use crate::ids::{MemberId, OriginId, Stamp};
 use crate::txn::Txn;
+
+/// What keeps a peer from having all that a new member's directory came with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hindrance {
+    /// It lacks only the rest of running origins, which it takes from anyone, or of retired members.
+    /// It takes those once the new member's start depends on them, and that member's admission either
+    /// comes before the seal that closes them or shows that they are left out.
+    None,
+    /// It has all that comes before a start. It takes that at once, unless the start is frozen.
+    Start,
+    /// It has yet to fetch what comes before a start.
+    Backlog,
+    /// A member has run twice from one point, and the peer has the other run.
+    Branch,
+}
 
 impl Ledger {
     /// Whether a transaction must wait until a running origin depends on it.
@@ -55,7 +70,10 @@ impl Ledger {
         let running = donor.last_of(me).map(|last| last.origin);
         let held = self.origins.iter().filter(|(origin, _)| Some(**origin) != running);
         let held: Vec<_> = held.map(|(origin, held)| (*origin, held.version)).collect();
-        donor.holdings_of(me).iter().any(is_lacked) && donor.lacks_late(me, &held) > 0
+        // A disk that the donor takes for the member passes for no other, and seals wait for it.
+        donor.holdings_of(me).iter().any(is_lacked)
+            && donor.lacks_late(me, &held) > 0
+            && !self.is_member_for(donor, me)
     }
 
     /// Whether this node holds a start that the donor lacks, and that is not in line with the donor's
@@ -120,6 +138,37 @@ impl Ledger {
     pub fn holdings_of(&self, member: MemberId) -> Vec<(OriginId, u64)> {
         let own = self.origins.iter().filter(|(_, held)| held.member == member);
         own.map(|(origin, held)| (*origin, held.version)).collect()
+    }
+
+    /// What stands between a peer and the transactions that this directory holds and it lacks.
+    /// `theirs` gives the peer's version of an origin, or `None` if it may have closed that.
+    pub fn hindrance(&self, theirs: impl Fn(OriginId) -> Option<u64>) -> Hindrance {
+        let mut lines = BTreeMap::<MemberId, Vec<_>>::new();
+        for (&origin, held) in &self.origins {
+            lines.entry(held.member).or_default().push((held, theirs(origin)));
+        }
+        let of_line = |(member, mut runs): (MemberId, Vec<(&Origin, Option<u64>)>)| {
+            runs.sort_by_key(|(held, _)| held.started);
+            let known = runs.iter().rposition(|(_, version)| *version > Some(0));
+            let (earlier, line) = runs.split_at(known.unwrap_or(0));
+            let (first, version) = (line[0].0, line[0].1.unwrap_or(0));
+            let has_new_run = known.is_none() || line.len() > 1;
+            let is_in_line =
+                earlier.iter().all(|(held, it)| it.is_none_or(|it| it >= held.version))
+                    && line.windows(2).all(|pair| pair[0].0.time < pair[1].0.started)
+                    && (!has_new_run || version <= first.version);
+            // A run of a rolled-back disk may not have known of deletes whose markers are gone.
+            let report = self.members.get(&member).map(|it| it.report()).unwrap_or_default();
+            match (is_in_line, self.is_retired(member), has_new_run) {
+                (false, ..) => Hindrance::Branch,
+                (_, true, true) if report.heard < self.prune_point() => Hindrance::Branch,
+                (_, true, _) => Hindrance::None,
+                (.., true) if known.is_some() && version < first.version => Hindrance::Backlog,
+                (.., true) => Hindrance::Start,
+                _ => Hindrance::None,
+            }
+        };
+        lines.into_iter().map(of_line).max().unwrap_or(Hindrance::None)
     }
 
     /// How many of `member`'s holdings this node lacks, leaving out other members' running origins.

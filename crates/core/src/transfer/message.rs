@@ -52,18 +52,18 @@ impl Manifest {
             },
         };
         match plan {
+            // A member's reports would bring the branch to the donor before it pruned.
+            Install::Merge(_)
+                if !held.has_started(me) && held.holds_branch_unknown_to(&self.ledger) =>
+            {
+                Install::Replace
+            }
             Install::Merge(_) if held.is_frozen_in(&self.ledger, self.owner) => {
                 Install::Refuse("the donor holds writes that a seal may leave out")
             }
             Install::Merge(_) if held.would_mask_late(&self.ledger, me) => Install::Refuse(
                 "another copy of this disk has run, and this one holds writes that the donor lacks",
             ),
-            // A member's reports would bring the branch to the donor before it pruned.
-            Install::Merge(_)
-                if !held.has_started(me) && held.holds_branch_unknown_to(&self.ledger) =>
-            {
-                Install::Refuse("this node holds writes of a rolled-back disk that the donor lacks")
-            }
             plan => plan,
         }
     }

@@ -34,7 +34,8 @@ use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
-/// An outcast strands a write that no donor has once its author has been silent for this long.
+/// An outcast strands a write that no donor has once its author has been silent, and the
+/// donors have got no nearer to it, for this long.
 const AUTHOR_SILENCE: Micros = 10 * SECOND;
 
 /// With the direct path, three fill a source's link. The others stand in for those that fail.
@@ -109,8 +110,9 @@ pub struct Transfer {
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
-    /// Until when an outcast waits for each transaction that an offer lacked.
-    awaited: BTreeMap<TxnId, Micros>,
+    /// Until when an outcast waits for each transaction that an offer lacked, and the most that an
+    /// offer has had of its origin.
+    awaited: BTreeMap<TxnId, (Micros, u64)>,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
     accusation: Option<Accusation>,
@@ -233,7 +235,9 @@ impl Transfer {
             }
             // Its silence counts from the next question, however long the next offer takes.
             Message::WillSend(id, true) => drop(self.awaited.remove(&id)),
-            Message::WillSend(id, false) => drop(self.awaited.entry(id).and_modify(|it| *it = now)),
+            Message::WillSend(id, false) => {
+                drop(self.awaited.entry(id).and_modify(|it| it.0 = now))
+            }
             Message::Offer(manifest) => self.on_offer(now, from, manifest, held),
             reply => {
                 if let Some(fetch) = &mut self.fetch {
@@ -350,7 +354,12 @@ impl Transfer {
                 // The image may be old, or its donor behind. Taking it would send reads backwards.
                 let mut awaited = held.awaited_by(&offer.ledger, self.me);
                 awaited.retain(|(id, _)| {
-                    now < *self.awaited.entry(*id).or_insert(now + AUTHOR_SILENCE)
+                    let offered = (now + AUTHOR_SILENCE, offer.ledger.version(id.origin));
+                    let wait = self.awaited.entry(*id).or_insert(offered);
+                    if offered.1 > wait.1 {
+                        *wait = offered;
+                    }
+                    now < wait.0
                 });
                 let ask = |&(id, to): &_| Output::Send(to, Message::WillYouSend(id));
                 self.out.extend(awaited.iter().map(ask));

@@ -8,6 +8,7 @@ mod dependencies;
 mod doubles;
 mod forks;
 mod histories;
+mod holders;
 mod installs;
 mod jams;
 mod late_writes;

@@ -236,7 +236,7 @@ impl Transfer {
             // Its silence counts from the next question, however long the next offer takes.
             Message::WillSend(id, true) => drop(self.awaited.remove(&id)),
             Message::WillSend(id, false) => {
-                drop(self.awaited.entry(id).and_modify(|it| it.0 = now))
+                self.awaited.entry(id).and_modify(|it| it.0 = now);
             }
             Message::Offer(manifest) => self.on_offer(now, from, manifest, held),
             reply => {

@@ -46,5 +46,5 @@ only the engine looks at the wall clock. That removed the guard, and the moment 
 
 ## What is left
 
-A node that is cut off when a stamp from the future arrives, or that restarts cut off during a lead, stamps earlier than the rest until it
-returns. Its concurrent edits lose, as a slow clock's would.
+A node that is cut off when a stamp from the future arrives, or that restarts cut off during a lead after its newest stamp has
+fallen behind the time of day, stamps earlier than the rest until it returns. Its concurrent edits lose, as a slow clock's would.

@@ -30,7 +30,8 @@ impl Engine {
     /// The writer goes by the steady clock, so no jump of the wall clock reaches a stamp unjudged.
     pub(super) fn set_clock(&mut self, now: Micros) {
         let (clocks, ledger) = (self.overlay.clocks_mut(), &self.durable);
-        clocks.follow(now, ledger.clock(), ledger.members().any(|it| it.0 != self.member));
+        let has_peers = ledger.members().any(|it| it.0 != self.member);
+        clocks.follow(now, (ledger.clock(), ledger.level_at()), has_peers);
         if clocks.timeline() != self.timeline {
             self.timeline = clocks.timeline();
             self.out.act(Action::SetClock(self.timeline));

@@ -136,20 +136,27 @@ impl Clocks {
 
     /// Goes on after a restart with the level that the fleet had. The newest stamp cannot tell it,
     /// since it does not say how long ago it was made.
+    ///
+    /// The level may be one for slow clocks that have since been put right. So it counts only while
+    /// the newest stamp, which [`follow`](Self::follow) has taken in, is itself ahead.
     pub fn resume(&mut self, now: Micros, level_at: Micros) {
         let resumed = Timeline { level_at: level_at.max(self.timeline.level_at), ..self.timeline };
-        if resumed.offset == self.own && resumed.lead(now) <= JUMP_LIMIT {
+        let lead = self.timeline.lead(now);
+        if lead > 0 && resumed.lead(now) <= lead + JUMP_LIMIT {
             self.timeline = resumed;
         }
     }
 
-    /// Takes in the `newest` time that the node holds, and whether its fleet has other members.
-    pub fn follow(&mut self, now: Micros, newest: Micros, has_peers: bool) {
-        let newest_offset = newest.wrapping_sub(now) as i64;
+    /// Takes in the `newest` time that the node holds, the level that its fleet has recorded, and
+    /// whether that has other members.
+    pub fn follow(&mut self, now: Micros, (newest, level_at): (Micros, Micros), has_peers: bool) {
+        // The newest stamp was made at a time of day between these two.
+        let earliest = newest.saturating_sub(level_at.saturating_sub(newest));
+        let [earliest, latest] = [earliest, newest].map(|time| time.wrapping_sub(now) as i64);
         if !has_peers {
             self.last_known = None;
         } else if self.error.is_none() {
-            self.last_known = self.last_known.max(Some(newest_offset));
+            self.last_known = self.last_known.max(Some(self.own.min(latest).max(earliest)));
         }
         self.judge(now);
         self.move_stamps(now, |timeline| timeline.overtake(newest, now));

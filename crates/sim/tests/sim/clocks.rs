@@ -107,3 +107,50 @@ fn a_right_clock_that_reboots_cut_off_while_stamps_are_ahead_keeps_edits_in_orde
         Ok(())
     });
 }
+
+#[test]
+fn a_right_clock_that_reboots_cut_off_keeps_edits_in_order_however_far_stamps_are_ahead() {
+    for lead in [72 * HOUR, 365 * 24 * HOUR] {
+        play(4, |world| {
+            for skew in [lead, 0] {
+                world.machines.iter_mut().for_each(|machine| machine.skew = skew);
+                world.run(10 * SECOND)?;
+                world.commit(0, Upsert(1, 7))?;
+            }
+            world.run(SECOND)?;
+            boot_cut_off(world, 3, 0)?;
+            world.run(10 * SECOND)?;
+            for (early, late) in [(3, 0), (0, 3)] {
+                let older = world.commit(early, Upsert(1, 7))?;
+                world.run(3 * SECOND)?;
+                assert!(world.commit(late, Upsert(1, 7))? > older, "ahead by {lead}");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_down_while_slow_clocks_were_put_right_moves_no_stamps_ahead() {
+    for (lag, is_cut_off) in [(24 * HOUR, false), (24 * HOUR, true), (72 * HOUR, false)] {
+        play(4, |world| {
+            let before = world.commit(0, Upsert(1, 7))?;
+            world.machines.iter_mut().for_each(|machine| machine.skew = -lag);
+            world.run(10 * SECOND)?;
+            world.commit(0, Upsert(1, 7))?;
+            world.run(SECOND)?;
+            world.crash(2);
+            world.machines.iter_mut().for_each(|machine| machine.skew = 0);
+            world.run(10 * SECOND)?;
+            if is_cut_off {
+                world.isolate(&[2]);
+            }
+            world.start(2)?;
+            world.commit(2, Upsert(1, 7))?;
+            world.heal();
+            world.run(10 * SECOND)?;
+            assert!(world.commit(0, Upsert(1, 7))?.time < before.time + 120 * SECOND);
+            Ok(())
+        });
+    }
+}

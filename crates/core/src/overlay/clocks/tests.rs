@@ -48,7 +48,7 @@ impl Fleet {
                 }
             }
             for node in &mut self.nodes {
-                node.clocks.follow(now, node.newest, true);
+                node.clocks.follow(now, (node.newest, 0), true);
                 node.newest = node.clocks.timeline().stamp_time(now).max(node.newest + 1);
             }
         }

@@ -1,13 +1,16 @@
 //! The DDL that takes a live schema to the one that a file describes.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use crate::error::refuse;
-use crate::expression::leading_guard;
+use crate::expression::{is_document, leading_guard};
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
+use crate::normalise::ddl;
 use crate::plan::rehearse;
-use crate::rules::split_validity_tests;
-use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses};
+use crate::rules::{is_checked_json, split_validity_tests};
+use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses};
 use crate::{Catalog, Column, Error, Index, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
@@ -52,17 +55,19 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     // SQLite compiles every view when it drops a column, and no index may name that column.
     let renew_views = edits.iter().any(|edit| !edit.dropped.is_empty());
-    let keeps_view =
-        |view: &View, other: &[View]| !renew_views && other.iter().any(|it| same_view(view, it));
-    let keeps_index = |index: &Index, other: &[Index]| {
-        other.iter().any(|it| same_index(index, it)) && !edits.iter().any(|it| it.disturbs(index))
+    let keeps_view = |old: &View, new: &View| !renew_views && same_view(live, old, new);
+    let keeps_index = |old: &Index, new: &Index| {
+        same_index(live, old, new) && !edits.iter().any(|it| it.disturbs(old))
     };
 
     let mut diff = Diff::default();
-    for view in live.views.iter().filter(|view| !keeps_view(view, &wanted.views)) {
+    for view in live.views.iter().filter(|old| !wanted.views.iter().any(|new| keeps_view(old, new)))
+    {
         diff.push(format!("DROP VIEW {}", quote(&view.name)), false);
     }
-    for index in live.indexes.iter().filter(|index| !keeps_index(index, &wanted.indexes)) {
+    for index in
+        live.indexes.iter().filter(|old| !wanted.indexes.iter().any(|new| keeps_index(old, new)))
+    {
         diff.push(format!("DROP INDEX {}", quote(&index.name)), false);
     }
     for table in live.tables.iter().filter(|table| wanted.table(&table.name).is_none()) {
@@ -72,10 +77,13 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     for table in wanted.tables.iter().filter(|table| live.table(&table.name).is_none()) {
         diff.push(&table.sql, false);
     }
-    for index in wanted.indexes.iter().filter(|index| !keeps_index(index, &live.indexes)) {
+    for index in
+        wanted.indexes.iter().filter(|new| !live.indexes.iter().any(|old| keeps_index(old, new)))
+    {
         diff.push(&index.sql, false);
     }
-    for view in wanted.views.iter().filter(|view| !keeps_view(view, &live.views)) {
+    for view in wanted.views.iter().filter(|new| !live.views.iter().any(|old| keeps_view(old, new)))
+    {
         diff.push(&view.sql, false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
@@ -116,7 +124,11 @@ impl<'a> TableEdit<'a> {
     fn between(old: &'a Table, new: &Table) -> Result<Self, Error> {
         let (old_tokens, new_tokens) = (tokenize(&old.sql), tokenize(&new.sql));
         let (was, is) = (TableSyntax::of(&old_tokens)?, TableSyntax::of(&new_tokens)?);
-        if table_traits(old, &was) != table_traits(new, &is) {
+        // Planning converts the constants in new definitions, and older ones are as they were written.
+        let converted = ddl::table(&old.name, &old.sql, &new.sql).unwrap_or(new.sql.clone());
+        let converted = tokenize(&converted);
+        let forms = [&is, &TableSyntax::of(&converted)?];
+        if forms.iter().all(|form| table_traits(old, &was) != table_traits(new, form)) {
             refuse!(
                 "its primary key, table-level CHECKs or STRICT option differ from the file's, and \
                  cannot change. Create a new table, copy the rows, and drop this one"
@@ -128,7 +140,12 @@ impl<'a> TableEdit<'a> {
                 dropped.push(column);
                 continue;
             };
-            let changed = column_traits(column, definition) != column_traits(wanted, text);
+            let is_old = |text: Tokens| {
+                let expression = |it| clauses(it, "AS").pop().unwrap_or_default();
+                column_traits(column, definition) == column_traits(wanted, text)
+                    && same_expression(old, expression(definition), expression(text))
+            };
+            let changed = !forms.iter().filter_map(|form| form.column(&column.name)).any(is_old);
             if column.generated.is_some() && wanted.generated.is_none() {
                 refuse!(
                     "generated column {0} cannot become an ordinary one, which would start empty. \
@@ -198,7 +215,6 @@ fn column_traits(column: &Column, definition: Tokens) -> impl PartialEq + use<> 
         canonical(&tokenize(&column.declared_type)),
         (column.not_null, column.generated, collation),
         default.map(|default| canonical(&tokenize(regular(default).as_deref().unwrap_or(default)))),
-        clauses(definition, "AS").pop().map(canonical),
         checks(&[forms::as_written(definition)]),
     )
 }
@@ -210,32 +226,61 @@ fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {
     checks
 }
 
-fn same_view(one: &View, other: &View) -> bool {
-    one.name.eq_ignore_ascii_case(&other.name)
-        && canonical(&tokenize(&one.sql)) == canonical(&tokenize(&other.sql))
+/// Whether the view of the file is the live one, as it is written or as planning converts it.
+fn same_view(live: &Catalog, old: &View, new: &View) -> bool {
+    let is_old = |sql: &str| canonical(&tokenize(sql)) == canonical(&tokenize(&old.sql));
+    old.name.eq_ignore_ascii_case(&new.name)
+        && (is_old(&new.sql) || ddl::view(live, &new.sql).is_ok_and(|sql| is_old(&sql)))
 }
 
-fn same_index(one: &Index, other: &Index) -> bool {
-    let traits = |index: &Index| {
-        let tokens = tokenize(&index.sql);
-        let syntax = IndexSyntax::of(&tokens).ok()?;
-        // Twice, since the user's own condition may start with a test too.
-        let condition = split_validity_tests(split_validity_tests(syntax.condition).1).1;
-        Some((canonical(syntax.head), canonical(condition)))
+/// The same for an index, to whose condition planning may have added tests.
+fn same_index(live: &Catalog, old: &Index, new: &Index) -> bool {
+    let Some(table) = live.table(&old.table).filter(|_| old.name.eq_ignore_ascii_case(&new.name))
+    else {
+        return false;
     };
-    one.name.eq_ignore_ascii_case(&other.name) && traits(one) == traits(other)
+    let is_old = |sql: &str| {
+        let (old, new) = (tokenize(&old.sql), tokenize(sql));
+        let (Ok(was), Ok(is)) = (IndexSyntax::of(&old), IndexSyntax::of(&new)) else {
+            return false;
+        };
+        let ((had, old_rest), (has, new_rest)) = (tests(was.condition), tests(is.condition));
+        let is_added = |name: &String| {
+            (0..new.len()).any(|at| {
+                is_guarded(table, &new, at) && new[at].unquoted().eq_ignore_ascii_case(name)
+            })
+        };
+        canonical(was.head) == canonical(is.head)
+            && canonical(old_rest) == canonical(new_rest)
+            && has.is_subset(&had)
+            && had.difference(&has).all(is_added)
+    };
+    is_old(&new.sql) || ddl::index(table, &new.sql).is_ok_and(|sql| is_old(&sql))
 }
 
-/// Tokens without their case, their quoting, or the JSON guards that planning adds.
-fn canonical(mut tokens: Tokens) -> Vec<String> {
-    let mut words = Vec::new();
-    while let Some(first) = tokens.first() {
-        let (token, length) = leading_guard(tokens).unwrap_or((*first, 1));
-        words.push(match token.kind {
-            Kind::String => token.text.to_owned(),
-            _ => token.unquoted().to_ascii_lowercase(),
-        });
-        tokens = &tokens[length..];
-    }
-    words
+/// The columns that an index's condition first tests for JSON, and the rest of it.
+fn tests(condition: Tokens<'_>) -> (BTreeSet<String>, Tokens<'_>) {
+    // Twice, since the user's own condition may start with a test too.
+    let (first, rest) = split_validity_tests(condition);
+    let (second, rest) = split_validity_tests(rest);
+    (first.iter().chain(&second).map(|name| name.to_ascii_lowercase()).collect(), rest)
+}
+
+/// Whether planning would guard the token at `at`, in an expression that is added to `table`.
+fn is_guarded(table: &Table, tokens: Tokens, at: usize) -> bool {
+    is_document(tokens, at)
+        && table.column(&tokens[at].unquoted()).is_some_and(|it| !is_checked_json(table, it))
+}
+
+/// Whether a live generated column's expression is the file's, but for the guards that planning adds.
+fn same_expression(table: &Table, mut old: Tokens, new: Tokens) -> bool {
+    let is_next = |at: usize| {
+        let guard = leading_guard(old).filter(|_| is_guarded(table, new, at));
+        let Some((token, length)) = guard.or(old.first().map(|first| (*first, 1))) else {
+            return false;
+        };
+        old = &old[length..];
+        canonical(&[token]) == canonical(&new[at..=at])
+    };
+    (0..new.len()).all(is_next) && old.is_empty()
 }

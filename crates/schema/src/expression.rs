@@ -97,6 +97,14 @@ pub(crate) fn documents<'t>(
     Ok(documents)
 }
 
+/// Whether the token at `at` is a name that a JSON lookup reads as its document.
+pub(crate) fn is_document(tokens: Tokens, at: usize) -> bool {
+    let next_is = |words: &[&str]| tokens.get(at + 1).is_some_and(|it| it.is_any(words));
+    let is_argument = matches!(&tokens[..at], [.., function, open]
+        if open.is("(") && LOOKUPS.contains(&&*function.unquoted().to_ascii_lowercase()));
+    tokens[at].is_name() && (next_is(&["->", "->>"]) || is_argument && next_is(&[",", ")"]))
+}
+
 /// The test that the column written as `reference` holds JSON text. No test can vouch for binary
 /// JSON: SQLite finds some blobs valid, and then fails on a lookup in them.
 pub(crate) fn validity_test(reference: &str) -> String {

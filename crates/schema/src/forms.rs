@@ -8,8 +8,8 @@ use meshrow_values::Type;
 use rusqlite::Connection;
 
 use crate::error::refuse;
-use crate::lexer::{Kind, Token, closing, outermost, render, render_with, starts_with, tokenize};
-use crate::syntax::{TableSyntax, Tokens, has_words};
+use crate::lexer::{Kind, Token, outermost, render, render_with, tokenize};
+use crate::syntax::{TableSyntax, Tokens, canonical, has_words};
 use crate::{Column, Error, Table, quote};
 
 /// Each type, the name of its constraint, the constraint with `#` for the column, and a default.
@@ -87,13 +87,30 @@ fn entry(kind: Type) -> Option<&'static (Type, &'static str, &'static str, &'sta
     FORMS.iter().find(|entry| entry.0 == kind)
 }
 
-/// A column's definition without the constraint that planning adds at its end.
+/// The type in a column's definition.
+pub(crate) fn declared_type(definition: Tokens) -> String {
+    let rest = definition.get(1..).unwrap_or_default();
+    render(&rest[..rest.iter().take_while(|it| !it.is_any(CONSTRAINTS)).count()])
+}
+
+/// A column's definition without the constraint that planning adds at its end. A user's own may have
+/// the same name, so the whole text must match. Renames and formatters change its quotes and case.
 pub(crate) fn as_written<'t>(definition: Tokens<'t>) -> Tokens<'t> {
+    let last = outermost(definition).filter(|(_, token)| token.is("CONSTRAINT")).last();
     let is_added = |&(at, _): &(usize, _)| {
-        FORMS.iter().any(|it| starts_with(&definition[at..], &["CONSTRAINT", it.1, "CHECK"]))
-            && closing(definition, at + 3) == Some(definition.len() - 1)
+        form_of(&declared_type(definition)).and_then(entry).is_some_and(|(_, name, check, _)| {
+            let check = check.replace('#', &quote(&definition[0].unquoted()));
+            let added = format!("CONSTRAINT {name} CHECK ({check})");
+            canonical(&definition[at..]) == canonical(&tokenize(&added))
+        })
     };
-    &definition[..outermost(definition).find(is_added).map_or(definition.len(), |(at, _)| at)]
+    &definition[..last.filter(is_added).map_or(definition.len(), |(at, _)| at)]
+}
+
+/// The type that a column's definition holds it to, if any.
+pub(crate) fn held_form(definition: Tokens) -> Option<Type> {
+    let is_held = as_written(definition).len() < definition.len();
+    is_held.then(|| form_of(&declared_type(definition)))?
 }
 
 /// A constant as SQL, in the one form of its type.
@@ -110,11 +127,9 @@ pub(crate) fn constrain(statement: Tokens, columns: &[Tokens]) -> Result<String,
     let mut edits = std::collections::HashMap::new();
     for &whole in columns.iter().filter(|it| !it.is_empty()) {
         let definition = as_written(whole);
-        let [name, rest @ ..] = definition else { continue };
-        let declared = &rest[..rest.iter().take_while(|it| !it.is_any(CONSTRAINTS)).count()];
-        check_exact(name, &render(declared))?;
-        let Some(&(kind, constraint, check, default)) = form_of(&render(declared)).and_then(entry)
-        else {
+        let ([name, ..], declared) = (definition, declared_type(definition)) else { continue };
+        check_exact(name, &declared)?;
+        let Some(&(kind, constraint, check, default)) = form_of(&declared).and_then(entry) else {
             continue;
         };
         if has_words(definition, &["AS"]) {
@@ -182,9 +197,7 @@ impl Table {
         let tokens = tokenize(&self.sql);
         let definitions = TableSyntax::parse(&tokens).map(|it| it.columns).unwrap_or_default();
         let columns = self.columns.iter().zip(definitions);
-        let held =
-            columns.filter(|(_, definition)| as_written(definition).len() < definition.len());
-        held.filter_map(|(column, _)| Some((column, form_of(&column.declared_type)?))).collect()
+        columns.filter_map(|(column, definition)| Some((column, held_form(definition)?))).collect()
     }
 
     /// For each of the [`regular_columns`](Self::regular_columns), its constraint on a trigger's

@@ -110,6 +110,26 @@ pub fn starts_with(tokens: &[Token], words: &[&str]) -> bool {
     tokens.len() >= words.len() && tokens.iter().zip(words).all(|(token, word)| token.is(word))
 }
 
+/// The names of the functions that `tokens` may call, in lower case. Some operators and keywords are
+/// functions to SQLite.
+pub fn calls<'t>(tokens: &'t [Token]) -> impl Iterator<Item = String> + 't {
+    const BARE: &[&str] = &[
+        "->",
+        "->>",
+        "CURRENT_DATE",
+        "CURRENT_TIME",
+        "CURRENT_TIMESTAMP",
+        "GLOB",
+        "LIKE",
+        "MATCH",
+        "REGEXP",
+    ];
+    let is_call = |&(at, token): &(usize, &Token)| {
+        token.is_any(BARE) || token.is_name() && starts_with(&tokens[at + 1..], &["("])
+    };
+    tokens.iter().enumerate().filter(is_call).map(|(_, it)| it.unquoted().to_ascii_lowercase())
+}
+
 /// The index of the `)` that closes the `(` at `open`.
 pub fn closing(tokens: &[Token], open: usize) -> Option<usize> {
     let mut depth = 0i32;
@@ -169,7 +189,7 @@ fn scan(rest: &[u8]) -> (Option<Kind>, usize) {
     };
     let word = |from: usize| from + rest[from..].iter().take_while(|&&b| is_word_byte(b)).count();
     match rest {
-        [b' ' | b'\t' | b'\n' | b'\r' | 0x0c, ..] => (None, 1),
+        [b' ' | b'\t' | b'\n' | b'\r' | 0x0b | 0x0c, ..] => (None, 1),
         [0xef, 0xbb, 0xbf, ..] => (None, 3),
         [b'-', b'-', ..] => (None, through(2, b"\n")),
         [b'/', b'*', ..] => (None, through(2, b"*/")),

@@ -8,11 +8,12 @@ use crate::change::Step;
 use crate::computed::SUSPENDED;
 use crate::error::refuse;
 use crate::lexer::{self, Kind, has_prefix, render, render_with, tokenize};
+use crate::normalise::ddl;
 use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, forms, inspect, is_reserved, oldest, quote};
+use crate::{Catalog, Change, Error, Table, View, forms, inspect, is_reserved, oldest, quote};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -75,8 +76,8 @@ pub struct Draft {
     conn: Scratch,
     catalog: Catalog,
     change: Change,
-    /// Tables with a higher id are created by this change.
-    last_old_table: u32,
+    /// The schema before this change.
+    old: Catalog,
     /// The views that this change creates under the rules.
     new_views: Vec<String>,
 }
@@ -86,8 +87,8 @@ impl Draft {
         let conn = Scratch::new(catalog)?;
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
-        let (catalog, last_old_table) = (catalog.clone(), catalog.last_table_id);
-        Ok(Self { conn, catalog, change, last_old_table, new_views: Vec::new() })
+        let (catalog, old) = (catalog.clone(), catalog.clone());
+        Ok(Self { conn, catalog, change, old, new_views: Vec::new() })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -166,17 +167,21 @@ impl Draft {
             _ if exempt(&name) => self.run(render(tokens), None, None),
             "TABLE" => {
                 let columns = TableSyntax::parse(tokens).map(|it| it.columns).unwrap_or_default();
-                self.create_table(&tokenize(&forms::constrain(tokens, &columns)?), name)
+                self.create_table(&forms::constrain(tokens, &columns)?, name)
             }
             "INDEX" => self.create_index(tokens, &name),
             _ => {
                 self.new_views.push(name);
-                self.run_judged(render(tokens), None, None)
+                // What cannot be converted yet is left for the end, when all its tables exist.
+                let sql = render(tokens);
+                inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+                self.run_judged(ddl::view(&self.catalog, &sql).unwrap_or(sql), None, None)
             }
         }
     }
 
-    fn create_table(&mut self, tokens: Tokens, name: String) -> Result<(), Error> {
+    fn create_table(&mut self, sql: &str, name: String) -> Result<(), Error> {
+        let tokens = &tokenize(sql);
         oldest::check_depth(tokens)?;
         let (sizes, outline) = (Sizes::new(tokens), TableSyntax::parse(tokens));
         outline.iter().flat_map(|it| it.definitions()).try_for_each(|it| sizes.check(it))?;
@@ -186,6 +191,8 @@ impl Draft {
             let ours = text.contains("PRIMARY KEY missing") || text.contains("AUTOINCREMENT");
             if ours { Ok(()) } else { Err(error) }
         })?;
+        let sql = ddl::table(&name, sql, sql)?;
+        let tokens = &tokenize(&sql);
         let syntax = TableSyntax::of(tokens)?;
         syntax.definitions().try_for_each(rules::check_clauses)?;
         if !syntax.definitions().any(|definition| has_words(definition, &["PRIMARY", "KEY"])) {
@@ -226,9 +233,11 @@ impl Draft {
             self.check_size(&index.table, tokens)?;
         }
         self.conn.prepare(&sql)?;
+        let table = self.table(&IndexSyntax::of(tokens)?.table)?;
+        let sql = ddl::index(table, &sql)?;
+        let tokens = &tokenize(&sql);
         let index = IndexSyntax::of(tokens)?;
-        let table = self.table(&index.table)?;
-        let judge = Judge::new(&self.conn, table, table.id > self.last_old_table);
+        let judge = Judge::new(&self.conn, table, table.id > self.old.last_table_id);
         let tests = judge.index(&index)?.join(" AND ");
         if tests.is_empty() {
             return self.run_judged(sql, None, None);
@@ -264,8 +273,7 @@ impl Draft {
         } else if !exempt(&name) && cursor.eat(&["ADD"]) {
             cursor.eat(&["COLUMN"]);
             let constrained = forms::constrain(tokens, &[cursor.rest])?;
-            let (start, tokens) = (tokens.len() - cursor.rest.len(), tokenize(&constrained));
-            return self.add_column(&tokens, name, &tokens[start..]);
+            return self.add_column(&constrained, name, tokens.len() - cursor.rest.len());
         } else if cursor.eat(&["RENAME", "TO"]) {
             after = cursor.name()?;
             rules::check_name(&after)?;
@@ -275,13 +283,19 @@ impl Draft {
         self.run(render(tokens), Some(name), Some(after))
     }
 
-    fn add_column(&mut self, tokens: Tokens, name: String, column: Tokens) -> Result<(), Error> {
+    /// The column's definition starts at the token `start`.
+    fn add_column(&mut self, sql: &str, name: String, start: usize) -> Result<(), Error> {
+        let column = &tokenize(sql)[start..];
         rules::check_clauses(column)?;
         self.check_size(&name, column)?;
         if has_words(column, &["UNIQUE"]) {
             refuse!("{}", rules::NO_UNIQUE);
         }
-        let fresh = self.table(&name)?.id > self.last_old_table;
+        self.conn.prepare(sql)?;
+        let sql = ddl::column(self.table(&name)?, sql, start)?;
+        let tokens = &tokenize(&sql);
+        let column = &tokens[start..];
+        let fresh = self.table(&name)?.id > self.old.last_table_id;
         let rewrites = self.trial(&render(tokens), &name, fresh, |judge| {
             judge.checks(column)?;
             let rewrites = judge.column(column)?;
@@ -367,13 +381,32 @@ impl Draft {
         Ok(())
     }
 
+    /// Makes a view again if this change made or replaced its tables after it. One that is older
+    /// than these rules stays as it is.
+    fn convert_view(&mut self, view: &View, is_new: bool) -> Result<(), Error> {
+        let fits =
+            |catalog, view: &View| ddl::view(catalog, &view.sql).is_ok_and(|it| it == view.sql);
+        let old = self.old.views.iter().find(|it| it.name == view.name);
+        let was_right =
+            || self.old.tables != self.catalog.tables && old.is_some_and(|it| fits(&self.old, it));
+        if !is_new && !was_right() || fits(&self.catalog, view) {
+            return Ok(());
+        }
+        let converted = ddl::view(&self.catalog, &view.sql)?;
+        self.run(format!("DROP VIEW {}", quote(&view.name)), None, None)?;
+        self.run_judged(converted, None, None)
+    }
+
     /// Views are judged last, so that a change may create them before their tables.
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;
-        for view in &self.catalog.views {
-            check_view(&self.conn, &view.name, self.new_views.contains(&view.name))
+        for view in self.catalog.views.clone() {
+            let is_new = self.new_views.contains(&view.name);
+            check_view(&self.conn, &self.catalog, &view, is_new)
+                .and_then(|()| self.convert_view(&view, is_new))
                 .map_err(|error| error.blame(None, &format!("view {}", view.name)))?;
         }
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         let mut seen = BTreeSet::new();
         self.change.notes.retain(|note| seen.insert(note.clone()));
         Ok((self.change, self.catalog))
@@ -408,9 +441,9 @@ fn cannot_create(what: Tokens) -> &'static str {
     }
 }
 
-fn check_view(conn: &Scratch, name: &str, is_new: bool) -> Result<(), Error> {
+fn check_view(conn: &Scratch, catalog: &Catalog, view: &View, is_new: bool) -> Result<(), Error> {
     const PRIVATE: &str = "a view can read only your own tables and views";
-    let uses = match conn.uses(&format!("SELECT * FROM {}", quote(name))) {
+    let uses = match conn.uses(&format!("SELECT * FROM {}", quote(&view.name))) {
         Ok(uses) => uses,
         Err(error) if error.to_string().to_ascii_lowercase().contains(crate::RESERVED_PREFIX) => {
             refuse!("{PRIVATE}, and names that start with _meshrow_ are reserved")
@@ -422,7 +455,11 @@ fn check_view(conn: &Scratch, name: &str, is_new: bool) -> Result<(), Error> {
         Err(other) => return Err(other),
     };
     if is_new {
-        uses.functions.iter().try_for_each(|function| rules::check_function(function))?;
+        for view in catalog.named_in(&tokenize(&view.sql)).1 {
+            lexer::calls(&tokenize(&view.sql))
+                .filter(|name| uses.functions.contains(name))
+                .try_for_each(|name| rules::check_function(&name))?;
+        }
     }
     let is_local = |table: &&String| {
         is_reserved(table)

@@ -7,7 +7,7 @@ use rusqlite::types::Value;
 
 use crate::error::{refuse, sqlite_message};
 use crate::expression::{self, leading_validity_test};
-use crate::lexer::{Token, closing, has_prefix, render, starts_with, tokenize};
+use crate::lexer::{Token, calls, closing, has_prefix, render, starts_with, tokenize};
 use crate::scratch::{Scratch, Uses};
 use crate::sizes::Sizes;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
@@ -270,7 +270,7 @@ impl<'a> Judge<'a> {
                 ))
             })? {
                 let column = self.table.column(&at.unquoted());
-                if let Some(column) = column.filter(|column| !self.is_checked_json(column)) {
+                if let Some(column) = column.filter(|column| !is_checked_json(self.table, column)) {
                     unchecked.push((column, at));
                 }
             }
@@ -291,34 +291,18 @@ impl<'a> Judge<'a> {
         }
         let columns = documents.iter().filter_map(|at| self.table.column(&at.unquoted()));
         let is_blob = |it: &&Column| it.declared_type.to_ascii_uppercase().contains("BLOB");
-        if let Some(column) = columns.filter(is_blob).find(|it| !self.is_checked_json(it)) {
+        if let Some(column) = columns.filter(is_blob).find(|it| !is_checked_json(self.table, it)) {
             refuse!("a lookup can raise an error on the binary JSON in {}", column.name);
         }
         Ok(documents)
     }
 
-    /// Whether the table has `CHECK (json_valid(column))`, perhaps after `column IS NULL OR`. One
-    /// that is written on another column does not count, since it goes when that column is dropped.
-    fn is_checked_json(&self, column: &Column) -> bool {
-        let tokens = tokenize(&self.table.sql);
-        let Some(syntax) = TableSyntax::parse(&tokens) else { return false };
-        let is_column = |name: &str| name.eq_ignore_ascii_case(&column.name);
-        let lasting = syntax.column(&column.name).into_iter().chain(syntax.constraints.clone());
-        lasting.flat_map(|it| clauses(it, "CHECK")).any(|mut check| {
-            if is_column(&check[0].unquoted())
-                && check[0].is_name()
-                && starts_with(&check[1..], &["IS", "NULL", "OR"])
-            {
-                check = &check[4..];
-            }
-            check.len() == 4 && leading_validity_test(check).is_some_and(|it| is_column(&it.0))
-        })
-    }
-
     fn uses(&self, expressions: &[Tokens]) -> Result<Uses, Error> {
         let list: Vec<_> = expressions.iter().map(|it| format!("({})", render(it))).collect();
         let query = format!("SELECT {} FROM {}", list.join(", "), quote(&self.table.name));
-        let uses = self.conn.uses(&query)?;
+        let mut uses = self.conn.uses(&query)?;
+        let called: BTreeSet<_> = expressions.iter().flat_map(|it| calls(it)).collect();
+        uses.functions.retain(|name| called.contains(name));
         // 0x100000 is SQLITE_SUBTYPE. A value that is being written still has its subtype, and the
         // same value from a peer or from the file has none.
         let sniffs = "SELECT 1 FROM pragma_function_list WHERE name = ?1 AND flags & 0x100000";
@@ -360,6 +344,24 @@ impl<'a> Judge<'a> {
             || self.table.strict && declared == "BLOB";
         exact && self.table.key.iter().any(|it| it.column == column.id && it.collation == "BINARY")
     }
+}
+
+/// Whether the table has `CHECK (json_valid(column))`, perhaps after `column IS NULL OR`. One
+/// that is written on another column does not count, since it goes when that column is dropped.
+pub(crate) fn is_checked_json(table: &Table, column: &Column) -> bool {
+    let tokens = tokenize(&table.sql);
+    let Some(syntax) = TableSyntax::parse(&tokens) else { return false };
+    let is_column = |name: &str| name.eq_ignore_ascii_case(&column.name);
+    let lasting = syntax.column(&column.name).into_iter().chain(syntax.constraints.clone());
+    lasting.flat_map(|it| clauses(it, "CHECK")).any(|mut check| {
+        if is_column(&check[0].unquoted())
+            && check[0].is_name()
+            && starts_with(&check[1..], &["IS", "NULL", "OR"])
+        {
+            check = &check[4..];
+        }
+        check.len() == 4 && leading_validity_test(check).is_some_and(|it| is_column(&it.0))
+    })
 }
 
 /// Splits `json_valid(a) AND json_valid(b) AND (rest)` into the columns tested and the rest.

@@ -26,6 +26,7 @@ enum Use {
 pub(crate) struct Uses {
     pub tables: BTreeSet<String>,
     pub columns: BTreeSet<String>,
+    /// SQLite also reports those in the default of each column that is read.
     pub functions: BTreeSet<String>,
 }
 

@@ -125,6 +125,15 @@ pub(crate) fn has_words(definition: Tokens, words: &[&str]) -> bool {
     outermost(definition).any(|(at, _)| starts_with(&definition[at..], words))
 }
 
+/// Tokens without their case or their quoting. Strings stay as they are.
+pub(crate) fn canonical(tokens: Tokens) -> Vec<String> {
+    let word = |token: &Token| match token.kind {
+        Kind::String => token.text.to_owned(),
+        _ => token.unquoted().to_ascii_lowercase(),
+    };
+    tokens.iter().map(word).collect()
+}
+
 /// Whether a `CREATE TABLE` statement says `STRICT`.
 pub(crate) fn is_strict(sql: &str) -> bool {
     tokenize(sql).iter().rev().take_while(|token| !token.is(")")).any(|token| token.is("STRICT"))

@@ -17,8 +17,7 @@ use rusqlite::vtab::{
 use rusqlite::{Connection, Result, ffi};
 
 pub const MEMBERS_TABLE: &str = "meshrow_members";
-const COLUMNS: &CStr =
-    c"CREATE TABLE x (name TEXT, region TEXT, address TEXT, id TEXT, voter BOOLEAN, alive BOOLEAN)";
+const COLUMNS: &CStr = meshrow_schema::MEMBERS_COLUMNS;
 
 /// In the order of their names.
 static ROWS: LazyLock<RwLock<Arc<[MemberRow]>>> = LazyLock::new(RwLock::default);

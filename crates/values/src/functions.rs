@@ -8,11 +8,17 @@ use rusqlite::functions::{Aggregate, Context, FunctionFlags};
 use rusqlite::types::{Value as SqlValue, ValueRef};
 
 use crate::cast::{mismatch, real};
-use crate::error::{BAD_ARGUMENT, MANY_ROWS};
+use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
 use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
+
+const INEXACT_KEY: &str = "a key that is given as a real from 2^53 on may have been rounded. Give it \
+    as an integer, or use a table whose key is declared TEXT";
+const NO_DOCUMENT: &str = "a parameter for a JSON column is a blob, as is any array of numbers from 0 \
+    to 255, and holds no JSON object or array. Pass JSON as a string, such as \"[19, 49]\". To store \
+    the bytes, write CAST(? AS BLOB)";
 
 /// Each gives NULL if any argument is NULL.
 const FUNCTIONS: &[(&str, i32, Function)] = &[
@@ -27,6 +33,13 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     }),
     ("pg_storable", 2, |it| given(&it.0[0], it.kind(1)?)),
     ("pg_time_bound", 2, |it| time_bound(&it.0[0], it.kind(1)?)),
+    ("pg_beside_date", 2, |it| beside_date(&it.0[0], it.integer(1)? == 1)),
+    ("pg_unconverted", 2, |it| unconverted(&it.0[0], it.kind(1)?)),
+    ("pg_exact_key", 1, |it| match is_inexact_key(&it.0[0]) {
+        true => Err(Error::new(OUT_OF_RANGE, INEXACT_KEY)),
+        false => Ok(it.0[0].clone()),
+    }),
+    ("pg_refuse", 1, |it| Err(Error::new(UNSUPPORTED, it.text(0)?))),
     ("pg_time_spellings", 1, |it| Ok(time_spellings(it.text(0)?).into())),
     ("pg_arithmetic", 4, |it| match (it.text(1)?, it.kind(3)?) {
         (operator, Type::Numeric) => numeric::on_numerics(operator, &it.exact(0)?, &it.exact(2)?),
@@ -112,7 +125,7 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     }),
     ("pg_json_storable", 1, |it| storable_json(it.text(0)?)),
     ("pg_json_given", 2, |it| match &it.0[0] {
-        Value::Blob(numbers) => Ok(format!("{numbers:?}").replace(' ', "").into()),
+        Value::Blob(bytes) if !is_document(bytes) => Err(Error::new(BAD_ARGUMENT, NO_DOCUMENT)),
         Value::Text(text) if is_long_number(text) => storable_json(text),
         other => Ok(other.clone()),
     }),
@@ -256,7 +269,7 @@ fn given(value: &Value, kind: Type) -> Result<Value> {
 }
 
 /// What a stored time can be sorted against: a time, or text of the same shape, such as `2027-01`.
-fn time_bound(value: &Value, kind: Type) -> Result<Value> {
+pub fn time_bound(value: &Value, kind: Type) -> Result<Value> {
     const SHAPE: &str = "0000-00-00 00:00:00.000000";
     given(value, kind).or_else(|error| {
         let text = value.as_str().ok_or_else(|| error.clone())?.replacen('T', " ", 1);
@@ -269,6 +282,54 @@ fn time_bound(value: &Value, kind: Type) -> Result<Value> {
             _ => Ok(text.into()),
         }
     })
+}
+
+/// A time in the form that compares rightly with stored dates: its date alone, if it is a midnight.
+fn beside_date(value: &Value, is_bound: bool) -> Result<Value> {
+    let time = match is_bound {
+        true => time_bound(value, Type::Timestamp)?,
+        false => normalise(value, Type::Timestamp).unwrap_or_else(|_| value.clone()),
+    };
+    Ok(time
+        .as_str()
+        .and_then(|text| text.strip_suffix(" 00:00:00"))
+        .map_or(time.clone(), Into::into))
+}
+
+/// A value that a statement uses both as a value of `kind` and as it is written.
+fn unconverted(value: &Value, kind: Type) -> Result<Value> {
+    let Some(stored) = normalise(value, kind).ok().filter(|stored| stored != value) else {
+        return Ok(value.clone());
+    };
+    let message = format!(
+        "the statement uses \"{:.200}\" both as text and as a {}. Give it in its stored form, which \
+         is {stored}. To compare text, CAST the column AS TEXT",
+        value.to_string(),
+        kind.name()
+    );
+    Err(Error::new(BAD_ARGUMENT, message))
+}
+
+/// Whether a numeric column would read this as a real so large that neighbouring integers share it.
+pub fn is_inexact_key(value: &Value) -> bool {
+    let is_long = |real: f64| real.abs() >= (1_u64 << 53) as f64;
+    match value {
+        Value::Real(real) => is_long(*real),
+        Value::Text(text) if text.contains(|it: char| it.is_ascii_digit()) => {
+            let text = text.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+            text.parse::<i64>().is_err() && text.parse().is_ok_and(is_long)
+        }
+        _ => false,
+    }
+}
+
+/// Whether a blob is a JSON object or array, as text or in SQLite's binary form.
+fn is_document(bytes: &[u8]) -> bool {
+    let test = "SELECT CASE WHEN json_valid(?1, 8) THEN json_type(?1)
+                WHEN json_valid(CAST(?1 AS TEXT)) THEN json_type(CAST(?1 AS TEXT)) END
+                IN ('object', 'array')";
+    let ask = || Connection::open_in_memory()?.query_row(test, [bytes], |row| row.get(0));
+    ask().unwrap_or(false)
 }
 
 /// A JSON array of the usual ways to write a stored date or time in UTC.

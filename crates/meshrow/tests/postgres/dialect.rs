@@ -164,7 +164,7 @@ async fn http_stores_and_finds_the_same_forms_and_refuses_what_has_none() {
     let (cluster, client) = start().await;
     let http = http(&cluster);
     let time = "2027-01-05T09:00:00.250+09:00";
-    let values = ["z".into(), time.into(), "yes".into(), vec![19_u8, 49].into(), "2027-1-5".into()];
+    let values = ["z".into(), time.into(), "yes".into(), "[19,49]".into(), "2027-1-5".into()];
     let writes = [
         Statement::new("INSERT INTO u (id) VALUES ('9598828724364587856451e415501559')", []),
         Statement::new("INSERT INTO c VALUES (?, ?, ?, ?, ?)", values),

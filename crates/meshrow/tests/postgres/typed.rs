@@ -73,11 +73,15 @@ async fn json_and_text_are_stored_as_given_or_refused() {
     let list = || Value::from(vec![19_u8, 49]);
     let mut named = Statement::new("INSERT INTO j (id, doc) VALUES (1, :doc)", []);
     named.params = Params::Named([("doc".into(), list())].into());
+    let error = http.execute(std::slice::from_ref(&named)).await.unwrap_err();
+    assert!(error.to_string().contains("Pass JSON as a string"), "{error}");
+    named.params = Params::Named([("doc".into(), "[19,49]".into())].into());
     let upsert = "INSERT INTO j (id, doc) VALUES (2, ?1) ON CONFLICT DO UPDATE SET doc = ?1";
-    http.execute(&[named, Statement::new(upsert, [list()])]).await.unwrap();
+    http.execute(&[named, Statement::new(upsert, ["[19,49]".into()])]).await.unwrap();
     assert_eq!(text(&client, "SELECT doc FROM j").await, "[19,49],[19,49]");
     for (sql, value, words) in [
         ("UPDATE j SET doc = ?", "12345678901234567890123".into(), "bare number"),
+        (upsert, list(), "blob"),
         (
             "WITH p(x) AS (SELECT ?) DELETE FROM j WHERE id IN (SELECT value FROM p, json_each(x))",
             list(),

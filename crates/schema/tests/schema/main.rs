@@ -1,10 +1,12 @@
 //! Plans DDL and applies it to real SQLite databases.
 
 mod changes;
+mod converted;
 mod files;
 mod oldest;
 mod poison;
 mod refusals;
+mod spellings;
 
 use meshrow_schema::{Catalog, Change, Error, apply, plan};
 use rusqlite::Connection;

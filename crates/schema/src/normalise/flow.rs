@@ -1,0 +1,249 @@
+//! The values of a statement: where each comes from, and what its uses ask of it.
+
+use std::ops::Range;
+
+use meshrow_values::Type;
+
+/// A place in [`Flow::values`].
+pub(super) type Id = usize;
+
+/// What is known of a value before the statement runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Nature {
+    Null,
+    /// It comes from a typed column, and is in that type's stored form.
+    Typed(Type),
+    /// It comes from a typed column on some rows, and may be in any form on others.
+    Mixed(Type),
+    /// It is computed in this type's stored form. Every number counts as a boolean.
+    Shaped(Type),
+    /// The client wrote it: a string, a parameter or a member of a JSON list.
+    Given,
+    /// It comes from a column that has no one form.
+    Stored {
+        is_numeric: bool,
+    },
+    Computed,
+}
+
+impl Nature {
+    pub const NUMBER: Self = Self::Shaped(Type::Bool);
+
+    /// The type that it gives to a comparison.
+    pub fn kind(self) -> Option<Type> {
+        if let Self::Typed(kind) | Self::Mixed(kind) = self { Some(kind) } else { None }
+    }
+
+    pub fn is_stored(self) -> bool {
+        matches!(self, Self::Stored { .. })
+    }
+
+    /// Whether it is sure to be in the stored form of `kind`.
+    pub fn fits(self, kind: Type) -> bool {
+        let form = |kind| if kind == Type::Timestamptz { Type::Timestamp } else { kind };
+        matches!(self, Self::Typed(own) | Self::Shaped(own) if form(own) == form(kind))
+    }
+
+    /// The nature of a value that is either this or `other`.
+    pub fn or(self, other: Self) -> Self {
+        match (self, other, self.kind().max(other.kind())) {
+            (Self::Null, only, _) | (only, Self::Null, _) => only,
+            (.., Some(kind)) if self.fits(kind) && other.fits(kind) => Self::Typed(kind),
+            (.., Some(kind)) => Self::Mixed(kind),
+            _ if self == other => self,
+            (Self::Stored { .. }, Self::Stored { .. }, _) => Self::Stored { is_numeric: false },
+            _ => Self::Computed,
+        }
+    }
+}
+
+/// How a value is made of its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It has none.
+    Whole,
+    /// It is one of them, as with `coalesce`, `CASE` or the column of a `UNION`.
+    Choice,
+    /// It names a column. Its part, if any, is what a subquery gives that column.
+    Name,
+    /// It is all of them, as in `(a, b)`.
+    Row,
+}
+
+/// What a comparison asks of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Comparison {
+    pub kind: Type,
+    /// It asks which is greater, so a value that is not of the type has no right answer.
+    pub orders: bool,
+    /// Subqueries must give the converted value, since the comparison has no text of its own.
+    pub is_deep: bool,
+}
+
+/// What a column asks of a value that is written to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Storage {
+    /// A value that is not of the type is left for the column's `CHECK`.
+    Form(Type),
+    /// For `UPDATE OR IGNORE`, where a failed `CHECK` would only skip the row.
+    StrictForm(Type),
+    Json,
+    /// A part of the key, with numeric affinity.
+    NumericKey,
+}
+
+pub(super) struct Value {
+    pub nature: Nature,
+    pub role: Role,
+    /// Its tokens. A column of a star or of a compound query has none.
+    pub site: Range<u32>,
+    parts: Range<u32>,
+    pub compared: Option<Comparison>,
+    pub stored: Option<Storage>,
+    /// It is also used as it is written, so a conversion would change that use.
+    pub is_text: bool,
+    /// A constant that stands for "none", as in `coalesce(at, 0)`.
+    pub stands_in: bool,
+}
+
+impl Value {
+    pub fn has_parts(&self) -> bool {
+        !self.parts.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Flow {
+    pub values: Vec<Value>,
+    parts: Vec<u32>,
+}
+
+impl Flow {
+    pub fn add(&mut self, nature: Nature, role: Role, site: Range<usize>, parts: &[Id]) -> Id {
+        let first = self.parts.len() as u32;
+        self.parts.extend(parts.iter().map(|&part| part as u32));
+        self.values.push(Value {
+            nature,
+            role,
+            site: site.start as u32..site.end as u32,
+            parts: first..self.parts.len() as u32,
+            compared: None,
+            stored: None,
+            is_text: false,
+            stands_in: false,
+        });
+        self.values.len() - 1
+    }
+
+    pub fn choice(&mut self, site: Range<usize>, parts: &[Id]) -> Id {
+        let nature = parts.iter().map(|&part| self.nature(part)).fold(Nature::Null, Nature::or);
+        self.add(nature, Role::Choice, site, parts)
+    }
+
+    pub fn nature(&self, id: Id) -> Nature {
+        self.values[id].nature
+    }
+
+    /// The values of a row. Any other value is a row of one.
+    pub fn columns(&self, id: Id) -> Vec<Id> {
+        if self.values[id].role == Role::Row { self.parts(id).collect() } else { vec![id] }
+    }
+
+    fn parts(&self, id: Id) -> impl Iterator<Item = Id> {
+        let Range { start, end } = self.values[id].parts;
+        self.parts[start as usize..end as usize].iter().map(|&part| part as usize)
+    }
+
+    /// Visits a value, and the parts of each value for which `visit` says so.
+    fn walk(&mut self, id: Id, mut visit: impl FnMut(&mut Value) -> bool) {
+        let (mut next, mut pending) = (Some(id), Vec::new());
+        while let Some(id) = next {
+            if visit(&mut self.values[id]) {
+                pending.extend(self.parts(id));
+            }
+            next = pending.pop();
+        }
+    }
+
+    /// Notes that a value counts as it is written.
+    pub fn keep_text(&mut self, id: Id) {
+        self.walk(id, |value| !std::mem::replace(&mut value.is_text, true));
+    }
+
+    /// Notes that a function or an operator reads a value.
+    pub fn consume(&mut self, id: Id) {
+        if self.nature(id).kind().is_none() {
+            self.keep_text(id);
+        }
+    }
+
+    fn ask(&mut self, id: Id, comparison: Comparison) {
+        self.walk(id, |value| {
+            let is_new = value.compared < Some(comparison);
+            value.compared = value.compared.max(Some(comparison));
+            is_new && (value.role == Role::Choice || comparison.is_deep)
+        });
+    }
+
+    /// Notes that the first of `values` is compared with each of the others.
+    pub fn compare(&mut self, values: &[Id], orders: bool, is_deep: bool) {
+        if self.values[values[0]].role != Role::Row {
+            self.compare_single(values, orders, is_deep);
+            return;
+        }
+        let mut columns = vec![Vec::new(); self.parts(values[0]).count()];
+        for &row in values {
+            columns.iter_mut().zip(self.columns(row)).for_each(|(all, one)| all.push(one));
+        }
+        for column in columns {
+            self.compare_single(&column, orders, is_deep);
+        }
+    }
+
+    /// Gives the type in which the values are compared, if they have one.
+    pub fn compare_single(&mut self, values: &[Id], orders: bool, is_deep: bool) -> Option<Type> {
+        let kind = values.iter().filter_map(|&id| self.nature(id).kind()).max();
+        // An equality takes a column as it is stored, so that its index serves.
+        let is_raw = |id: &Id| !orders && self.nature(*id).is_stored();
+        let meets_raw = values[1..].iter().any(is_raw);
+        let Some(kind) = kind.filter(|_| !is_raw(&values[0])) else {
+            values.iter().for_each(|&id| self.keep_text(id));
+            return None;
+        };
+        if meets_raw {
+            self.keep_text(values[0]);
+        }
+        values.iter().for_each(|&id| self.ask(id, Comparison { kind, orders, is_deep }));
+        Some(kind)
+    }
+
+    /// Notes that rows are sorted, grouped or told apart by a value.
+    pub fn sort_by(&mut self, id: Id, is_deep: bool) {
+        if let Nature::Mixed(kind) = self.nature(id) {
+            self.ask(id, Comparison { kind, orders: false, is_deep });
+            // In `GROUP BY coalesce(pinned, 'no')`, the word is as likely a label as a boolean.
+            if kind == Type::Bool {
+                self.keep_text(id);
+            }
+        }
+    }
+
+    /// Notes that a value is written to a column. Of what a query gives, only the client's own
+    /// values are put in a stored form.
+    pub fn store(&mut self, id: Id, storage: Option<Storage>, is_copied: bool) {
+        if matches!(storage, None | Some(Storage::Json | Storage::NumericKey)) {
+            self.keep_text(id);
+        }
+        let Some(storage) = storage else { return };
+        self.walk(id, |value| {
+            if value.role == Role::Choice && (value.site.is_empty() || storage == Storage::Json) {
+                return true;
+            }
+            let is_own = matches!(value.nature, Nature::Given | Nature::Mixed(_));
+            if is_own || !is_copied || !matches!(storage, Storage::Form(_)) {
+                value.stored = Some(storage);
+            }
+            false
+        });
+    }
+}

@@ -1,0 +1,476 @@
+//! Reads the clauses of a query.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::flow::{Id, Nature, Role};
+use super::reader::{Read, Reader, Unread};
+use super::relations::{Column, Columns, Scope, Source};
+use crate::lexer::Kind;
+use crate::quote;
+
+/// SQLite's limit on the columns of a result.
+const MAX_COLUMNS: usize = 2_000;
+/// The work of making a column, against that of looking at one.
+const COLUMN_WORK: usize = 500;
+/// What ends a list of results, or a join's condition. None can be a name.
+const CLAUSES: &[&str] = &[
+    ")",
+    ";",
+    "EXCEPT",
+    "GROUP",
+    "HAVING",
+    "INTERSECT",
+    "LIMIT",
+    "ON",
+    "ORDER",
+    "RETURNING",
+    "UNION",
+    "WHERE",
+];
+const JOINS: &[&str] = &["CROSS", "FULL", "INNER", "LEFT", "NATURAL", "OUTER", "RIGHT"];
+const NO_ALIASES: &[&str] = &["FROM", "INDEXED", "JOIN", "NOT", "USING"];
+
+/// A column of a query's result.
+#[derive(Clone)]
+pub(super) struct Output {
+    pub value: Id,
+    /// Its alias, or the column that it shows. Otherwise its text names it.
+    pub name: Option<Arc<str>>,
+    pub site: Range<usize>,
+}
+
+/// Columns that the text does not list: those of a `*`, or of the table after `IN`.
+pub(super) struct Star {
+    pub site: Range<usize>,
+    pub is_table: bool,
+    /// Each with its name, and a way to refer to it. Nothing if some are unknown.
+    pub columns: Vec<(Id, Arc<str>, String)>,
+    pub is_complete: bool,
+}
+
+/// A query of a `WITH` clause. As in SQLite, it is read where it is first used.
+pub(super) struct Cte {
+    name: String,
+    names: Option<Vec<String>>,
+    body: usize,
+    /// How many such queries it can see.
+    reach: usize,
+    is_open: bool,
+    is_recursive: bool,
+    columns: Option<Columns>,
+}
+
+impl Reader<'_> {
+    pub fn sees_query(&self) -> bool {
+        self.peek(0).is_any(&["SELECT", "VALUES", "WITH"])
+    }
+
+    pub fn with(&mut self) -> Read {
+        if !self.eat(&["WITH"]) {
+            return Ok(());
+        }
+        self.eat(&["RECURSIVE"]);
+        let ctes = self.list(|it| {
+            let (name, names) = (it.name()?.to_ascii_lowercase(), it.names()?);
+            it.expect("AS")?;
+            let _ = (it.eat(&["NOT"]), it.eat(&["MATERIALIZED"]));
+            let body = it.sees(&["("]).then_some(it.at + 1).ok_or(Unread)?;
+            it.skip();
+            let (reach, is_open, is_recursive, columns) = Default::default();
+            Ok(Cte { name, names, body, reach, is_open, is_recursive, columns })
+        })?;
+        let reach = self.ctes.len() + ctes.len();
+        self.ctes.extend(ctes.into_iter().map(|cte| Cte { reach, ..cte }));
+        Ok(())
+    }
+
+    /// The columns of the table, view or `WITH` query whose name comes next, and that name.
+    pub fn relation(&mut self) -> Read<(String, Option<Columns>)> {
+        let (name, is_qualified) = self.table_name()?;
+        self.spend(self.ctes.len())?;
+        let Some(at) = self.ctes.iter().rposition(|it| !is_qualified && it.name == name) else {
+            let columns = self.relations.find(&name);
+            return Ok((name, columns));
+        };
+        self.ctes[at].is_recursive |= self.ctes[at].is_open;
+        if !self.ctes[at].is_open && self.ctes[at].columns.is_none() {
+            let unseen = self.ctes.split_off(self.ctes[at].reach);
+            self.ctes[at].is_open = true;
+            self.read_cte(at)?;
+            self.ctes[at].is_open = false;
+            self.ctes.extend(unseen);
+        }
+        Ok((name, self.ctes[at].columns.clone()))
+    }
+
+    /// A recursive query is read again until it has seen the natures of its own columns.
+    fn read_cte(&mut self, at: usize) -> Read {
+        let natures = |it: &Columns| it.iter().map(|column| column.nature).collect::<Vec<_>>();
+        loop {
+            let outputs = self.elsewhere(self.ctes[at].body, |it| it.subquery(true))?;
+            let columns = self.columns(&outputs, self.ctes[at].names.clone().as_deref())?;
+            let before = self.ctes[at].columns.replace(columns.clone());
+            if !self.ctes[at].is_recursive
+                || before.as_ref().map(natures) == Some(natures(&columns))
+            {
+                return Ok(());
+            }
+            self.spend(self.tokens.len())?;
+        }
+    }
+
+    /// A query's results as the columns of a table, with the names that SQLite gives those.
+    pub fn columns(&mut self, outputs: &[Output], names: Option<&[String]>) -> Read<Columns> {
+        let (mut taken, mut columns) = (HashSet::new(), Vec::new());
+        for (at, output) in outputs.iter().enumerate() {
+            self.spend(COLUMN_WORK + output.site.len())?;
+            let text = || crate::lexer::render(&self.tokens[output.site.clone()]).into();
+            let listed = names.and_then(|names| names.get(at)).map(|name| name.as_str().into());
+            let own: Arc<str> = listed.or(output.name.clone()).unwrap_or_else(text);
+            let mut name = own.clone();
+            for copy in 1.. {
+                if taken.insert(name.to_ascii_lowercase()) {
+                    break;
+                }
+                self.spend(COLUMN_WORK)?;
+                name = format!("{own}:{copy}").into();
+            }
+            let nature = self.flow.nature(output.value);
+            columns.push(Column { name, nature, origin: Some(output.value) });
+        }
+        Ok(columns.into())
+    }
+
+    /// A query and the parenthesis that closes it.
+    pub fn subquery(&mut self, shows_names: bool) -> Read<Vec<Output>> {
+        let outputs = self.query(shows_names)?;
+        self.expect(")").map(|()| outputs)
+    }
+
+    /// With `shows_names`, something may go by the names of its columns.
+    pub fn query(&mut self, shows_names: bool) -> Read<Vec<Output>> {
+        self.nested(|it| {
+            let outer = it.ctes.len();
+            it.with()?;
+            let (mut arms, mut is_distinct) = (vec![it.arm(shows_names)?], false);
+            while it.eat_any(&["UNION", "INTERSECT", "EXCEPT"]) {
+                is_distinct |= !it.eat(&["ALL"]);
+                it.scopes.pop();
+                arms.push(it.arm(false)?);
+            }
+            let mut outputs = arms[0].clone();
+            for (at, output) in outputs.iter_mut().enumerate().filter(|_| arms.len() > 1) {
+                let values: Vec<_> = arms.iter().filter_map(|it| Some(it.get(at)?.value)).collect();
+                output.value = it.flow.choice(0..0, &values);
+                if is_distinct {
+                    it.flow.sort_by(output.value, it.is_ddl);
+                }
+            }
+            it.order_and_limit(&outputs)?;
+            it.scopes.pop();
+            it.ctes.truncate(outer);
+            Ok(outputs)
+        })
+    }
+
+    /// One `SELECT` or `VALUES`. It leaves its scope open.
+    fn arm(&mut self, shows_names: bool) -> Read<Vec<Output>> {
+        self.scopes.push(Scope::default());
+        if self.eat(&["VALUES"]) {
+            return self.rows();
+        }
+        self.expect("SELECT")?;
+        let is_distinct = self.sees(&["DISTINCT"]);
+        self.eat_any(&["DISTINCT", "ALL"]);
+        let outputs = self.list_and_from(|it| it.outputs(shows_names))?;
+        for output in outputs.iter().filter(|_| is_distinct) {
+            self.flow.sort_by(output.value, self.is_ddl);
+        }
+        self.clause("WHERE")?;
+        if self.eat(&["GROUP", "BY"]) {
+            self.sort_terms(&outputs, false)?;
+        }
+        self.clause("HAVING")?;
+        if self.eat(&["WINDOW"]) {
+            self.list(|it| it.name().and_then(|_| it.expect("AS")).and_then(|()| it.window()))?;
+        }
+        Ok(outputs)
+    }
+
+    fn rows(&mut self) -> Read<Vec<Output>> {
+        let mut columns: Vec<Vec<Id>> = Vec::new();
+        self.list(|it| {
+            it.expect("(")?;
+            let row = it.list(Self::expression)?;
+            columns.resize(columns.len().max(row.len().min(MAX_COLUMNS + 1)), Vec::new());
+            columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
+            it.expect(")")
+        })?;
+        let output = |(at, values): (usize, &Vec<Id>)| {
+            let name = Some(format!("column{}", at + 1).into());
+            Output { value: self.flow.choice(0..0, values), name, site: 0..0 }
+        };
+        Ok(columns.iter().enumerate().map(output).collect())
+    }
+
+    /// Reads a list of results or assignments after the `FROM` clause that follows it, if any.
+    pub fn list_and_from<T>(&mut self, list: impl FnOnce(&mut Self) -> Read<T>) -> Read<T> {
+        let start = self.at;
+        while !self.sees_clause() && !self.sees(&["FROM"]) {
+            if !self.eat(&["DISTINCT", "FROM"]) {
+                self.skip();
+            }
+        }
+        let (end, mut conditions) = (self.at, Vec::new());
+        if self.eat(&["FROM"]) {
+            // Its subqueries cannot see their neighbours.
+            let mut scope = self.scopes.pop().unwrap_or_default();
+            self.joins(&mut scope, &mut conditions)?;
+            self.scopes.push(scope);
+        }
+        let whole = |it: &Self, end| if it.at == end { Ok(()) } else { Err(Unread) };
+        let listed =
+            self.elsewhere(start, |it| list(it).and_then(|x| whole(it, end).map(|()| x)))?;
+        for Range { start, end } in conditions {
+            self.elsewhere(start, |it| it.expression().and_then(|_| whole(it, end)))?;
+        }
+        Ok(listed)
+    }
+
+    fn sees_clause(&self) -> bool {
+        self.peek(0).is_any(CLAUSES)
+            || self.sees(&["WINDOW"]) && self.sees_name(1) && self.peek(2).is("AS")
+    }
+
+    fn alias(&mut self, is_table: bool) -> Read<Option<String>> {
+        let next = self.peek(0);
+        let is_other = next.is_any(NO_ALIASES) || is_table && next.is_any(JOINS);
+        let is_bare = self.sees_name(0) && !is_other && !self.sees_clause();
+        (self.eat(&["AS"]) || is_bare).then(|| self.name()).transpose()
+    }
+
+    /// How many tokens the operator of a join has, if one comes next.
+    fn join_length(&self) -> Option<usize> {
+        let words = (0..3).take_while(|&ahead| self.peek(ahead).is_any(JOINS)).count();
+        (self.sees(&[","]) || self.peek(words).is("JOIN")).then_some(words + 1)
+    }
+
+    /// Adds sources to `scope`. The expressions among them are put in `later`.
+    fn joins(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
+        let mut operator = &self.tokens[..0];
+        loop {
+            let first = scope.sources.len();
+            self.nested(|it| it.source(scope, later))?;
+            let has = |word| operator.iter().any(|token| token.is(word));
+            let mut names = Vec::new();
+            if self.eat(&["ON"]) {
+                let start = self.at;
+                // The first word can only be a name.
+                self.skip();
+                while !self.sees_clause() && self.join_length().is_none() {
+                    if self.eat(&["."]) || !self.sees(&[";"]) {
+                        self.skip();
+                    }
+                }
+                later.push(start..self.at);
+            } else if self.eat(&["USING"]) {
+                names = self.names()?.ok_or(Unread)?;
+            } else if has("NATURAL") {
+                let right = scope.sources[first..].iter().flat_map(Source::visible);
+                names = right.map(|column| column.name.to_string()).collect();
+            }
+            for name in names {
+                self.spend(scope.width() + scope.merged.len())?;
+                let keeps = |side| has(side) || has("FULL");
+                self.merge(scope, first, &name, [keeps("LEFT"), keeps("RIGHT")]);
+            }
+            let Some(length) = self.join_length() else { return Ok(()) };
+            operator = &self.tokens[self.at..self.at + length];
+            self.at += length;
+        }
+    }
+
+    fn source(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
+        let (name, columns) = if !self.eat(&["("]) {
+            let (name, columns) = self.relation()?;
+            if self.sees(&["("]) {
+                // A function's arguments read as a row.
+                let start = self.at;
+                self.skip();
+                later.extend(Some(start..self.at).filter(|it| it.len() > 2));
+            }
+            (Some(name), columns)
+        } else if self.sees_query() {
+            let outputs = self.subquery(true)?;
+            (None, Some(self.columns(&outputs, None)?))
+        } else {
+            let mut inner = Scope::default();
+            self.joins(&mut inner, later)?;
+            self.expect(")")?;
+            let group = self.alias(true)?;
+            let grouped = |it: Source| Source { group: group.clone().or(it.group), ..it };
+            scope.sources.extend(inner.sources.into_iter().map(grouped));
+            scope.merged.extend(inner.merged);
+            return Ok(());
+        };
+        scope.sources.push(Source::new(self.alias(true)?.or(name), columns));
+        self.index_hint();
+        Ok(())
+    }
+
+    /// Joins the sources from `first` on to the earlier ones by a column. `keeps` says whether the
+    /// left and the right rows stay when they have no partner.
+    fn merge(&mut self, scope: &mut Scope, first: usize, name: &str, keeps: [bool; 2]) {
+        let (before, after) = scope.sources.split_at_mut(first);
+        let Some(own) = before.iter().flat_map(Source::visible).find(|it| it.is(name)) else {
+            return;
+        };
+        let left = scope.merged.iter().rfind(|it| it.is(name)).unwrap_or(own).clone();
+        let place = |it: &Source| it.all().iter().position(|column| column.is(name));
+        let Some((at, source)) = after.iter_mut().find_map(|it| Some((place(it)?, it))) else {
+            return;
+        };
+        source.hidden.resize(source.all().len(), false);
+        source.hidden[at] = true;
+        let sides = [&left, &source.all()[at]].map(|column| self.mention(column, 0..0));
+        let kind = self.flow.compare_single(&sides, false, true);
+        let [a, b] = sides.map(|side| match (self.flow.nature(side), kind) {
+            (nature @ (Nature::Typed(_) | Nature::Stored { .. }), _) | (nature, None) => nature,
+            (_, Some(kind)) => Nature::Mixed(kind),
+        });
+        let nature = match keeps {
+            [true, true] => a.or(b),
+            [true, false] => a,
+            [false, false] if !matches!(b, Nature::Typed(_)) => a,
+            [false, _] => b,
+        };
+        let origin = Some(self.flow.choice(0..0, &sides));
+        scope.merged.push(Column { name: left.name, nature, origin });
+    }
+
+    /// A use of a column at these tokens.
+    pub fn mention(&mut self, column: &Column, site: Range<usize>) -> Id {
+        self.flow.add(column.nature, Role::Name, site, column.origin.as_slice())
+    }
+
+    /// A list of results. Their aliases join the scope.
+    pub fn outputs(&mut self, shows_names: bool) -> Read<Vec<Output>> {
+        let (mut outputs, mut aliases) = (Vec::new(), Vec::new());
+        self.list(|it| {
+            let start = it.at;
+            let has_table = it.sees_name(0) && it.peek(1).is(".") && it.peek(2).is("*");
+            if has_table || it.sees(&["*"]) {
+                let table = has_table.then(|| it.peek(0).unquoted());
+                it.at += if has_table { 3 } else { 1 };
+                let scope = it.scopes.pop().unwrap_or_default();
+                outputs.extend(it.star(&scope, table.as_deref(), start..it.at, false)?);
+                it.scopes.push(scope);
+                return if outputs.len() > MAX_COLUMNS { Err(Unread) } else { Ok(()) };
+            }
+            let value = it.expression()?;
+            let mut output =
+                Output { value, name: it.shown_column(value, start), site: start..it.at };
+            if let Some(alias) = it.alias(false)? {
+                let (name, nature) = (Arc::<str>::from(alias), it.flow.nature(value));
+                aliases.push(Column { name: name.clone(), nature, origin: Some(value) });
+                output.name = Some(name);
+            } else if shows_names || output.name.is_some() {
+                it.unnamed.push(output.clone());
+            }
+            outputs.push(output);
+            Ok(())
+        })?;
+        self.scope().aliases = aliases;
+        Ok(outputs)
+    }
+
+    /// The name of the column that the result from `start` on is, if it is no more than that.
+    fn shown_column(&self, value: Id, start: usize) -> Option<Arc<str>> {
+        let value = Some(&self.flow.values[value]).filter(|it| it.role == Role::Name)?;
+        let is_bare = self.tokens[start..value.site.start as usize].iter().all(|it| it.is("("));
+        is_bare.then(|| self.tokens[value.site.end as usize - 1].unquoted().into())
+    }
+
+    pub fn star(
+        &mut self,
+        scope: &Scope,
+        table: Option<&str>,
+        site: Range<usize>,
+        is_table: bool,
+    ) -> Read<Vec<Output>> {
+        self.spend(scope.width() * (COLUMN_WORK + scope.merged.len()))?;
+        let mut star = Star { site, is_table, columns: Vec::new(), is_complete: true };
+        for source in scope.sources.iter().filter(|it| table.is_none_or(|table| it.is(table))) {
+            star.is_complete &= source.columns.is_some();
+            let columns: Vec<_> = if table.is_some() {
+                source.all().iter().collect()
+            } else {
+                source.visible().collect()
+            };
+            for own in columns {
+                let merged = scope.merged.iter().rfind(|it| table.is_none() && it.is(&own.name));
+                let prefix = source.name.as_ref().filter(|_| merged.is_none());
+                let prefix = prefix.map_or(String::new(), |name| quote(name) + ".");
+                let value = self.mention(merged.unwrap_or(own), 0..0);
+                star.columns.push((value, own.name.clone(), prefix + &quote(&own.name)));
+            }
+        }
+        let output =
+            |it: &(Id, Arc<str>, _)| Output { value: it.0, name: Some(it.1.clone()), site: 0..0 };
+        let outputs = star.columns.iter().map(output).collect();
+        self.stars.push(star);
+        Ok(outputs)
+    }
+
+    pub fn order_and_limit(&mut self, outputs: &[Output]) -> Read {
+        if self.eat(&["ORDER", "BY"]) {
+            self.sort_terms(outputs, true)?;
+        }
+        ["LIMIT", "OFFSET", ","].iter().try_for_each(|word| self.clause(word))
+    }
+
+    /// A term may be the number of one of `outputs`, or with `by_name` the name of one.
+    pub fn sort_terms(&mut self, outputs: &[Output], by_name: bool) -> Read {
+        let term = |it: &mut Self| {
+            it.spend(outputs.len())?;
+            let (first, start, own) = (it.peek(0), it.at, it.expression()?);
+            let is_single =
+                it.at == start + 1 || it.at == start + 3 && it.tokens[start + 1].is("COLLATE");
+            let is_named = |output: &&Output| {
+                output
+                    .name
+                    .as_ref()
+                    .is_some_and(|name| name.eq_ignore_ascii_case(&first.unquoted()))
+            };
+            let output = match first.kind {
+                Kind::Number => {
+                    first.text.parse::<usize>().ok().and_then(|at| outputs.get(at.checked_sub(1)?))
+                }
+                Kind::Word | Kind::Quoted if by_name => outputs.iter().find(is_named),
+                _ => None,
+            };
+            it.flow.sort_by(output.filter(|_| is_single).map_or(own, |it| it.value), it.is_ddl);
+            it.eat_any(&["ASC", "DESC"]);
+            let _ = it.eat(&["NULLS"]) && it.eat_any(&["FIRST", "LAST"]);
+            Ok(())
+        };
+        self.list(term).map(drop)
+    }
+
+    /// The definition of a window, in its parentheses.
+    pub fn window(&mut self) -> Read {
+        self.expect("(")?;
+        while !self.eat(&[")"]) {
+            if self.eat(&["PARTITION", "BY"]) || self.eat(&["ORDER", "BY"]) {
+                self.sort_terms(&[], false)?;
+            } else if self.peek(0).is(";") {
+                return Err(Unread);
+            } else {
+                self.skip();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,289 @@
+//! Reads a statement by SQLite's grammar, and notes each use of each value.
+//!
+//! It need not reject all that SQLite rejects. This file has the writes, `queries` the clauses of
+//! a `SELECT`, and `expressions` the rest.
+
+use super::flow::{Flow, Id, Storage};
+use super::queries::{Cte, Output, Star};
+use super::relations::{Columns, Relations, Scope, Source, Targets};
+use crate::lexer::{Kind, Token, starts_with};
+use crate::syntax::Tokens;
+
+/// More than SQLite's parser can nest.
+const MAX_DEPTH: usize = 3_000;
+/// How many columns may be looked at or copied, besides [`WORK_FOR_TOKEN`].
+const WORK: usize = 50_000_000;
+const WORK_FOR_TOKEN: usize = 200;
+
+/// The statement is malformed, or too involved to follow.
+pub(super) struct Unread;
+
+pub(super) type Read<T = ()> = Result<T, Unread>;
+
+pub(super) struct Reader<'t> {
+    pub relations: &'t Relations,
+    pub tokens: Tokens<'t>,
+    pub at: usize,
+    /// For each opening parenthesis, the place after its partner.
+    ends: Vec<u32>,
+    pub flow: Flow,
+    /// The innermost last.
+    pub scopes: Vec<Scope>,
+    pub ctes: Vec<Cte>,
+    pub stars: Vec<Star>,
+    /// The result columns that take their names from their text.
+    pub unnamed: Vec<Output>,
+    /// The text is DDL, where nothing can be converted as it runs.
+    pub is_ddl: bool,
+    depth: usize,
+    work: usize,
+}
+
+impl<'t> Reader<'t> {
+    pub fn new(relations: &'t Relations, tokens: Tokens<'t>) -> Self {
+        let (mut ends, mut open) = (vec![tokens.len() as u32; tokens.len()], Vec::new());
+        for (at, token) in tokens.iter().enumerate() {
+            if token.is("(") {
+                open.push(at);
+            } else if let Some(start) = open.pop_if(|_| token.is(")")) {
+                ends[start] = at as u32 + 1;
+            }
+        }
+        let (flow, scopes, ctes, stars, unnamed) = Default::default();
+        let (at, is_ddl, depth, work) = (0, false, 0, WORK + WORK_FOR_TOKEN * tokens.len());
+        Self {
+            relations,
+            tokens,
+            at,
+            ends,
+            flow,
+            scopes,
+            ctes,
+            stars,
+            unnamed,
+            is_ddl,
+            depth,
+            work,
+        }
+    }
+
+    /// The token `ahead` places from here. Past the end, every one is a semicolon.
+    pub fn peek(&self, ahead: usize) -> Token<'t> {
+        let end = Token { kind: Kind::Symbol, text: ";", offset: 0 };
+        self.tokens.get(self.at + ahead).copied().unwrap_or(end)
+    }
+
+    pub fn sees(&self, words: &[&str]) -> bool {
+        starts_with(&self.tokens[self.at..], words)
+    }
+
+    pub fn eat(&mut self, words: &[&str]) -> bool {
+        let found = self.sees(words);
+        self.at += if found { words.len() } else { 0 };
+        found
+    }
+
+    pub fn eat_any(&mut self, words: &[&str]) -> bool {
+        words.iter().any(|word| self.eat(&[word]))
+    }
+
+    pub fn expect(&mut self, word: &str) -> Read {
+        if self.eat(&[word]) { Ok(()) } else { Err(Unread) }
+    }
+
+    pub fn sees_name(&self, ahead: usize) -> bool {
+        self.peek(ahead).is_name() || self.peek(ahead).kind == Kind::String
+    }
+
+    pub fn name(&mut self) -> Read<String> {
+        let name = self.sees_name(0).then(|| self.peek(0).unquoted()).ok_or(Unread)?;
+        self.at += 1;
+        Ok(name)
+    }
+
+    /// A table's name in lower case, and whether its database was named.
+    pub fn table_name(&mut self) -> Read<(String, bool)> {
+        let (first, is_qualified) = (self.name()?, self.eat(&["."]));
+        Ok((if is_qualified { self.name()? } else { first }.to_ascii_lowercase(), is_qualified))
+    }
+
+    /// One item or more, with commas between them.
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Read<T>) -> Read<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.eat(&[","]) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// The names in parentheses, if those come next.
+    pub fn names(&mut self) -> Read<Option<Vec<String>>> {
+        if !self.eat(&["("]) {
+            return Ok(None);
+        }
+        let names = self.list(Self::name)?;
+        self.expect(")").map(|()| Some(names))
+    }
+
+    /// Passes one token, or all that a pair of parentheses holds.
+    pub fn skip(&mut self) {
+        let next = if self.sees(&["("]) { self.ends[self.at] as usize } else { self.at + 1 };
+        self.at = next.min(self.tokens.len());
+    }
+
+    /// Reads the text at another place, and comes back.
+    pub fn elsewhere<T>(&mut self, at: usize, read: impl FnOnce(&mut Self) -> Read<T>) -> Read<T> {
+        let here = std::mem::replace(&mut self.at, at);
+        read(self).inspect(|_| self.at = here)
+    }
+
+    pub fn nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Read<T>) -> Read<T> {
+        self.spend(WORK_FOR_TOKEN / 4)?;
+        if self.depth == MAX_DEPTH {
+            return Err(Unread);
+        }
+        self.depth += 1;
+        stacker::maybe_grow(128 << 10, 1 << 20, || read(self)).inspect(|_| self.depth -= 1)
+    }
+
+    pub fn spend(&mut self, work: usize) -> Read {
+        self.work = self.work.checked_sub(work).ok_or(Unread)?;
+        Ok(())
+    }
+
+    pub fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("each clause is read within its query")
+    }
+
+    /// Reads the first statement, if it is a query or a write.
+    pub fn statement(&mut self) -> Read {
+        while self.eat(&[";"]) {}
+        let _ = self.eat(&["EXPLAIN"]) && self.eat(&["QUERY", "PLAN"]);
+        self.with()?;
+        if self.peek(0).is_any(&["SELECT", "VALUES"]) {
+            self.query(true)?;
+        } else if self.peek(0).is_any(&["INSERT", "REPLACE", "UPDATE", "DELETE"]) {
+            self.write()?;
+        } else {
+            return Ok(());
+        }
+        self.end()
+    }
+
+    fn end(&self) -> Read {
+        if self.peek(0).is(";") { Ok(()) } else { Err(Unread) }
+    }
+
+    /// Reads a `CREATE VIEW` statement.
+    pub fn view(&mut self) -> Read<Columns> {
+        self.is_ddl = true;
+        let _ = self.eat(&["CREATE", "VIEW"]) && self.eat(&["IF", "NOT", "EXISTS"]);
+        self.table_name()?;
+        let names = self.names()?;
+        self.expect("AS")?;
+        let outputs = self.query(true)?;
+        self.end().and_then(|()| self.columns(&outputs, names.as_deref()))
+    }
+
+    /// Reads the expression of a constraint, an index or a generated column that starts at `at`.
+    pub fn of_table(&mut self, table: &str, columns: Columns, at: usize) -> Read<Id> {
+        self.scopes = vec![Scope::of(Source::new(Some(table.into()), Some(columns)))];
+        (self.at, self.is_ddl) = (at, true);
+        self.expression()
+    }
+
+    fn write(&mut self) -> Read {
+        let verb = self.peek(0);
+        self.skip();
+        let ignores = self.sees(&["OR", "IGNORE"]);
+        if self.eat(&["OR"]) {
+            self.skip();
+        }
+        self.eat_any(&["INTO", "FROM"]);
+        let (name, _) = self.table_name()?;
+        let alias = if self.eat(&["AS"]) { self.name()? } else { name.clone() };
+        self.index_hint();
+        static NONE: Targets = Vec::new();
+        let targets = self.relations.targets.get(&name).unwrap_or(&NONE);
+        let table = Source::new(Some(alias), self.relations.find(&name));
+        if verb.is_any(&["INSERT", "REPLACE"]) {
+            self.insert(&table, targets)?;
+        } else {
+            self.scopes.push(Scope::of(table.clone()));
+            if verb.is("UPDATE") {
+                self.expect("SET")?;
+                self.list_and_from(|it| it.assignments(targets, ignores))?;
+            }
+            self.clause("WHERE")?;
+        }
+        self.scopes = vec![Scope::of(Source { group: Some(name), ..table })];
+        if self.eat(&["RETURNING"]) {
+            self.outputs(true)?;
+        }
+        self.order_and_limit(&[])
+    }
+
+    fn insert(&mut self, table: &Source, targets: &Targets) -> Read {
+        let storage: Vec<_> = match self.names()? {
+            Some(names) => {
+                self.spend(names.len() * targets.len())?;
+                names.iter().map(|name| storage_of(targets, name)).collect()
+            }
+            None => targets.iter().map(|target| target.1).collect(),
+        };
+        if !self.eat(&["DEFAULT", "VALUES"]) {
+            let is_copied = !self.sees(&["VALUES"]);
+            for (output, storage) in self.query(false)?.iter().zip(storage) {
+                self.flow.store(output.value, storage, is_copied);
+            }
+        }
+        let hidden = vec![true; table.all().len()];
+        let excluded = Source { name: Some("excluded".into()), hidden, ..table.clone() };
+        self.scopes.push(Scope { sources: vec![table.clone(), excluded], ..Scope::default() });
+        while self.eat(&["ON", "CONFLICT"]) {
+            if self.sees(&["("]) {
+                self.skip();
+                self.clause("WHERE")?;
+            }
+            if !self.eat(&["DO", "NOTHING"]) {
+                ["DO", "UPDATE", "SET"].iter().try_for_each(|word| self.expect(word))?;
+                self.assignments(targets, false)?;
+                self.clause("WHERE")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn assignments(&mut self, targets: &Targets, ignores: bool) -> Read {
+        let assignment = |it: &mut Self| {
+            let names = it.names()?.map_or_else(|| it.name().map(|name| vec![name]), Ok)?;
+            it.spend(names.len() * targets.len())?;
+            it.eat_any(&["=", "=="]).then_some(()).ok_or(Unread)?;
+            let row = it.expression()?;
+            for (name, value) in names.iter().zip(it.flow.columns(row)) {
+                let storage = match storage_of(targets, name) {
+                    Some(Storage::Form(kind)) if ignores => Some(Storage::StrictForm(kind)),
+                    other => other,
+                };
+                it.flow.store(value, storage, false);
+            }
+            Ok(())
+        };
+        self.list(assignment).map(drop)
+    }
+
+    /// The expression after `word`, if that comes next.
+    pub fn clause(&mut self, word: &str) -> Read {
+        if self.eat(&[word]) { self.expression().map(drop) } else { Ok(()) }
+    }
+
+    pub fn index_hint(&mut self) {
+        if !self.eat(&["NOT", "INDEXED"]) && self.eat(&["INDEXED", "BY"]) {
+            self.skip();
+        }
+    }
+}
+
+fn storage_of(targets: &Targets, column: &str) -> Option<Storage> {
+    targets.iter().find(|(name, _)| name.eq_ignore_ascii_case(column))?.1
+}

@@ -1,0 +1,311 @@
+//! Changes a statement's text and parameters so that each value is as its uses ask.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use meshrow_api::Params;
+use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
+
+use super::flow::{Comparison, Nature, Role, Storage, Value};
+use super::reader::Reader;
+use super::{risks_json, risks_key};
+use crate::error::refuse;
+use crate::lexer::{Kind, Token, render};
+use crate::syntax::Tokens;
+use crate::{Error, quote};
+
+/// The names of results may add this much text, and twice the statement's own length.
+const NAME_BYTES: usize = 1 << 20;
+
+/// One step of a value's conversion. Most are a function of [`meshrow_values`].
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    /// Leaves a value that it cannot read as it is.
+    Lenient(Type),
+    Strict(Type),
+    /// Refuses what would sort apart from all times, as a number does.
+    Bound(Type),
+    /// Refuses a value that a conversion would change.
+    Unconverted(Type),
+    /// A computed time keeps its hours beside a date, as it does in PostgreSQL.
+    BesideDate {
+        orders: bool,
+    },
+    /// Makes a stored date a stored timestamp.
+    Midnight,
+    Json,
+    Key,
+}
+
+impl Step {
+    fn around(self) -> (String, String) {
+        let (function, argument) = match self {
+            Self::Lenient(kind) => ("pg_regular_if_valid", kind.oid()),
+            Self::Strict(kind) => ("pg_storable", kind.oid()),
+            Self::Bound(kind) => ("pg_time_bound", kind.oid()),
+            Self::Unconverted(kind) => ("pg_unconverted", kind.oid()),
+            Self::BesideDate { orders } => ("pg_beside_date", orders.into()),
+            Self::Json => ("pg_json_given", Type::Json.oid()),
+            Self::Key => return (" pg_exact_key(".into(), ")".into()),
+            Self::Midnight => return (" (".into(), " || ' 00:00:00')".into()),
+        };
+        (format!(" {function}("), format!(", {argument})"))
+    }
+
+    /// What it makes of a value that is known, unless that is left for the statement to refuse.
+    fn of(self, value: &meshrow_api::Value) -> Option<meshrow_api::Value> {
+        match self {
+            Self::Lenient(kind) => Some(normalise(value, kind).unwrap_or_else(|_| value.clone())),
+            Self::Strict(kind) => normalise(value, kind).ok(),
+            Self::Bound(kind) => time_bound(value, kind).ok(),
+            Self::Unconverted(kind) => Self::Lenient(kind).of(value).filter(|it| it == value),
+            Self::Key => (!is_inexact_key(value)).then(|| value.clone()),
+            _ => None,
+        }
+    }
+}
+
+/// Text to put around a range of the statement, or in its place.
+#[derive(Default)]
+struct Edit {
+    before: String,
+    instead: Option<String>,
+    after: String,
+}
+
+impl Edit {
+    fn wrap(&mut self, (before, after): (String, String)) {
+        self.before.insert_str(0, &before);
+        self.after += &after;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.instead.is_none() && self.after.is_empty()
+    }
+}
+
+struct Rewriter<'r> {
+    reader: &'r Reader<'r>,
+    params: &'r mut Params,
+    /// For each positional parameter that is used once, by its offset: its place among the values.
+    places: Option<HashMap<usize, usize>>,
+    risks_json: bool,
+    risks_key: bool,
+}
+
+/// The text that `reader` has read, with its values converted. Only DDL can be refused for a value.
+pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result<String, Error> {
+    let (risks_json, risks_key) = (risks_json(params), params.is_empty() || risks_key(params));
+    let mut rewriter = Rewriter { reader, params, places: None, risks_json, risks_key };
+    // By first token, the longest first. A recursive query is read twice, and the last reading holds.
+    let mut edits = BTreeMap::new();
+    let mut asked: Vec<_> = reader.flow.values.iter().filter(|it| is_asked(it)).collect();
+    asked.reverse();
+    asked.sort_by_key(|value| (value.site.start, value.site.end));
+    asked.dedup_by_key(|value| value.site.clone());
+    for value in asked.into_iter().filter(|value| !value.site.is_empty()) {
+        let (start, end) = (value.site.start as usize, value.site.end as usize);
+        let edit = rewriter.edit(value, &reader.tokens[start..end])?;
+        edits.extend((!edit.is_empty()).then_some(((start, Reverse(end)), edit)));
+    }
+    for star in &reader.stars {
+        let (mut list, mut is_changed) = (Vec::new(), false);
+        for (value, name, text) in &star.columns {
+            let edit =
+                rewriter.edit(&reader.flow.values[*value], &reader.tokens[star.site.clone()])?;
+            is_changed |= !edit.is_empty();
+            list.push(format!("{}{text}{} AS {}", edit.before, edit.after, quote(name)));
+        }
+        if is_changed && !star.is_complete {
+            refuse!("the columns of this * cannot be converted. List them by name");
+        }
+        let (list, mut edit) = (list.join(", "), Edit::default());
+        match star.is_table {
+            true => edit.wrap((format!(" (SELECT {list} FROM "), ")".into())),
+            false => edit.instead = Some(format!(" {list} ")),
+        }
+        edits.extend(is_changed.then_some(((star.site.start, Reverse(star.site.end)), edit)));
+    }
+    keep_names(reader, sql, &mut edits)?;
+    Ok(edited(sql, reader.tokens, &edits))
+}
+
+type Edits = BTreeMap<(usize, Reverse<usize>), Edit>;
+
+/// Whether a use of this very value, and not only of its parts, may need a conversion.
+fn is_asked(value: &Value) -> bool {
+    value.stored.is_some() || value.compared.is_some() && value.role != Role::Choice
+}
+
+/// SQLite names a result after its text, so one whose text changes gets the old text as its alias.
+fn keep_names(reader: &Reader, sql: &str, edits: &mut Edits) -> Result<(), Error> {
+    let (mut room, mut aliases) = (NAME_BYTES + 2 * sql.len(), BTreeMap::new());
+    for output in &reader.unnamed {
+        let (start, end) = (output.site.start, output.site.end);
+        if edits.range((start, Reverse(end))..(end, Reverse(usize::MAX))).next().is_some() {
+            let next = reader.tokens.get(end).map_or(sql.len(), |token| token.offset);
+            let name =
+                output.name.as_deref().unwrap_or(sql[reader.tokens[start].offset..next].trim_end());
+            let Some(left) = room.checked_sub(name.len()) else {
+                refuse!("its results have very long names. Give them aliases");
+            };
+            room = left;
+            aliases.insert((start, Reverse(end)), format!(" AS {} ", quote(name)));
+        }
+    }
+    for (site, alias) in aliases {
+        edits.entry(site).or_default().after += &alias;
+    }
+    Ok(())
+}
+
+fn edited(sql: &str, tokens: Tokens, edits: &Edits) -> String {
+    let (mut text, mut copied, mut open) = (String::new(), 0, Vec::<(usize, &str)>::new());
+    let starts = edits.iter().map(|(site, edit)| (tokens[site.0].offset, Some((site.1.0, edit))));
+    for (start, next) in starts.chain([(sql.len(), None)]) {
+        while let Some((end, after)) = open.pop_if(|(end, _)| *end <= start) {
+            text.extend([&sql[copied..end], after]);
+            copied = end;
+        }
+        text += &sql[copied..start];
+        let Some((end, edit)) = next else { break };
+        let end = tokens[end - 1].end();
+        text.extend([&edit.before, edit.instead.as_deref().unwrap_or_default()]);
+        copied = if edit.instead.is_some() { end } else { start };
+        open.push((end, &edit.after));
+    }
+    text
+}
+
+impl Rewriter<'_> {
+    fn edit(&mut self, value: &Value, text: Tokens) -> Result<Edit, Error> {
+        let only = text.first().filter(|_| value.role == Role::Whole && text.len() == 1);
+        let compared = value.compared.and_then(|it| self.compared(value, it));
+        let stored = value.stored.and_then(|it| self.stored(value, it, only));
+        let (mut edit, mut constant) = (Edit::default(), only.and_then(constant));
+        for step in compared.into_iter().chain(stored) {
+            let is_bare = edit.after.is_empty();
+            if let Some(old) = constant.as_mut().filter(|_| is_bare)
+                && let Some(new) = step.of(old)
+            {
+                let is_regular = |kind| !self.reader.is_ddl && normalise(old, kind).is_ok();
+                let is_spelt = matches!(step, Step::Lenient(kind) | Step::Strict(kind) | Step::Bound(kind) if is_regular(kind));
+                if new != *old || is_spelt && old.as_str().is_some() {
+                    edit.instead = Some(literal(&new));
+                }
+                *old = new;
+            } else if let Some(given) = only.filter(|_| is_bare).and_then(|it| self.given(it))
+                && let Some(new) = step.of(given)
+            {
+                *given = new;
+            } else if self.reader.is_ddl {
+                edit.wrap(in_ddl(step, value, text)?);
+            } else {
+                edit.wrap(step.around());
+            }
+        }
+        Ok(edit)
+    }
+
+    fn compared(&self, value: &Value, comparison: Comparison) -> Option<Step> {
+        let (Comparison { kind, orders, is_deep }, nature) = (comparison, value.nature);
+        let is_ddl = self.reader.is_ddl;
+        let orders = orders && kind.is_time() && !value.stands_in;
+        Some(match nature {
+            _ if value.role == Role::Choice || is_deep && value.has_parts() => return None,
+            Nature::Null => return None,
+            Nature::Typed(Type::Date) if kind > Type::Date => Step::Midnight,
+            Nature::Typed(_) => return None,
+            Nature::Stored { .. } if !comparison.orders || kind == Type::Bool => return None,
+            _ if nature.fits(kind) && (is_ddl || kind <= Type::Date) => return None,
+            _ if value.is_text => Step::Unconverted(kind),
+            Nature::Mixed(_) => Step::Lenient(kind),
+            Nature::Shaped(Type::Timestamp) | Nature::Stored { .. } | Nature::Computed
+                if kind == Type::Date =>
+            {
+                Step::BesideDate { orders }
+            }
+            _ if orders => Step::Bound(kind),
+            _ => Step::Lenient(kind),
+        })
+    }
+
+    fn stored(&self, value: &Value, storage: Storage, only: Option<&Token>) -> Option<Step> {
+        let is_parameter = only.is_some_and(|it| it.kind == Kind::Parameter);
+        match (storage, value.nature) {
+            (_, Nature::Null) => None,
+            (Storage::Form(kind), _) => Some(Step::Lenient(kind)),
+            (Storage::StrictForm(kind), _) => Some(Step::Strict(kind)),
+            (Storage::Json, _) => (is_parameter && self.risks_json).then_some(Step::Json),
+            (Storage::NumericKey, Nature::Stored { is_numeric: true }) => None,
+            (Storage::NumericKey, _) => (!is_parameter || self.risks_key).then_some(Step::Key),
+        }
+    }
+
+    /// The value of a parameter that nothing else uses.
+    fn given(&mut self, token: &Token) -> Option<&mut meshrow_api::Value> {
+        let Params::Positional(values) = self.params else { return None };
+        let places = self.places.get_or_insert_with(|| sole_parameters(self.reader.tokens));
+        values.get_mut(*places.get(&token.offset)?)
+    }
+}
+
+/// A step in the words of any SQLite, since other programs read the schema too.
+fn in_ddl(step: Step, value: &Value, text: Tokens) -> Result<(String, String), Error> {
+    let kind = value.compared.map_or(Type::Text, |it| it.kind);
+    let text: String = render(&text[..text.len().min(20)]).chars().take(100).collect();
+    let (name, as_text) = (kind.name(), "To compare text, CAST the column AS TEXT");
+    match (step, value.nature) {
+        (Step::Midnight, _) => return Ok(step.around()),
+        (Step::Bound(_) | Step::Lenient(_), Nature::Shaped(Type::Date)) if kind > Type::Date => {
+            return Ok(Step::Midnight.around());
+        }
+        (Step::BesideDate { .. }, Nature::Shaped(Type::Timestamp)) => {
+            return Ok((" replace(".into(), ", ' 00:00:00', '')".into()));
+        }
+        (Step::Unconverted(_), Nature::Given) => refuse!(
+            "{text} counts both as text and as a {name}. Write it in its stored form. {as_text}"
+        ),
+        _ => {}
+    }
+    let way = match kind {
+        Type::Bool => "CAST(… AS INTEGER)",
+        Type::Uuid => "lower(…)",
+        Type::Date => "date(…)",
+        _ => "datetime(…)",
+    };
+    refuse!(
+        "{text} is compared with a {name}, and may not be in that type's stored form. Write a \
+         valid constant, or {way}. {as_text}"
+    )
+}
+
+pub(super) fn constant(token: &Token) -> Option<meshrow_api::Value> {
+    match token.kind {
+        Kind::String => Some(token.unquoted().into()),
+        Kind::Number => {
+            let digits = token.text.replace('_', "");
+            digits.parse::<i64>().map(Into::into).or(digits.parse::<f64>().map(Into::into)).ok()
+        }
+        _ if token.is_any(&["TRUE", "FALSE"]) => Some(token.is("TRUE").into()),
+        _ => None,
+    }
+}
+
+fn literal(value: &meshrow_api::Value) -> String {
+    match value.as_str() {
+        Some(text) => format!(" '{}' ", text.replace('\'', "''")),
+        None => format!(" {value} "),
+    }
+}
+
+fn sole_parameters(tokens: Tokens) -> HashMap<usize, usize> {
+    let (mut uses, mut highest) = (HashMap::<usize, Vec<usize>>::new(), 0_usize);
+    for token in tokens.iter().filter(|token| token.kind == Kind::Parameter) {
+        let Some(digits) = token.text.strip_prefix('?') else { return HashMap::new() };
+        let number = digits.parse().unwrap_or(highest.saturating_add(1));
+        highest = highest.max(number);
+        uses.entry(number.wrapping_sub(1)).or_default().push(token.offset);
+    }
+    uses.into_iter().filter(|(_, uses)| uses.len() == 1).map(|(at, uses)| (uses[0], at)).collect()
+}

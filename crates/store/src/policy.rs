@@ -1,7 +1,7 @@
 //! What clients' SQL may do.
 
 use meshrow_schema::is_reserved;
-use meshrow_schema::lexer::tokenize;
+use meshrow_schema::lexer::{Kind, tokenize, tokens};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext};
@@ -18,6 +18,15 @@ const ROW_NUMBERS: &str = "last_insert_rowid() is not allowed: tables have no ro
     Use the key that you inserted, or RETURNING";
 const ALL_CHANGES: &str = "total_changes() is not allowed: it would count others' writes too. \
     Use changes(), or the statements' rows_affected";
+
+pub(crate) const NO_CHANGES: &str = "changes() needs an earlier write in the same request";
+const LONG_PARAMETER: &str = "a parameter's name cannot start with #, or go on with ( or ::. \
+    Write it as ?, ?1, :name, @name or $name";
+
+/// Functions that tell of the node's own connection, each with its refusal. The authorizer cannot
+/// judge them, since it hears of those in a column's default whenever that column is read.
+pub(crate) const OWN_FUNCTIONS: [(&str, &str); 2] =
+    [("last_insert_rowid", ROW_NUMBERS), ("total_changes", ALL_CHANGES)];
 
 /// Pragmas that only describe the schema or the SQL dialect.
 const PRAGMAS: &[&str] = &[
@@ -55,12 +64,6 @@ pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
         | Insert { table_name }
         | Update { table_name, .. }
         | Delete { table_name } => table_refusal(table_name),
-        Function { function_name: name } if among(&["last_insert_rowid"], name) => {
-            Some(ROW_NUMBERS.into())
-        }
-        Function { function_name: name } if among(&["total_changes"], name) => {
-            Some(ALL_CHANGES.into())
-        }
         Function { function_name: name } => (is_reserved(name)
             || among(&["load_extension", "fts3_tokenizer"], name))
         .then(|| format!("{name}() is not allowed: SQL cannot load or call native code")),
@@ -77,6 +80,17 @@ pub(crate) fn refusal(context: &AuthContext<'_>) -> Option<String> {
 fn table_refusal(name: &str) -> Option<String> {
     (is_reserved(name) || among(LOCAL_TABLES, name))
         .then(|| format!("{name} is internal to the node: SQL cannot reach it"))
+}
+
+/// SQLite also takes Tcl's parameters, such as `$a(it's)`. Every check that reads the text would
+/// take the rest of such a statement for something else.
+pub(crate) fn parameter_refusal(sql: &str) -> Option<&'static str> {
+    let is_long = |token: &meshrow_schema::lexer::Token| {
+        let goes_on = ["(", "::"].iter().any(|it| sql[token.end()..].starts_with(it));
+        token.is("#") || token.kind == Kind::Parameter && !token.text.starts_with('?') && goes_on
+    };
+    (sql.contains(['$', ':', '@', '#']) && tokens(sql).any(|it| is_long(&it)))
+        .then_some(LONG_PARAMETER)
 }
 
 /// SQLite does not ask about the columns that a join matches by name, so a table that is read

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
-use meshrow_schema::RESERVED_PREFIX;
+use meshrow_schema::{RESERVED_PREFIX, lexer};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
@@ -53,7 +54,9 @@ pub(crate) struct Facts {
     counts_a_table: bool,
     /// It calls a function that is [quadratic](turn::is_quadratic).
     quadratic: bool,
-    /// It calls `changes()`.
+    /// It or a default that it meets calls `changes()`, or one of [`policy::OWN_FUNCTIONS`].
+    may_read_connection: bool,
+    /// Its own text calls `changes()`.
     reads_changes: bool,
     /// The parameters, counted from 0, that it reads as JSON.
     json_parameters: Vec<usize>,
@@ -71,6 +74,8 @@ struct Watch {
     failure: Option<Error>,
     /// Set while a statement is being described.
     description: Option<Description>,
+    /// The rows that the request's last write changed. SQLite's own count may be someone else's.
+    changes: Option<u64>,
 }
 
 struct Compiled {
@@ -95,8 +100,6 @@ pub(crate) struct Sandbox {
 pub(crate) struct Visit<'a> {
     sandbox: &'a mut Sandbox,
     conn: &'a Connection,
-    /// Until then, `changes()` would tell of someone else's write.
-    has_written: bool,
 }
 
 impl Sandbox {
@@ -108,6 +111,7 @@ impl Sandbox {
         policy::require_known_names(conn)?;
         meshrow_values::install(conn)?;
         crate::members::install(conn)?;
+        replace_own_functions(conn, &watch)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)
@@ -137,7 +141,7 @@ impl Sandbox {
         interrupt: Option<Interrupt>,
     ) -> Result<Visit<'a>> {
         *self.watch.lock() = Watch { deadline: Some(deadline), interrupt, ..Watch::default() };
-        Ok(Visit { sandbox: self, conn, has_written: false })
+        Ok(Visit { sandbox: self, conn })
     }
 
     fn remember(&mut self, sql: &str, compiled: Compiled) {
@@ -150,6 +154,24 @@ impl Sandbox {
             self.recent.insert(sql.to_owned(), compiled);
         }
     }
+}
+
+/// Makes the functions that tell of the connection fail when an old default or view calls them.
+fn replace_own_functions(conn: &mut Connection, watch: &Arc<Mutex<Watch>>) -> Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    for (name, reason) in policy::OWN_FUNCTIONS.into_iter().chain([("changes", policy::NO_CHANGES)])
+    {
+        let watch = watch.clone();
+        conn.create_scalar_function(name, 0, flags, move |_| {
+            let mut watch = watch.lock();
+            let count = watch.changes.filter(|_| name == "changes").map(u64::cast_signed);
+            count.ok_or_else(|| {
+                watch.failure = Some(Error::client(Code::Forbidden, reason));
+                rusqlite::Error::UserFunctionError(reason.into())
+            })
+        })?;
+    }
+    Ok(())
 }
 
 impl Visit<'_> {
@@ -205,15 +227,17 @@ impl Visit<'_> {
                 let message = "a query cannot write: send this statement to /v1/transactions";
                 return Err(Error::client(Code::Forbidden, message));
             }
-            if facts.reads_changes && !self.has_written {
-                let message = "changes() needs an earlier write in the same request";
-                return Err(Error::client(Code::Forbidden, message));
+            if facts.reads_changes && watch.lock().changes.is_none() {
+                return Err(Error::client(Code::Forbidden, policy::NO_CHANGES));
             }
-            self.has_written |= !prepared.is_read_only();
             starting(facts);
             careful.store(facts.quadratic, Relaxed);
             self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, limit as i32)?;
-            execute(prepared, facts, &statement.params, sink)
+            let changed = execute(prepared, facts, &statement.params, sink)?;
+            if !prepared.is_read_only() {
+                watch.lock().changes = Some(changed);
+            }
+            Ok(changed)
         };
         let result = run();
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
@@ -265,6 +289,9 @@ impl Visit<'_> {
         if let Some(reason) = policy::keyword_refusal(sql, self.sandbox.writing) {
             return Err(Error::client(Code::Forbidden, reason));
         }
+        if let Some(reason) = policy::parameter_refusal(sql) {
+            return Err(Error::client(Code::BadSql, reason));
+        }
         if let Some(reason) = policy::join_refusal(sql) {
             return Err(Error::client(Code::Forbidden, reason));
         }
@@ -277,6 +304,14 @@ impl Visit<'_> {
             return Err(Error::client(Code::BadSql, message));
         }
         let mut facts = std::mem::take(&mut self.sandbox.watch.lock().facts);
+        if facts.may_read_connection {
+            for name in lexer::calls(&lexer::tokenize(sql)) {
+                facts.reads_changes |= name == "changes";
+                if let Some((_, reason)) = policy::OWN_FUNCTIONS.iter().find(|it| it.0 == name) {
+                    return Err(Error::client(Code::Forbidden, *reason));
+                }
+            }
+        }
         facts.ignores = facts.inserts && pitfalls::ignoring_insert(sql).is_some();
         if prepared.parameter_count() > 0 {
             facts.json_parameters = pitfalls::json_parameters(sql);
@@ -318,7 +353,9 @@ impl Watch {
             AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
             AuthAction::Function { function_name } => {
                 self.facts.quadratic |= turn::is_quadratic(function_name);
-                self.facts.reads_changes |= function_name.eq_ignore_ascii_case("changes");
+                let mut own = policy::OWN_FUNCTIONS.iter().map(|it| it.0).chain(["changes"]);
+                self.facts.may_read_connection |=
+                    own.any(|it| it.eq_ignore_ascii_case(function_name));
             }
             AuthAction::Update { column_name, .. } => {
                 self.facts.assigns.push(column_name.to_owned());

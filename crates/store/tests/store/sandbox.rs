@@ -126,3 +126,32 @@ fn ordinary_reads_are_allowed() {
     }
     assert!(!query(&readers, "EXPLAIN QUERY PLAN SELECT * FROM t").unwrap().rows.is_empty());
 }
+
+#[test]
+fn an_old_default_that_tells_of_the_node_fails_only_when_it_is_needed() {
+    for function in ["last_insert_rowid()", "total_changes()", "changes()"] {
+        let [mut a] = fleet(T);
+        a.migrate_unjudged(&format!(
+            "CREATE TABLE old (id PRIMARY KEY, a, n DEFAULT ({function}))"
+        ));
+        a.write(1, &["INSERT INTO old VALUES (1, 'a', 7)"]);
+        a.write(2, &["UPDATE old SET a = 'b'"]);
+        query(&Readers::open(&a.path()), "SELECT * FROM old").unwrap();
+        let [error, _] = errors(&mut a, "INSERT INTO old (id) VALUES (2)".into());
+        assert!(error.code == Code::Forbidden && error.error.contains(function), "{error}");
+        assert_eq!(a.rows("old"), ["1 'b' 7"]);
+    }
+}
+
+#[test]
+fn no_parameter_hides_the_rest_of_a_statement() {
+    let [a] = fleet(T);
+    let readers = Readers::open(&a.path());
+    for parameter in ["$a(')", ":a(')", "@a::b(')", "#a(')", ":::a(')"] {
+        let sql = format!(
+            "SELECT {parameter}, count(*) FROM (SELECT 1 AS format) JOIN _meshrow_schema USING (format) --'"
+        );
+        let error = query(&readers, Statement::new(sql, [0.into()])).unwrap_err();
+        assert!(error.error.contains("parameter's name"), "{parameter}: {error}");
+    }
+}

@@ -1,16 +1,18 @@
 //! `meshrow import`
 
+mod changes;
 mod source;
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement, WriteOptions};
 use meshrow_schema::{Catalog, quote};
 
-use self::source::{Batch, Source};
+use self::source::{Batch, Source, Table};
 use crate::schema::live_schema;
 use crate::target::Target;
 
@@ -24,33 +26,44 @@ pub struct Args {
     /// Import only these tables, with their indexes (repeatable)
     #[arg(long = "table", value_name = "NAME")]
     tables: Vec<String>,
-    /// Allow tables that have rows, and overwrite those with the same key
+    /// Allow tables that have rows, and overwrite the file's columns in those with the same key
     #[arg(long)]
     replace: bool,
+    /// Store values as their columns' types say, even where that drops a zone or respells a UUID
+    #[arg(long)]
+    convert: bool,
+    /// Take a backup that does not match its checksum
+    #[arg(long)]
+    ignore_checksum: bool,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let source = Source::open(&args.file, &args.tables);
+    let checked = if args.ignore_checksum { Ok(()) } else { check_backup(&args.file) };
+    let source = checked.and_then(|()| Source::open(&args.file, &args.tables));
     let source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
     args.target.run(async |client| {
         let live = live_schema(&client).await?;
         if !args.replace {
             check_empty(&client, &source, &live).await?;
         }
+        let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
         create_missing(&client, &source, &live).await?;
+        changes.iter().for_each(|change| eprintln!("Converting {change}"));
         let total = source.tables.iter().map(|table| table.rows).sum();
         let bar =
             meshrow_progress::stage(format!("Importing {}", count(total, "row")), Some(total));
-        let verb = if args.replace { "REPLACE" } else { "INSERT" };
         for table in &source.tables {
             bar.set_message(table.name.clone());
             let columns: Vec<_> = table.columns.iter().map(|name| quote(name)).collect();
-            let head = format!("{verb} INTO {} ({})", quote(&table.name), columns.join(", "));
+            let head = format!("INSERT INTO {} ({})", quote(&table.name), columns.join(", "));
+            let tail = live.table(&table.name).map(|it| overwriting(table, it));
+            let tail = tail.filter(|_| args.replace).unwrap_or_default();
             let copy = source.for_each_batch(table, async |batch| {
-                let rows = batch.rows;
-                insert(&client, &head, batch).await?;
+                let Batch { tuples, params, rows, .. } = batch;
+                insert(&client, Statement::new(format!("{head} VALUES {tuples}{tail}"), params))
+                    .await?;
                 bar.inc(rows);
                 Ok(())
             });
@@ -70,6 +83,55 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
         Ok(())
     })
+}
+
+/// Any other SQLite file is a whole number of pages. A backup ends in its checksum.
+fn check_backup(path: &Path) -> anyhow::Result<()> {
+    let file = File::open(path)?;
+    if file.metadata()?.len() % 512 != 0
+        && let Err(error) = meshrow_node::check_backup(&file)
+    {
+        bail!("{error}. Pass --ignore-checksum to import what it holds all the same");
+    }
+    Ok(())
+}
+
+/// Describes the values that will be stored in another form. Without `convert`, each must still
+/// mean what it does in the file.
+fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Result<Vec<String>> {
+    let mut all = Vec::new();
+    for table in &source.tables {
+        let ddl = source.objects.iter().find(|it| it.table == table.name).map(|it| &it.sql);
+        // A table that cannot replicate is refused when it is created.
+        let planned = Catalog::from_ddl(ddl.as_slice()).unwrap_or_default();
+        if let Some(target) = live.table(&table.name).or(planned.table(&table.name)) {
+            let found = changes::find(source, table, target);
+            all.extend(found.with_context(|| format!("table {}", table.name))?);
+        }
+    }
+    let altered = all.iter().filter(|it| it.alters_meaning).map(|it| it.description.as_str());
+    let altered: Vec<_> = altered.collect();
+    ensure!(
+        convert || altered.is_empty(),
+        "the columns' types would change these values:\n  {}\nTo keep them, create the table \
+         yourself with that column declared TEXT, or TIMESTAMPTZ for times with a zone. To accept \
+         the changes, pass --convert",
+        altered.join("\n  ")
+    );
+    Ok(all.into_iter().map(|change| change.description).collect())
+}
+
+/// The clause that overwrites a row's values in the file's columns, and leaves its others.
+fn overwriting(table: &Table, target: &meshrow_schema::Table) -> String {
+    // Under another collation, an equal key may be spelt another way.
+    let is_fixed = |id| target.key.iter().any(|it| it.column == id && it.collation == "BINARY");
+    let names =
+        table.columns.iter().filter(|it| !target.column(it).is_some_and(|it| is_fixed(it.id)));
+    let list: Vec<_> = names.map(|name| format!("{0} = excluded.{0}", quote(name))).collect();
+    match list.is_empty() {
+        true => " ON CONFLICT DO NOTHING".into(),
+        false => format!(" ON CONFLICT DO UPDATE SET {}", list.join(", ")),
+    }
 }
 
 async fn check_empty(client: &Client, source: &Source, live: &Catalog) -> anyhow::Result<()> {
@@ -95,8 +157,8 @@ async fn create_missing(client: &Client, source: &Source, live: &Catalog) -> any
     Ok(())
 }
 
-async fn insert(client: &Client, head: &str, batch: Batch) -> anyhow::Result<()> {
-    let statements = [Statement::new(format!("{head} VALUES {}", batch.tuples), batch.params)];
+async fn insert(client: &Client, statement: Statement) -> anyhow::Result<()> {
+    let statements = [statement];
     let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
     let mut tries = 0;
     loop {

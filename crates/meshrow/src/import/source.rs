@@ -44,7 +44,10 @@ pub struct Table {
     pub name: String,
     /// Without the generated ones.
     pub columns: Vec<String>,
-    key: Vec<String>,
+    /// Their declared types.
+    pub types: Vec<String>,
+    pub strict: bool,
+    pub key: Vec<String>,
     pub rows: u64,
 }
 
@@ -89,18 +92,22 @@ impl Source {
         Ok(Self { conn, objects, tables, left_out })
     }
 
-    /// Goes through a table in key order, which is how a node takes rows fastest.
-    pub async fn for_each_batch(
-        &self,
-        table: &Table,
-        mut take: impl AsyncFnMut(Batch) -> Result<()>,
-    ) -> Result<()> {
+    /// Reads a table in key order, which is how a node takes rows fastest.
+    pub fn select(&self, table: &Table) -> Result<rusqlite::Statement<'_>> {
         let list =
             |names: &[String]| names.iter().map(|it| quote(it)).collect::<Vec<_>>().join(", ");
         let order = if table.key.is_empty() { "NULL".into() } else { list(&table.key) };
         let sql =
             format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), quote(&table.name));
-        let mut statement = self.conn.prepare(&sql)?;
+        Ok(self.conn.prepare(&sql)?)
+    }
+
+    pub async fn for_each_batch(
+        &self,
+        table: &Table,
+        mut take: impl AsyncFnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let mut statement = self.select(table)?;
         let (mut rows, mut batch) = (statement.query([])?, Batch::default());
         while let Some(row) = rows.next()? {
             batch.push((0..table.columns.len()).map(|column| row.get_ref_unwrap(column)));
@@ -114,15 +121,18 @@ impl Source {
 
 impl Table {
     fn describe(conn: &Connection, name: &str) -> Result<Self> {
-        let names = |filter: &str| -> rusqlite::Result<Vec<String>> {
-            let sql = format!("SELECT name FROM pragma_table_xinfo(?) WHERE {filter}");
+        let list = |what: &str, filter: &str| -> rusqlite::Result<Vec<String>> {
+            let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
         };
         let count = format!("SELECT count(*) FROM {}", quote(name));
         Ok(Self {
             name: name.to_owned(),
-            columns: names("NOT hidden ORDER BY cid")?,
-            key: names("pk ORDER BY pk")?,
+            columns: list("name", "NOT hidden ORDER BY cid")?,
+            types: list("type", "NOT hidden ORDER BY cid")?,
+            strict: conn
+                .query_row("SELECT strict FROM pragma_table_list(?)", [name], |row| row.get(0))?,
+            key: list("name", "pk ORDER BY pk")?,
             rows: conn.query_row(&count, [], |row| row.get::<_, i64>(0))?.cast_unsigned(),
         })
     }
@@ -144,7 +154,8 @@ impl Batch {
             ValueRef::Null => (Value::Null, "?"),
             ValueRef::Integer(integer) => (integer.into(), "?"),
             ValueRef::Real(real) => (real.into(), "?"),
-            ValueRef::Blob(blob) => (blob.into(), "?"),
+            // Without the cast, a JSON column would doubt that a blob is meant.
+            ValueRef::Blob(blob) => (blob.into(), "CAST(? AS BLOB)"),
             // JSON cannot carry text that is not UTF-8.
             ValueRef::Text(text) => match str::from_utf8(text) {
                 Ok(text) => (text.into(), "?"),

@@ -10,10 +10,11 @@ use serde_json::json;
 use crate::harness::{BINARY, TestFleet, numbers};
 use crate::process::Process;
 
-/// Runs a command in `dir`, and gives its error if it fails.
-fn meshrow(dir: &Path, words: &str) -> Result<(), String> {
+/// Runs a command in `dir`, and gives its remarks, or its error if it fails.
+fn meshrow(dir: &Path, words: &str) -> Result<String, String> {
     let output = Command::new(BINARY).current_dir(dir).args(words.split(' ')).output().unwrap();
-    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+    let remarks = String::from_utf8(output.stderr).unwrap();
+    if output.status.success() { Ok(remarks) } else { Err(remarks) }
 }
 
 #[test]
@@ -102,4 +103,89 @@ fn import_copies_every_value_exactly_and_leaves_out_corrosions_bookkeeping() {
     assert_eq!(other.rows("SELECT * FROM kinds"), kinds);
     assert_eq!(other.rows("SELECT * FROM crsql_notes"), json!([["mine"]]));
     assert!(!other.get("/v1/schema").body.replace("crsql_notes", "").contains("crsql"));
+}
+
+#[test]
+fn import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let (node, dir) = (fleet.n(0), temp.path());
+    node.migrate("CREATE TABLE routes (host TEXT PRIMARY KEY COLLATE NOCASE, config JSONB)").ok();
+    node.write(r#"INSERT INTO routes VALUES ('api', jsonb('{"port": 81}')), ('web', x'1331')"#)
+        .ok();
+    let read = || node.rows("SELECT host, quote(config) FROM routes");
+    let before = read();
+    meshrow(dir, &format!("backup saved.db --url {}", node.url)).unwrap();
+    node.migrate("ALTER TABLE routes ADD blocked INTEGER NOT NULL DEFAULT 0").ok();
+    node.write("UPDATE routes SET host = 'API', config = '{}', blocked = 1 WHERE host = 'api'")
+        .ok();
+    node.write("DELETE FROM routes WHERE host = 'web'").ok();
+    let import = |words| {
+        meshrow(dir, &format!("import {words} --table routes --replace --url {}", node.url))
+    };
+
+    let mut bytes = fs::read(dir.join("saved.db")).unwrap();
+    let at = bytes.windows(4).position(|it| it == b"port").unwrap();
+    bytes[at] ^= 1;
+    fs::write(dir.join("damaged.db"), bytes).unwrap();
+    assert!(import("damaged.db").unwrap_err().contains("does not match its checksum"));
+    assert_eq!(read(), json!([["API", "'{}'"]]));
+    import("damaged.db --ignore-checksum").unwrap();
+
+    import("saved.db").unwrap();
+    assert_eq!(read(), before);
+    assert_eq!(node.rows("SELECT blocked FROM routes"), json!([[1], [0]]));
+}
+
+#[test]
+fn import_changes_no_value_in_silence_and_merges_no_rows() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE zips (v INTEGER PRIMARY KEY); CREATE TABLE names (v TEXT PRIMARY KEY COLLATE NOCASE)").ok();
+    let file = Connection::open(temp.path().join("old.db")).unwrap();
+    let import = |table: &str, kind: &str, values: &str, flags: &str| {
+        let fill = format!(
+            "CREATE TABLE IF NOT EXISTS {table} (v {kind} PRIMARY KEY); REPLACE INTO {table} VALUES {values}"
+        );
+        file.execute_batch(&fill).unwrap();
+        meshrow(temp.path(), &format!("import old.db --table {table} --url {}{flags}", node.url))
+    };
+    for (table, kind, values, stored) in [
+        ("zoned", "TIMESTAMP", "('2027-01-05 09:00:00-08:00')", json!("2027-01-05 09:00:00")),
+        (
+            "fine",
+            "TIMESTAMPTZ",
+            "('2027-01-05 09:00:00.123456001')",
+            json!("2027-01-05 09:00:00.123456"),
+        ),
+        ("days", "DATE", "('2026-10-07 23:30:00')", json!("2026-10-07")),
+        (
+            "ids",
+            "UUID",
+            "('A0EEBC999C0B4EF8BB6D6BB9BD380A11')",
+            json!("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
+        ),
+        ("zips", "TEXT", "('01234')", json!(1234)),
+    ] {
+        let (schema, column) = (node.get("/v1/schema").body, format!("{table}.v: 1 value"));
+        let refusal = import(table, kind, values, "").unwrap_err();
+        assert!(refusal.contains(&column) && refusal.contains("--convert"), "{refusal}");
+        assert_eq!(node.get("/v1/schema").body, schema);
+        assert!(import(table, kind, values, " --convert").unwrap().contains(&column));
+        assert_eq!(node.rows(&format!("SELECT v FROM {table}")), json!([[stored]]));
+    }
+    let remarks = import("same", "TIMESTAMPTZ", "('2027-01-05T09:00:00-08:00')", "").unwrap();
+    assert!(remarks.contains("2027-01-05 17:00:00"), "{remarks}");
+    for (table, kind, values, words) in [
+        (
+            "twice",
+            "TIMESTAMP",
+            "('2026-11-01 01:30-07:00'), ('2026-11-01 01:30-08:00')",
+            "two rows",
+        ),
+        ("names", "TEXT", "('a'), ('A')", "two rows"),
+        ("odd", "DATE", "('2027-01-05'), ('soon')", "no date"),
+    ] {
+        let refusal = import(table, kind, values, " --replace --convert").unwrap_err();
+        assert!(refusal.contains(words) && refusal.contains("nothing was imported"), "{refusal}");
+    }
 }

@@ -1,0 +1,186 @@
+//! Finds the values of a file that the fleet's columns would not store as they are.
+
+use anyhow::{Result, bail};
+use meshrow_client::api::Value;
+use meshrow_client::api::words::count;
+use meshrow_schema::{Affinity, quote};
+use meshrow_values::{Type, normalise};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ErrorCode, params_from_iter};
+
+use super::source::{Source, Table};
+
+/// The values of one column that change in one way.
+pub struct Change {
+    /// They say something else afterwards, or no longer match their copies in other columns.
+    pub alters_meaning: bool,
+    pub description: String,
+}
+
+/// A column of the file that the fleet declares another way, or holds to one form.
+struct Column<'a> {
+    name: &'a str,
+    form: Option<Type>,
+    /// The column of the scratch table that has its affinity, if the file's may have another.
+    affinity: Option<&'static str>,
+    /// How many values change, and the first of them: harmlessly, and not.
+    changed: [(u64, String); 2],
+}
+
+/// Reads a table as `target` would store it. It fails if a row would be refused or lost.
+pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> Result<Vec<Change>> {
+    let forms = target.regular_columns();
+    let mut columns = Vec::new();
+    for (name, declared) in table.columns.iter().zip(&table.types) {
+        let Some(own) = target.column(name) else {
+            bail!(
+                "the fleet's table has no column {name}. Add it, or leave the table out with --table"
+            )
+        };
+        let form = forms.iter().find(|it| it.0.id == own.id).map(|it| it.1);
+        let is_alike =
+            own.declared_type.eq_ignore_ascii_case(declared) && table.strict == target.strict;
+        let affinity = match target.affinity(own) {
+            _ if is_alike => None,
+            Affinity::Numeric => Some("numeric"),
+            Affinity::Real => Some("real"),
+            Affinity::Text => Some("text"),
+            Affinity::None => None,
+        };
+        columns.push(Column { name, form, affinity, changed: Default::default() });
+    }
+    let converts = |column: &Column| column.form.is_some() || column.affinity.is_some();
+    let place = |name: &str| columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
+    let key: Option<Vec<_>> = target.key_columns().map(|column| place(&column.name)).collect();
+    // Rows that the file tells apart stay apart, if the fleet has the same key and takes it as it is.
+    let key = key.filter(|key| {
+        key.iter().any(|&at| converts(&columns[at]))
+            || target.key.iter().any(|part| part.collation != "BINARY")
+            || !key.iter().map(|&at| &table.columns[at]).eq(&table.key)
+    });
+    if key.is_none() && !columns.iter().any(converts) {
+        return Ok(Vec::new());
+    }
+
+    let scratch = scratch(target)?;
+    let add_key = format!("INSERT INTO keys VALUES ({})", vec!["?"; target.key.len()].join(", "));
+    let mut statement = source.select(table)?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let mut converted = Vec::new();
+        for (at, column) in columns.iter_mut().enumerate() {
+            converted.push(column.store(&scratch, row.get_ref_unwrap(at))?);
+        }
+        let Some(key) = &key else { continue };
+        let stored = |&at: &usize| converted[at].as_ref().map_or(row.get_ref_unwrap(at), borrowed);
+        let values = key.iter().map(stored);
+        match scratch.prepare_cached(&add_key)?.execute(params_from_iter(values)) {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
+                let shown: Vec<_> = key.iter().map(|at| show(&owned(stored(at)))).collect();
+                bail!(
+                    "two rows would have the one key ({}). Create the table yourself with a key \
+                     that tells them apart, such as one declared TEXT",
+                    shown.join(", ")
+                )
+            }
+            outcome => outcome?,
+        };
+    }
+    let mut changes = Vec::new();
+    for Column { name, changed, .. } in columns {
+        for (alters_meaning, (values, first)) in [false, true].into_iter().zip(changed) {
+            let description =
+                format!("{}.{name}: {}, such as {first}", table.name, count(values, "value"));
+            changes.extend((values > 0).then_some(Change { alters_meaning, description }));
+        }
+    }
+    Ok(changes)
+}
+
+/// A temporary database in which SQLite itself converts values and compares keys.
+fn scratch(target: &meshrow_schema::Table) -> Result<Connection> {
+    let parts = target.key_columns().zip(&target.key);
+    let parts =
+        parts.map(|(column, part)| format!("{} COLLATE {}", quote(&column.name), part.collation));
+    let (parts, conn) = (parts.collect::<Vec<_>>().join(", "), Connection::open("")?);
+    conn.execute_batch(&format!(
+        "BEGIN; CREATE TABLE keys ({parts}, UNIQUE ({parts}));
+         CREATE TABLE cell (numeric NUMERIC, real REAL, text TEXT); INSERT INTO cell DEFAULT VALUES"
+    ))?;
+    Ok(conn)
+}
+
+impl Column<'_> {
+    /// What the column would hold, if that is not the value itself.
+    fn store(&mut self, scratch: &Connection, cell: ValueRef) -> Result<Option<Value>> {
+        let (old, new, is_same) = if let Some(kind) = self.form {
+            let old = owned(cell);
+            let Ok(new) = normalise(&old, kind) else {
+                bail!(
+                    "column {} holds {}, which is no {}. Correct it, or create the table yourself \
+                     with that column declared TEXT",
+                    self.name,
+                    show(&old),
+                    kind.name()
+                )
+            };
+            let is_same = kind == Type::Bool || kind.is_time() && is_same_time(&old, &new);
+            (old, new, is_same)
+        } else if let Some(name) = self.affinity {
+            scratch.prepare_cached(&format!("UPDATE cell SET {name} = ?"))?.execute([cell])?;
+            let mut read = scratch.prepare_cached(&format!("SELECT {name} FROM cell"))?;
+            let (old, new) =
+                (owned(cell), read.query_row([], |row| Ok(owned(row.get_ref_unwrap(0))))?);
+            let digits = |value: &Value| match value {
+                Value::Real(real) if real.fract() == 0.0 => format!("{real:.0}"),
+                other => other.to_string(),
+            };
+            let is_same = digits(&old) == digits(&new) || old.to_string() == new.to_string();
+            (old, new, is_same)
+        } else {
+            return Ok(None);
+        };
+        if old == new {
+            return Ok(None);
+        }
+        let (values, first) = &mut self.changed[usize::from(!is_same)];
+        if *values == 0 {
+            *first = format!("{} to {}", show(&old), show(&new));
+        }
+        *values += 1;
+        Ok(Some(new))
+    }
+}
+
+/// Whether two times are one instant to SQLite's functions, which heed a zone wherever it stands.
+fn is_same_time(old: &Value, new: &Value) -> bool {
+    let fraction = old.as_str().and_then(|text| text.split_once('.')).map_or("", |parts| parts.1);
+    let mut beyond_micros = fraction.bytes().take_while(u8::is_ascii_digit).skip(6);
+    beyond_micros.all(|digit| digit == b'0')
+        && normalise(old, Type::Timestamptz) == normalise(new, Type::Timestamptz)
+}
+
+fn show(value: &Value) -> String {
+    let text: String = value.to_string().chars().take(80).collect();
+    if value.as_str().is_some() { format!("{text:?}") } else { text }
+}
+
+fn owned(cell: ValueRef) -> Value {
+    match cell {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(integer) => integer.into(),
+        ValueRef::Real(real) => real.into(),
+        ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
+        ValueRef::Blob(blob) => blob.into(),
+    }
+}
+
+fn borrowed(value: &Value) -> ValueRef<'_> {
+    match value {
+        Value::Null => ValueRef::Null,
+        Value::Integer(integer) => ValueRef::Integer(*integer),
+        Value::Real(real) => ValueRef::Real(*real),
+        Value::Text(text) => ValueRef::Text(text.as_bytes()),
+        Value::Blob(blob) => ValueRef::Blob(blob),
+    }
+}

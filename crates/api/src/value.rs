@@ -82,8 +82,7 @@ impl Value {
             return Ok(Self::Integer(integer));
         }
         let real: f64 = json.parse().map_err(|_| format!("{json} is not a number"))?;
-        // JavaScript prints large reals as bare digits. Other long integers would lose digits.
-        if json.contains(['.', 'e', 'E']) || real.to_string() == json {
+        if json.contains(['.', 'e', 'E']) {
             Ok(Self::Real(real))
         } else {
             Err(format!("{json} does not fit a 64-bit integer: send it as a string or a real"))
@@ -205,8 +204,10 @@ mod tests {
 
     #[test]
     fn an_integer_that_would_lose_digits_is_refused() {
-        assert_eq!(read("100000000000000000000"), Value::Real(1e20));
-        let error = serde_json::from_str::<Value>("18446744073709551615").unwrap_err();
-        assert!(error.to_string().contains("does not fit"), "{error}");
+        assert_eq!(read("1e20"), Value::Real(1e20));
+        for long in ["18446744073709551615", "12345678901234567000", "-100000000000000000000"] {
+            let error = serde_json::from_str::<Value>(long).unwrap_err();
+            assert!(error.to_string().contains("does not fit"), "{error}");
+        }
     }
 }

@@ -93,7 +93,15 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// SQLite's `'localtime'` and `'utc'` follow the process's zone, and all nodes must give one answer.
+#[allow(unsafe_code)]
+fn keep_to_utc() {
+    // SAFETY: no other thread has been started yet.
+    unsafe { std::env::set_var("TZ", "UTC0") };
+}
+
 fn main() -> ExitCode {
+    keep_to_utc();
     meshrow_store::configure();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

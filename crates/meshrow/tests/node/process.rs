@@ -174,3 +174,14 @@ fn a_short_secret_is_refused_before_a_fleet_is_founded() {
     }
     assert!(meshrow("init", dir.path(), &[]).status().unwrap().success());
 }
+
+#[test]
+fn the_machines_time_zone_changes_no_result() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = meshrow("node", dir.path(), &[]);
+    command.env("TZ", "JST-9");
+    let node = Process::of(command);
+    node.http.await_health();
+    let times = "SELECT datetime(0, 'unixepoch', 'localtime'), time('12:00', 'utc')";
+    assert_eq!(node.http.rows(times), json!([["1970-01-01 00:00:00", "12:00:00"]]));
+}

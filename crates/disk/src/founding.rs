@@ -12,6 +12,7 @@ use crate::directory::if_there;
 use crate::identity::Identity;
 use crate::recovery::Recovered;
 use crate::replica::Replica;
+use crate::shown::mark;
 use crate::{Directory, Error, random_id, recovery, replies, set_aside, stranded};
 
 impl Directory {
@@ -26,7 +27,7 @@ impl Directory {
         replica.record(&first_txn(recovered.member, card, wall)?, &[])?;
         replica.sync()?;
         replica.commit()?;
-        Identity::save(self, recovered.member, &mut replica)
+        self.save_founder(recovered.member, &mut replica)
     }
 
     /// Founds a new fleet with the tables that this directory holds, for when no other member of
@@ -51,7 +52,13 @@ impl Directory {
         let (member, mut ledger) = (MemberId(random_id()?), Ledger::default());
         ledger.apply(&first_txn(member, card, wall)?);
         let log = Log::create(&self.log_path(), random_id()?, Options::default())?;
-        Identity::save(self, member, &mut Replica::tie(db, log, ledger)?)
+        self.save_founder(member, &mut Replica::tie(db, log, ledger)?)
+    }
+
+    fn save_founder(&self, member: MemberId, replica: &mut Replica) -> Result<(), Error> {
+        Identity::save(self, member, replica)?;
+        mark::note_founding(member, &replica.ledger);
+        Ok(())
     }
 
     fn open_without_log(&self, why: &str) -> Result<Database, Error> {

@@ -38,7 +38,7 @@ pub struct Identity {
     /// Zero until the member has learned it.
     pub fleet: FleetId,
     log: u64,
-    /// See [`holdings`]. Format 1 does not have it.
+    /// See [`Ledger::extent`]. Format 1 does not have it.
     #[serde(default)]
     held: (u64, u64),
     /// The last transaction of each open origin. Format 1 does not have it.
@@ -84,12 +84,6 @@ fn generation(file: &File) -> Option<u32> {
     // SAFETY: the descriptor is open, and the request writes at most eight bytes.
     let code = unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETVERSION, &raw mut words) };
     (code == 0).then_some(words[0])
-}
-
-/// The number of decrees, and of the open origins' transactions. Only a decree closes origins, so
-/// the pair rises with every transaction.
-fn holdings(ledger: &Ledger) -> (u64, u64) {
-    (ledger.decree_number(), ledger.origins().values().map(|origin| origin.version).sum())
 }
 
 impl Identity {
@@ -150,7 +144,7 @@ impl Identity {
     }
 
     fn of(member: MemberId, log: u64, ledger: &Ledger) -> Self {
-        let (fleet, held) = (ledger.fleet(), holdings(ledger));
+        let (fleet, held) = (ledger.fleet(), ledger.extent());
         let last = ledger.origins().iter().map(|(id, it)| (*id, it.version)).collect();
         Self { format: FORMAT, member, fleet, log, held, last, files: Files::default() }
     }
@@ -195,7 +189,7 @@ impl Identity {
     ) -> io::Result<Option<&'static str>> {
         Ok(if !self.is_original(folder)? || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
-        } else if holdings(ledger) < self.held {
+        } else if ledger.extent() < self.held {
             Some("data.db and the log hold less than they did")
         } else {
             None
@@ -220,7 +214,7 @@ mod tests {
             ledger
         });
         let identity = Identity::of(MemberId(2), 7, &ours);
-        assert_eq!(holdings(&ours), holdings(&theirs));
+        assert_eq!(ours.extent(), theirs.extent());
         assert!(identity.is_covered_by(&ours) && !identity.is_covered_by(&theirs));
     }
 }

@@ -12,6 +12,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::identity::Identity;
 use crate::replica::{Bookmarks, Replica};
+use crate::shown::mark;
 use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside};
 
 pub const IF_ALONE: &str =
@@ -69,9 +70,9 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     let member = kept.unwrap_or(MemberId(random_id()?));
     let is_member = replica.ledger.member(member).is_some();
     let rebuilding = set_aside.filter(|_| !is_member);
-    if is_member || replica.ledger.is_empty() && rebuilding.is_none() {
-        replica.db.set_hidden(false)?;
-    }
+    let is_latest = is_member && mark::peek(member).covers(&replica.ledger);
+    let is_blank = replica.ledger.is_empty() && rebuilding.is_none();
+    replica.db.set_hidden(!is_latest && !is_blank)?;
     replica.db.admit_readers()?;
     Identity::save(dir, member, &mut replica)?;
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
 use meshrow_core::ids::{FleetId, MemberId, OriginId};
+use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_core::writer::Replication;
@@ -18,7 +19,7 @@ use crate::queue::Queue;
 use crate::server::Errand;
 use crate::shared::Shared;
 use crate::writer::Writer;
-use crate::{Error, audit, set_aside, snapshot};
+use crate::{Error, audit, random_id, set_aside, snapshot};
 
 /// Hands a frame to the transport's bulk lane, from any thread.
 pub type SendBulk = Box<dyn Fn(SocketAddr, Bytes) + Send + Sync>;
@@ -35,6 +36,8 @@ pub struct Run {
     pub(crate) shared: Arc<Shared>,
     pub(crate) member: MemberId,
     pub(crate) origin: OriginId,
+    /// What the machine's memory said of the disk when this run began.
+    pub assurance: Assurance,
     pub(crate) is_over: Arc<AtomicBool>,
     pub(crate) direct: Arc<RwLock<Option<Direct>>>,
     pub(crate) errands: mpsc::Sender<Errand>,
@@ -58,6 +61,7 @@ impl Run {
             Action::Assemble(id) => self.send(Errand::Assemble(id)),
             Action::Discard(id) => self.send(Errand::Discard(id)),
             Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
+            Action::JoinAnew => self.enqueue(|queue| queue.tasks.push_back(Box::new(join_anew))),
             Action::Snapshot { donors, outcast, site } => {
                 self.tell_snapshots(snapshot::Input::Start { donors, outcast, site });
             }
@@ -168,10 +172,16 @@ fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
         writer.restart = true;
         return Ok(());
     }
-    show_file(writer)
+    Ok(())
 }
 
-/// A node that has caught up lets other programs read a file that it had hidden.
+/// Ends the run. The identity is saved with the new id, and the next engine starts as from a copy.
+fn join_anew(writer: &mut Writer) -> Result<(), Error> {
+    (writer.member, writer.restart) = (MemberId(random_id()?), true);
+    Ok(())
+}
+
+/// A node that answers lets other programs read a file that it had hidden.
 fn show_file(writer: &mut Writer) -> Result<(), Error> {
     Ok(writer.replica.db.set_hidden(false)?)
 }

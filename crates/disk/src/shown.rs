@@ -1,5 +1,7 @@
 //! What readers may have seen, from which their tokens are made.
 
+pub mod mark;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -9,6 +11,8 @@ use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use parking_lot::Mutex;
 
+use self::mark::MarkFile;
+
 /// Taken before a client reads, and given back for a token that covers all that it has read since.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading(u64);
@@ -17,6 +21,8 @@ pub struct Reading(u64);
 #[derive(Default)]
 pub struct Shown {
     latest: Mutex<Latest>,
+    /// The mark of the member that is running, or ran last.
+    pub mark: Mutex<MarkFile>,
     /// How often the ledger has given way to one that lacked some of it.
     setbacks: AtomicU64,
 }
@@ -35,6 +41,7 @@ impl Shown {
         let latest = &mut *self.latest.lock();
         txns.iter().for_each(|txn| _ = latest.ledger.apply(txn));
         latest.token = None;
+        self.mark.lock().advance(&latest.ledger);
     }
 
     pub fn set(&self, ledger: &Ledger) {
@@ -43,6 +50,7 @@ impl Shown {
             self.setbacks.fetch_add(1, SeqCst);
         }
         *latest = Latest { ledger: ledger.clone(), ..Latest::default() };
+        self.mark.lock().advance(ledger);
     }
 
     /// There are no tokens until the next [`set`](Self::set).

@@ -36,6 +36,7 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
             full::await_room(dir, shared, || room_to_start(dir, failure.is_some()));
         }
         if shared.is_stopping() {
+            std::mem::take(&mut *shared.shown.mark.lock());
             return failure.map_or(Ok(()), Err);
         }
         let began = Instant::now();
@@ -109,11 +110,21 @@ fn serve(
     let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
+    let assurance = shared.shown.mark.lock().begin(member, origin);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
     let (is_over, direct) = Default::default();
-    let run =
-        Run { shared: shared.clone(), member, origin, is_over, direct, errands, snapshots, audits };
+    let run = Run {
+        shared: shared.clone(),
+        member,
+        origin,
+        assurance,
+        is_over,
+        direct,
+        errands,
+        snapshots,
+        audits,
+    };
     let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
     let context = Context { dir, run: &run, log: &log };
     let mut writer = Writer::new(dir, shared, member, origin, replica);

@@ -82,10 +82,15 @@ pub struct Options {
     #[arg(long, env = "MESHROW_REPLACED_GRACE_SECONDS", value_name = "SECONDS")]
     pub replaced_grace_seconds: Option<NonZeroU32>,
 
-    /// Answer only after hearing from a majority of the voters. Set it if you restore disk images
+    /// At every start, answer only after hearing from a majority of the voters
     #[arg(long, env = "MESHROW_WAIT_FOR_VOTERS", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub wait_for_voters: Option<bool>,
+
+    /// Start without waiting for peers, since this disk is its member's latest and has no copy
+    #[arg(long, env = "MESHROW_TRUST_DISK", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub trust_disk: Option<bool>,
 
     /// The most Mbit/s at which to send snapshots, or 0 for no limit [default: 800]
     #[arg(long, env = "MESHROW_SNAPSHOT_MBIT", value_name = "MBIT")]
@@ -141,9 +146,11 @@ pub struct Config {
     pub secret: Option<String>,
     pub strict: bool,
     pub replaced_grace: Duration,
-    /// Keeps a disk that was rolled back unseen from answering. It is off by default, because an
-    /// intact node that reboots while cut off must serve. See `journal/admission.md`.
+    /// Asks more of a start than the default does. It is off, because a region that is cut off must
+    /// still serve.
     pub wait_for_voters: bool,
+    /// The operator's word that the disk is no old image and no clone.
+    pub trust_disk: bool,
     pub snapshot_budget: Budget,
     pub client_threads: usize,
     /// The memory budget, in bytes.
@@ -180,6 +187,7 @@ impl Options {
                     Duration::from_secs(it.get().into())
                 }),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
+            trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
             snapshot_budget: Budget {
                 total: self.snapshot_mbit.or(file.snapshot_mbit).map_or(budget.total, bytes),
                 far: self.snapshot_wan_mbit.or(file.snapshot_wan_mbit).map_or(budget.far, bytes),

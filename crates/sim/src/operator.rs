@@ -11,6 +11,8 @@ use crate::world::{Outcome, World};
 pub const CONVERGE_WITHIN: Micros = 30 * SECOND;
 /// Enough for staged pieces to expire and for several rounds of reports.
 const PRUNE_WITHIN: Micros = 120 * SECOND;
+/// How long the operator lets a node wait before looking whether its witnesses still exist.
+const TRUST_AFTER: Micros = 8 * SECOND;
 /// Requests that the operator may repeat before the fleet counts as stuck.
 const SPARE_TRIES: usize = 12;
 
@@ -37,6 +39,11 @@ impl World {
         let (healed, mut took) = (self.now(), 0);
         while self.now() < healed + CONVERGE_WITHIN {
             self.run(250 * MILLI)?;
+            if self.now() >= healed + TRUST_AFTER {
+                let stuck: Vec<_> =
+                    self.living().into_iter().filter(|host| self.needs_trust(*host)).collect();
+                stuck.into_iter().for_each(|host| self.trust(host));
+            }
             if self.divergence_among(&self.must_answer()).is_some() {
                 took = self.now() - healed;
             }

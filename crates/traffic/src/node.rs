@@ -5,6 +5,7 @@ use meshrow_core::control::Control;
 use meshrow_core::engine::{Boot, Engine, Event, Goal, Now, REPLACED_GRACE};
 use meshrow_core::ids::{Micros, SECOND, Stamp};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::replica::mark::Assurance;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 
@@ -61,6 +62,8 @@ impl Node {
             seeds: vec![history::address(0)],
             replaced_grace: REPLACED_GRACE,
             waits_for_voters: false,
+            assurance: Assurance::Operator,
+            former_member: None,
             seed: rng.u64(..),
         };
         Self {

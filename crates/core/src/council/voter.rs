@@ -121,13 +121,17 @@ impl Voter {
             self.recovery = None;
             return;
         }
-        // A sole voter has no other to ask, but any member may know a decree that it has lost.
+        // A sole voter has no other to ask, and any one member may be the only one to know a decree
+        // that it has lost.
         let mut others: BTreeSet<_> = match voters {
             [_] => ledger.members().map(|(id, _)| id).collect(),
             _ => voters.iter().copied().collect(),
         };
         others.remove(&out.me);
-        let needed = (voters.len() - majority(voters.len()) + 1).min(others.len());
+        let needed = match voters.len() {
+            1 => others.len(),
+            seats => (seats - majority(seats) + 1).min(others.len()),
+        };
         let mut canvass = match self.recovery.take().filter(|it| !out.has_outgrown(it)) {
             // Members may have joined since.
             Some(canvass) => Canvass { asked: others.clone(), ..canvass },

@@ -22,6 +22,11 @@ impl Engine {
         self.double.former_address().is_some()
     }
 
+    /// Whether its disk has turned up at another address, with nothing to show that it is no clone.
+    pub(super) fn must_join_anew(&self) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.must_join_anew(&self.durable))
+    }
+
     /// Whether it must soon find out if another copy of its disk is the member.
     pub(super) fn is_in_doubt(&self, now: Micros) -> bool {
         self.may_be_clone() || self.double.is_refused(now)
@@ -67,7 +72,9 @@ impl Engine {
         if self.may_be_clone() && ledger.members().all(|(id, _)| id == self.member) {
             self.double.on_contact(now.steady);
         }
-        self.double.tick(now.steady);
+        if !self.must_join_anew() {
+            self.double.tick(now.steady);
+        }
         let outcast = self.state == State::Outcast
             || ledger.is_closed_out()
             || ledger.is_retired(self.member)
@@ -81,6 +88,7 @@ impl Engine {
             self.approach(now.steady)
         };
         self.move_to(state);
+        self.take_over_seat(now.steady);
     }
 
     pub(super) fn move_to(&mut self, state: State) {
@@ -132,6 +140,8 @@ impl Engine {
         }
         let is_alive = |peer| self.overlay.is_alive(peer);
         let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);
+        let must_join_anew = gate.must_join_anew(&self.durable);
+        let could_join = must_join_anew && gate.could_be_admitted(&self.durable);
         // An empty directory is admitted while it catches up. Any other may yet be replaced.
         let may_ask = !self.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
         if is_new && may_ask && fleet.is_ok() && !gate.is_admitted(&self.durable) {
@@ -140,6 +150,14 @@ impl Engine {
         }
         let obstacle = match (passage, fleet, self.double.former_address()) {
             (Passage::Outcast, ..) => return State::Outcast,
+            _ if could_join => {
+                if self.timers.start_at <= now {
+                    self.timers.start_at = now + RETRY;
+                    self.out.act(Action::JoinAnew);
+                }
+                Obstacle::Unadmitted
+            }
+            _ if must_join_anew => Obstacle::MayBeClone(home.unwrap_or(self.card.address)),
             (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
             (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
             (Passage::Open { alone }, ..) => {
@@ -155,7 +173,7 @@ impl Engine {
             _ => State::Waiting,
         };
         if self.obstacle.as_ref() != Some(&obstacle) {
-            if matches!(obstacle, Obstacle::Voters(_) | Obstacle::Neighbours | Obstacle::Unshared) {
+            if obstacle.awaits_answers() {
                 self.timers.exchange_now();
             }
             self.obstacle = Some(obstacle.clone());

@@ -1,12 +1,17 @@
 //! Keeps a starting node from answering until it holds what its peers held when they first spoke.
 //!
-//! An intact member goes by any few peers, or by none. A newcomer may lack what its machine once
-//! showed, so it must be admitted, and then goes by its *witnesses*: a majority of the voters, and
-//! the peers of its region.
+//! A member whose disk is known to be intact goes by any few peers, or by none. Any other must hear
+//! from enough of them to settle the [`Doubt`]. A newcomer may lack what its machine once showed, so
+//! it must be admitted, and then goes by its *witnesses*: a majority of the voters, and the peers of
+//! its region.
+
+mod doubt;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+pub use self::doubt::Doubt;
+use self::doubt::Outsider;
 use super::Obstacle;
 use super::inbox::Inbox;
 use crate::control::{Candidate, Card};
@@ -47,11 +52,9 @@ pub struct Gate {
     /// How long it may wait for a peer before it serves alone. An intact member holds all that
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
-    waits_for_voters: bool,
+    doubt: Doubt,
     is_rolled_back: bool,
     others: usize,
-    /// The members that were admitted and had not started, as far as this disk knew.
-    newcomers: BTreeMap<MemberId, Option<Outsider>>,
     targets: BTreeMap<SocketAddr, Target>,
     shunned: BTreeMap<SocketAddr, Micros>,
     /// Addresses at which no member runs.
@@ -63,14 +66,6 @@ pub struct Gate {
     admitted_at: Option<Micros>,
     /// How much of this disk its peers lack, and since when that has not changed.
     unshared: Option<(u64, Micros)>,
-}
-
-/// The last answer of a newcomer, if it said that it is outside the fleet.
-#[derive(Debug)]
-struct Outsider {
-    decree: u64,
-    /// See [`Reply::yours`].
-    yours: Vec<(OriginId, u64)>,
 }
 
 #[derive(Debug)]
@@ -89,27 +84,19 @@ struct Target {
 }
 
 impl Gate {
-    pub fn new(
-        now: Micros,
-        me: Candidate,
-        ledger: &Ledger,
-        has_seeds: bool,
-        waits_for_voters: bool,
-    ) -> Self {
+    pub fn new(now: Micros, me: Candidate, ledger: &Ledger, has_seeds: bool, doubt: Doubt) -> Self {
         let others = ledger.members().filter(|(id, _)| *id != me.member).count();
         let patience = match (others, has_seeds) {
             (0, false) => 0,
             (0, true) => ONLY_SEEDS,
             _ => ALONE,
         };
-        let newcomers = ledger.members().filter(|(_, member)| member.started.is_none());
         Self {
             patience: ledger.has_started(me.member).then_some(patience),
             me,
-            waits_for_voters,
+            doubt,
             is_rolled_back: false,
             others,
-            newcomers: newcomers.map(|(id, _)| (id, None)).collect(),
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
             absent: BTreeSet::new(),
@@ -137,6 +124,7 @@ impl Gate {
 
     pub fn forget(&mut self, peer: SocketAddr) {
         self.targets.remove(&peer);
+        self.doubt.outsiders.insert(peer, Outsider::default());
         self.on_unreachable(peer);
     }
 
@@ -164,13 +152,16 @@ impl Gate {
         reply: &Reply,
     ) {
         let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
-        if let Some(answer) = self.newcomers.get_mut(&member) {
-            *answer = (summary.standing == Standing::Outsider && !shunned)
-                .then(|| Outsider { decree: summary.decree, yours: reply.yours.clone() });
-        }
-        if summary.standing == Standing::Outsider || shunned {
+        if shunned {
             return self.forget(from);
         }
+        if summary.standing == Standing::Outsider {
+            self.forget(from);
+            let answer = Outsider { decree: summary.decree, yours: reply.yours.clone() };
+            self.doubt.outsiders.insert(from, answer);
+            return;
+        }
+        self.doubt.outsiders.remove(&from);
         if summary.standing == Standing::Ready {
             self.quiet_since = now;
         }
@@ -224,7 +215,7 @@ impl Gate {
     ) -> Passage {
         if std::mem::replace(&mut self.looked_at, now) + STALL < now {
             // The process was paused, so the silence was its own.
-            (self.quiet_since, self.unshared) = (now, None);
+            (self.quiet_since, self.doubt.since, self.unshared) = (now, now, None);
         }
         let is_new = !held.has_started(self.me.member);
         self.targets.retain(|_, target| {
@@ -300,14 +291,8 @@ impl Gate {
     }
 
     fn as_member(&self, now: Micros, held: &Ledger) -> Passage {
-        if self.waits_for_voters {
-            if let Some(silent) = self.short_of_voters(held) {
-                return Passage::Closed(silent);
-            }
-            // A sole voter's own word is the one in doubt.
-            if self.targets.is_empty() && self.others > 0 && !self.has_only_newcomers(held) {
-                return Passage::Closed(Obstacle::NoPeer);
-            }
+        if let Some(obstacle) = self.obstacle_of_doubt(now, held) {
+            return Passage::Closed(obstacle);
         }
         let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
             return self.without_running_peers(now);
@@ -317,23 +302,6 @@ impl Gate {
             return Passage::Closed(Obstacle::Behind);
         }
         Passage::Open { alone: false }
-    }
-
-    /// Whether every other member has yet to start, and has answered that it holds no more of the
-    /// decrees or of this node's writes. Such members wait for this node. A silent one may have
-    /// started since this disk was copied.
-    fn has_only_newcomers(&self, held: &Ledger) -> bool {
-        let is_held = |(origin, version): &(OriginId, u64)| {
-            held.version(*origin) >= *version || held.is_closed(*origin)
-        };
-        let is_no_further =
-            |it: &Outsider| it.decree <= held.decree_number() && it.yours.iter().all(is_held);
-        let mut others = held.members().filter(|(id, _)| *id != self.me.member).peekable();
-        others.peek().is_some()
-            && others.all(|(id, member)| {
-                let answer = self.newcomers.get(&id).and_then(Option::as_ref);
-                member.started.is_none() && answer.is_some_and(is_no_further)
-            })
     }
 
     /// No peer answers, or all that do are starting too.
@@ -355,15 +323,17 @@ impl Gate {
 
     /// The witnesses that have yet to answer.
     pub fn unheard(&self, held: &Ledger) -> Vec<SocketAddr> {
-        let is_new = !held.has_started(self.me.member);
-        let asks = if is_new { self.is_admitted(held) } else { self.waits_for_voters };
-        let all = self.voters(held).chain(self.neighbours(held).filter(|_| is_new));
+        if held.has_started(self.me.member) {
+            return self.unheard_by_member(held);
+        }
+        let asks = self.is_admitted(held);
+        let all = self.voters(held).chain(self.neighbours(held));
         let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));
         unheard.map(|(_, member)| member.card.address).collect()
     }
 
-    /// Names the silent voters, unless a majority has answered. Its own seat does not count, since
-    /// its own disk is the one in doubt.
+    /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
+    /// not count.
     fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
         let needed = majority(held.voters().len()).min(self.voters(held).count());
         let (heard, silent): (Vec<_>, Vec<_>) =
@@ -410,7 +380,14 @@ impl Target {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replica::mark::Assurance;
     use crate::wire::Tag;
+
+    fn gate_of(me: &Candidate) -> Gate {
+        let ledger = Ledger::default();
+        let doubt = Doubt::new(0, (me.member, me.card.address), &ledger, Assurance::None, false);
+        Gate::new(0, me.clone(), &ledger, true, doubt)
+    }
 
     #[test]
     fn two_copies_of_one_disk_do_not_show_that_the_fleet_takes_what_a_newcomer_holds() {
@@ -419,7 +396,7 @@ mod tests {
             Card { name: "a".into(), region: "".into(), address: address(9), http: "".into() };
         let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: true };
         let ledger = Ledger::default();
-        let mut gate = Gate::new(0, me.clone(), &ledger, true, false);
+        let mut gate = gate_of(&me);
         for (port, member, lacks) in [(1, 2, 0), (2, 2, 0), (3, 3, 5)] {
             let tag = Tag::new(me.origin, Purpose::Exchange);
             let reply = Reply { lacks: Some(lacks), ..Reply::bare(tag) };
@@ -436,7 +413,7 @@ mod tests {
         let card = Card { name: "a".into(), region: "".into(), address: peer, http: "".into() };
         let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: false };
         for standing in [Standing::Ready, Standing::Starting] {
-            let mut gate = Gate::new(0, me.clone(), &ledger, true, false);
+            let mut gate = gate_of(&me);
             let mut hear = |purpose, standing, decree, version| {
                 let held = vec![(OriginId(2), version)];
                 let summary = Summary { decree, held, ..Summary::of(&ledger, standing) };

@@ -12,6 +12,7 @@ use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
+use crate::replica::mark::Assurance;
 use crate::timeline::Timeline;
 use crate::token::Position;
 use crate::txn::{Piece, Txn};
@@ -32,6 +33,9 @@ pub struct Boot {
     pub replaced_grace: Micros,
     /// Even an intact member answers only once it holds what a majority of the voters do.
     pub waits_for_voters: bool,
+    pub assurance: Assurance,
+    /// The member that the directory was, if [`Action::JoinAnew`] ended the last run.
+    pub former_member: Option<MemberId>,
     /// Seeds the engine's random choices.
     pub seed: u64,
 }
@@ -239,6 +243,8 @@ pub enum Action {
         outcast: bool,
         site: Site,
     },
+    /// Give the directory a new member id, keep its data, and start another engine from it.
+    JoinAnew,
     /// The state changed. It starts as `Waiting`.
     State(State),
     /// What keeps a starting node from answering has changed.

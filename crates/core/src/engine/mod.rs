@@ -14,6 +14,7 @@ mod forecast;
 mod frames;
 pub(crate) mod freshness;
 mod gate;
+mod heir;
 mod inbox;
 mod io;
 mod lifecycle;
@@ -39,7 +40,7 @@ use self::backpressure::Backpressure;
 use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
 use self::freshness::Freshness;
-use self::gate::Gate;
+use self::gate::{Doubt, Gate};
 use self::inbox::{Inbox, Way};
 pub use self::io::{
     Action, Boot, Channel, Event, Found, Lane, MAX_DATAGRAM_FRAME, Now, Site, State, Status, Want,
@@ -83,6 +84,8 @@ pub struct Engine {
     card: Card,
     /// Whether the directory held a fleet's data when this run began.
     came_with_data: bool,
+    /// The member that this directory was, while that one may have a seat to give up.
+    former_member: Option<MemberId>,
     seeds: Seeds,
     /// What the writer has synced and committed.
     durable: Ledger,
@@ -135,22 +138,27 @@ impl Engine {
             seeds,
             replaced_grace,
             waits_for_voters,
+            assurance,
+            former_member,
             seed,
         } = boot;
         let came_with_data = !ledger.is_empty();
         let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
         let mut rng = fastrand::Rng::with_seed(seed);
         let has_seeds = seeds.iter().any(|seed| *seed != card.address);
+        let doubt =
+            Doubt::new(now.steady, (member, card.address), &ledger, assurance, waits_for_voters);
         let mut engine = Self {
             member,
             origin,
             state: State::Waiting,
             alone: false,
             came_with_data,
+            former_member,
             obstacle: None,
             double: Double::new(member, origin, card.address, &ledger),
             admissions: Admissions::default(),
-            gate: Some(Gate::new(now.steady, me, &ledger, has_seeds, waits_for_voters)),
+            gate: Some(Gate::new(now.steady, me, &ledger, has_seeds, doubt)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
             pushes: 0,
             duplicate_pushes: 0,

@@ -32,4 +32,27 @@ pub enum Obstacle {
     Voters(Vec<String>),
     #[error("it is waiting to hear what the peers of its region hold")]
     Neighbours,
+    #[error(
+        "its disk could be an old image, so it is waiting to hear from half of its region or of the voters (silent: {}); if they are gone for good, start it once with --trust-disk", .0.join(", ")
+    )]
+    Unwitnessed(Vec<String>),
+    #[error(
+        "its disk could be an old image, so it is listening for members that have joined since"
+    )]
+    Listening,
+    #[error(
+        "its disk was rolled back, so it is waiting for the voters, or for peers that hold what it lost; if they are gone for good, start it once with --trust-disk"
+    )]
+    RolledBack,
+    #[error(
+        "its member last ran at {0}, so it could be a clone, and is waiting for a majority of the other voters to join as a new member; if the disk has moved and no copy of it is left, start it once with --trust-disk"
+    )]
+    MayBeClone(SocketAddr),
+}
+
+impl Obstacle {
+    /// Whether asking peers at once may remove it.
+    pub(super) fn awaits_answers(&self) -> bool {
+        matches!(self, Self::Voters(_) | Self::Neighbours | Self::Unshared | Self::Unwitnessed(_))
+    }
 }

@@ -2,6 +2,7 @@
 //! place. The data directory and the simulator each supply the storage.
 
 pub mod install;
+pub mod mark;
 pub mod recovery;
 
 /// A place in the log. It grows with each record.

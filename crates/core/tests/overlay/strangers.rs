@@ -6,6 +6,7 @@ use meshrow_core::engine::{Boot, Engine, Event, Now, REPLACED_GRACE};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, SECOND, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::overlay::Overlay;
+use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
 use meshrow_core::wire::{Envelope, Message};
 
@@ -27,6 +28,8 @@ fn pushes_taken(fleet: FleetId) -> u64 {
         seeds: Vec::new(),
         replaced_grace: REPLACED_GRACE,
         waits_for_voters: false,
+        assurance: Assurance::Operator,
+        former_member: None,
         seed: 1,
     };
     let mut engine = Engine::new(boot, NOW);

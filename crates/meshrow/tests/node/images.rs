@@ -9,7 +9,7 @@ use meshrow_fleet::{Cut, Verb};
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, TestFleet, eventually};
-use crate::joining::{await_reason, await_warning, dir, launch, run, secret, take_image};
+use crate::joining::{await_reason, await_warning, dir, launch, mark_of, run, secret, take_image};
 use crate::members::await_voters;
 use crate::process::Process;
 
@@ -30,7 +30,7 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
     let start_alone = |peer: &str| {
         let mut command = Command::new(BINARY);
         command.args(["node", "--name=n3", "--http=127.0.0.1:0", &secret, "--peer", peer, "--dir"]);
-        command.arg(&image);
+        command.arg(&image).arg("--trust-disk");
         let clone = Process::of(command);
         eventually("it answers alone", || clone.http.query("", "SELECT 1").status == 200);
         clone
@@ -125,7 +125,7 @@ fn a_sole_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
     let image = fleet.dir().join("image");
     take_image(&fleet, "n0", &image);
     fleet.pause("n0,n1").unwrap();
-    let clone = Process::start(&image, &["--name=n0", &secret(&fleet)]);
+    let clone = Process::start(&image, &["--name=n0", "--trust-disk", &secret(&fleet)]);
     eventually("it answers alone", || clone.http.query("", "SELECT 1").status == 200);
     clone.http.get("/v1/health?max_stale=3600").refused(503, "not_ready", "since it started");
     fleet.resume("n0,n1").unwrap();
@@ -140,4 +140,56 @@ fn a_fleet_that_returns_from_a_power_cut_without_a_voter_says_so_until_its_place
     fs::remove_dir_all(dir(&fleet, "n4")).unwrap();
     fleet.start("n4").unwrap();
     fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+}
+
+#[test]
+fn a_fleet_returns_from_a_power_cut_that_costs_one_disk_of_three() {
+    for waits in [false, true] {
+        let fleet = TestFleet::up_with(3, 1, &[&format!("--wait-for-voters={waits}")]);
+        await_voters(&fleet, 3);
+        let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();
+        fleet.kill("n0,n1,n2").unwrap();
+        marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+        fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
+        launch(&fleet, "n0,n1,n2");
+        fleet.all().iter().for_each(Http::await_health);
+        fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+    }
+}
+
+#[test]
+fn a_clone_that_boots_while_its_original_is_away_costs_it_no_write() {
+    for is_killed in [false, true] {
+        let fleet = TestFleet::up(3, 1);
+        await_voters(&fleet, 3);
+        let (original, image) = (fleet.n(2), fleet.dir().join("image"));
+        let member = original.status()["member"].clone();
+        fleet.partition("n2").unwrap();
+        take_image(&fleet, "n2", &image);
+        let token = original.write("INSERT INTO items VALUES (1, 'unsent')").token();
+        if is_killed { fleet.kill("n2") } else { fleet.pause("n2") }.unwrap();
+        let clone = Process::start(&image, &["--name=clone", &secret(&fleet)]);
+        clone.http.await_health();
+        assert_ne!(clone.http.status()["member"], member);
+        fleet.heal().unwrap();
+        if is_killed { fleet.start("n2") } else { fleet.resume("n2") }.unwrap();
+        assert_eq!(clone.http.rows_after(&token, "SELECT value FROM items"), json!([["unsent"]]));
+        assert_eq!(original.status()["member"], member);
+    }
+}
+
+#[test]
+fn the_only_voters_clone_waits_and_its_original_goes_on_deciding() {
+    let fleet = TestFleet::up(2, 1);
+    await_voters(&fleet, 1);
+    let image = fleet.dir().join("image");
+    take_image(&fleet, "n0", &image);
+    fleet.pause("n0").unwrap();
+    let clone = Process::start(&image, &["--name=clone", &secret(&fleet)]);
+    sleep(Duration::from_secs(5));
+    await_reason(&clone.http, "could be a clone");
+    fleet.resume("n0").unwrap();
+    let token = fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").token();
+    clone.http.await_health();
+    assert_eq!(clone.http.rows_after(&token, "SELECT count(*) FROM later"), json!([[0]]));
 }

@@ -35,6 +35,12 @@ pub fn take_image(fleet: &TestFleet, name: &str, image: &Path) {
     fleet.resume(name).unwrap();
 }
 
+/// Removing this file has the effect of booting the node's machine.
+pub fn mark_of(node: &Http) -> PathBuf {
+    let (user, status) = (rustix::process::geteuid().as_raw(), node.status());
+    format!("/dev/shm/meshrow-{user}-{}", status["member"].as_str().unwrap()).into()
+}
+
 pub fn secret(fleet: &TestFleet) -> String {
     format!("--secret-file={}", fleet.dir().join("secret").display())
 }
@@ -129,21 +135,30 @@ fn a_clone_of_a_busy_member_joins_as_another_and_the_original_refuses_no_write()
 }
 
 #[test]
-fn a_disk_that_is_rolled_back_unseen_and_boots_cut_off_lists_its_writes_or_waits_if_told_to() {
-    for waits in [false, true] {
-        let fleet = TestFleet::up_with(3, 1, &[&format!("--wait-for-voters={waits}")]);
+fn a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes() {
+    for (is_booted, waits) in [(false, true), (true, true), (true, false)] {
+        let fleet = TestFleet::up_with(3, 1, &[&format!("--trust-disk={}", !waits)]);
         await_voters(&fleet, 3);
         let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
         take_image(&fleet, "n2", &image);
         node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 'kept')").ok();
+        let mark = mark_of(&node);
         fleet.kill("n2").and_then(|_| fleet.partition("n2")).unwrap();
         fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+        if is_booted {
+            fs::remove_file(mark).unwrap();
+        }
         fleet.skew("n2", -7_200_000).unwrap();
         launch(&fleet, "n2");
+        let read_file = || {
+            let file = rusqlite::Connection::open(home.join("data.db"))?;
+            file.query_row("SELECT count(*) FROM items", [], |row| row.get::<_, i64>(0))
+        };
         if waits {
-            await_reason(&node, "majority of the voters");
+            await_reason(&node, if is_booted { "an old image" } else { "rolled back" });
             std::thread::sleep(Duration::from_secs(5));
-            node.query("", "SELECT 1").refused(503, "not_ready", "majority of the voters");
+            node.query("", "SELECT 1").refused(503, "not_ready", "");
+            assert!(read_file().is_err());
         } else {
             node.await_health();
             node.write("INSERT INTO items VALUES (2, 'apart')").ok();
@@ -153,6 +168,7 @@ fn a_disk_that_is_rolled_back_unseen_and_boots_cut_off_lists_its_writes_or_waits
             node.get("/v1/health").status == 200 && node.status()["stranded"] == u64::from(!waits)
         });
         assert_eq!(node.rows("SELECT value FROM items"), json!([["kept"]]));
+        eventually("its file can be read", || read_file() == Ok(1));
     }
 }
 

@@ -15,6 +15,7 @@ use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached, State,
 };
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::replica::mark::Assurance;
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
@@ -46,6 +47,8 @@ pub(crate) struct Host {
     seeds: Vec<SocketAddr>,
     /// `None` while the directory is not open.
     running: Option<Running>,
+    /// The member that the directory was, if it has had to join anew.
+    former_member: Option<MemberId>,
     next_warning: Micros,
     /// The writer was given peers' transactions since the host last slept.
     has_applied: bool,
@@ -139,6 +142,7 @@ impl Host {
             clock,
             seeds,
             running: None,
+            former_member: None,
             next_warning: 0,
             has_applied: false,
             doze_until: 0,
@@ -286,6 +290,12 @@ impl Host {
             seeds: self.seeds.clone(),
             replaced_grace: self.node.config().replaced_grace.as_micros() as Micros,
             waits_for_voters: self.node.config().wait_for_voters,
+            assurance: if self.node.config().trust_disk {
+                Assurance::Operator
+            } else {
+                run.assurance
+            },
+            former_member: self.former_member,
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
@@ -335,6 +345,13 @@ impl Host {
                 running.run.apply([first].into_iter().chain(more));
                 self.has_applied = true;
                 continue;
+            }
+            if let Action::JoinAnew = action {
+                let former = self.former_member.insert(running.member);
+                tracing::warn!(
+                    "this disk last ran at another address and could be a clone, so it joins as a new \
+                     member; if the original is gone for good, run `meshrow member retire {former}`"
+                );
             }
             match running.run.perform(action) {
                 None => {}

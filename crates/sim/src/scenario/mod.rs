@@ -93,6 +93,8 @@ impl Scenario {
         // With most voters gone, an operator would have to turn this off.
         settings.waits_for_voters =
             seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
+        settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
+        settings.trusts_images = (seed / 12).is_multiple_of(4);
         let anchor = rng.usize(..size);
         if trace > 0 {
             println!("{size} nodes, anchor n{anchor}, {settings:?}");

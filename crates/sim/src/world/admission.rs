@@ -80,6 +80,7 @@ impl World {
         let mut living = self.living();
         if !self.can_decide() {
             living.retain(|host| self.disk(*host).ledger.has_started(self.disk(*host).member));
+            living.retain(|host| !self.is_misplaced(*host));
             // An outcast is about to be a newcomer. It takes no snapshot from before its last seal.
             let sealed = |host: &Host| self.disk(*host).ledger.prune_point();
             let is_outcast = |host: &Host| self.state(*host) == Some(State::Outcast);
@@ -102,6 +103,7 @@ impl World {
                 let disk = self.disk(*host);
                 disk.member == *id
                     && disk.ledger.has_started(*id)
+                    && !self.is_misplaced(*host)
                     && self.state(*host) != Some(State::Outcast)
             })
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{STRICT_COPIES, State};
-use meshrow_core::ids::{Micros, SECOND, Stamp};
+use meshrow_core::ids::{MemberId, Micros, SECOND, Stamp};
 
 use super::{World, trace};
 use crate::disk::Disk;
@@ -23,7 +23,11 @@ pub struct Startup {
     pub undisturbed: bool,
     /// Its member had caught up and started before this run.
     pub returning: bool,
+    /// Its machine has kept running since, or an operator vouches for its disk.
+    pub is_assured: bool,
     pub heard_at: Micros,
+    /// The hosts that it has heard from, and their members.
+    pub senders: BTreeSet<(Host, MemberId)>,
     /// It has heard from a node that knows that its clone has gone on in its name.
     pub is_told_of_clone: bool,
 }
@@ -43,9 +47,11 @@ impl World {
         let returning = ledger.member(*member).is_some_and(|me| me.started.is_some());
         Startup {
             returning,
+            is_assured: self.assurance(host).covers(ledger),
             undisturbed: floor.is_some(),
             floor,
             heard_at: self.now(),
+            senders: BTreeSet::new(),
             is_told_of_clone: false,
         }
     }
@@ -91,6 +97,7 @@ impl World {
         }
         self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });
         self.check_admitted(host);
+        self.machines[host].is_trusted = false;
         self.disk_mut(host).past.served = true;
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
             intersect(run.startup.floor.get_or_insert_with(|| held.clone()), &held);
@@ -125,7 +132,7 @@ impl World {
         let intact = past.served && !past.tampered && !self.settings.waits_for_voters;
         let run = self.run_mut(host);
         run.startup.undisturbed &= calm;
-        let intact = intact && !run.startup.is_told_of_clone;
+        let intact = intact && run.startup.is_assured && !run.startup.is_told_of_clone;
         if intact && run.state != State::Outcast && now > run.startup.heard_at + ALONE_WITHIN {
             self.violate(
                 Check::Local,

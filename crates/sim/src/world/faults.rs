@@ -30,8 +30,16 @@ pub enum Restore {
 }
 
 impl World {
-    /// Cuts the power. Any first part of the unsynced work may have reached the disk.
+    /// Ends the process, and perhaps cuts the power.
     pub fn crash(&mut self, host: Host) {
+        self.kill(host);
+        if self.draws_reboot(host) {
+            self.reboot(host);
+        }
+    }
+
+    /// Ends the process. Any first part of the unsynced work may have reached the disk.
+    pub fn kill(&mut self, host: Host) {
         let Some(run) = &self.machines[host].run else { return };
         let jobs = run.jobs.count();
         trace!(self, 1, host, "crashes");
@@ -53,7 +61,7 @@ impl World {
 
     /// Fails the next sync: nothing of the batch is acknowledged, and the node reopens its disk.
     pub fn fail_sync(&mut self, host: Host) {
-        self.crash(host);
+        self.kill(host);
         let delay = self.rng.u64(..500 * MILLI);
         self.queue.after(delay, (host, Happening::Boot));
     }
@@ -97,6 +105,7 @@ impl World {
     /// Takes the disk out, for good unless the caller restores it.
     pub fn destroy(&mut self, host: Host) -> Option<Disk> {
         self.crash(host);
+        self.machines[host].is_trusted = false;
         trace!(self, 1, host, "loses its disk");
         self.history.lost.extend(self.machines[host].unmounted.take().map(|it| it.past.lineage));
         let disk = self.machines[host].disk.take()?;
@@ -141,6 +150,8 @@ impl World {
         if how == Restore::Detected {
             (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
         }
+        self.machines[host].is_trusted =
+            disk.past.tampered && self.settings.trusts_images && !self.settings.waits_for_voters;
         let home = disk.ledger.member(disk.member).map(|member| member.card.address);
         disk.past.is_clone = home.is_some_and(|home| home != address(host));
         self.machines[host].disk = Some(disk);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use meshrow_core::author::Author;
-use meshrow_core::control::Decree;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FORKED, Found, Lane, Now, State};
 use meshrow_core::ids::{MILLI, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::timeline::{AGREEMENT, Timeline};
@@ -56,10 +56,18 @@ impl World {
         {
             self.violate(Check::Saved, format!("n{host} cannot recover: {why}"));
         }
+        let former_member = self.machines[host].former_member.take();
         let machine = &self.machines[host];
         let (Some(disk), None) = (&machine.disk, &machine.run) else { return };
         let origin = OriginId(self.rng.u64(..));
-        trace!(self, 1, host, "starts as member {} origin {origin}", disk.member);
+        trace!(
+            self,
+            1,
+            host,
+            "starts as member {} origin {origin}, {:?}",
+            disk.member,
+            self.assurance(host)
+        );
         let boot = Boot {
             member: disk.member,
             origin,
@@ -69,6 +77,8 @@ impl World {
             seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
             replaced_grace: self.settings.replaced_grace,
             waits_for_voters: self.settings.waits_for_voters,
+            assurance: self.assurance(host),
+            former_member,
             seed: self.rng.u64(..),
         };
         self.machines[host].run = Some(Run {
@@ -132,6 +142,10 @@ impl World {
         match happening {
             Happening::Frame { from, frame } => {
                 run.startup.heard_at = now;
+                if run.state != State::Ready {
+                    let sender = Envelope::decode(&frame).map(|it| (from, it.member));
+                    run.startup.senders.extend(sender);
+                }
                 self.run_mut(host).startup.is_told_of_clone |= self.knows_of_clone(from, host);
                 trace!(
                     self,
@@ -153,6 +167,7 @@ impl World {
             Step::Engine(event) => self.handle(host, event),
             Step::Tick(at) if at == self.run_mut(host).tick_at => self.tick(host),
             Step::Tick(_) => {}
+            Step::JoinAnew => self.join_anew(host),
             Step::Prepared => self.on_prepared(host),
             Step::Sync => self.sync(host),
             Step::Prune => self.prune(host),
@@ -213,7 +228,12 @@ impl World {
         match action {
             Action::Send { to, lane, frame } => self.send(host, to, lane, frame),
             Action::Apply(txn) => self.submit(host, Job::Apply(txn)),
-            Action::Author(draft) => self.submit(host, Job::Author(draft)),
+            Action::Author(draft) => {
+                if matches!(draft, Control::Start { .. }) {
+                    self.check_witnessed(host);
+                }
+                self.submit(host, Job::Author(draft))
+            }
             Action::SaveVote(vote) => self.submit(host, Job::SaveVote(vote)),
             Action::Serve { request, wants, budget_bytes } => {
                 let mut found = self.disk(host).serve(&wants, budget_bytes);
@@ -241,6 +261,7 @@ impl World {
             Action::Snapshot { donors, outcast, site } => {
                 self.begin_transfer(host, donors, outcast, site)
             }
+            Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew),
             Action::State(state) => {
                 self.on_state(host, state);
                 self.tell_transfer(host, state);

@@ -6,6 +6,7 @@ mod clients;
 mod faults;
 mod forgetting;
 mod host;
+mod images;
 mod install;
 pub(crate) mod spread;
 pub mod tokens;
@@ -22,6 +23,7 @@ use meshrow_core::control::Card;
 use meshrow_core::engine::{Event, REPLACED_GRACE, State};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::ledger::Origin;
+use meshrow_core::replica::mark::Mark;
 use meshrow_core::transfer::ImageId;
 use meshrow_geo::Region;
 
@@ -55,6 +57,11 @@ pub struct Settings {
     pub seeds: usize,
     pub replaced_grace: Micros,
     pub waits_for_voters: bool,
+    /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
+    pub reboots: u64,
+    /// The operator vouches for every old or cloned disk, which the protocol must then survive.
+    /// It gives way to `waits_for_voters`.
+    pub trusts_images: bool,
     /// Peers may lie, so no promise is checked.
     pub hostile_peers: bool,
     pub bug: Option<Bug>,
@@ -73,6 +80,8 @@ impl Default for Settings {
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,
             waits_for_voters: false,
+            reboots: 0,
+            trusts_images: true,
             hostile_peers: false,
             bug: None,
             trace: 0,
@@ -88,6 +97,12 @@ pub struct Machine {
     unmounted: Option<Disk>,
     /// `None` while the node is not running.
     run: Option<Run>,
+    /// What its memory says of each member that has run on it since it booted.
+    marks: BTreeMap<MemberId, Mark>,
+    /// The operator vouches for its disk, until the node has started.
+    pub is_trusted: bool,
+    /// The member that its disk was, until the next run begins.
+    former_member: Option<MemberId>,
     /// How far its wall clock is ahead.
     pub skew: i64,
     /// The bytes of transactions that its writer gets through in a second, if it is a slow one.
@@ -113,6 +128,7 @@ enum Step {
     Tick(Micros),
     Sync,
     Prepared,
+    JoinAnew,
     Prune,
     Snapshots(transfer::Chore),
 }
@@ -180,6 +196,7 @@ impl World {
         let (origin, fleet) = (OriginId(world.rng.u64(..)), FleetId(world.rng.u64(1..)));
         let found = Author::new(origin).found(EPOCH, fleet, world.disk(0).member, world.card(0));
         world.disk_mut(0).commit(&found, usize::MAX);
+        world.move_mark(0, origin);
         world.hosts().for_each(|host| world.boot(host));
         world
     }
@@ -192,6 +209,9 @@ impl World {
             disk,
             unmounted: None,
             run: None,
+            marks: BTreeMap::new(),
+            is_trusted: false,
+            former_member: None,
             skew: 0,
             writer_speed: None,
             trip: None,

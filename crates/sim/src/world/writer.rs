@@ -175,6 +175,8 @@ impl Storage for Model<'_> {
             self.world.violate(Check::Forward, detail);
         }
         self.unshown -= txns.len();
+        let origin = self.world.run_mut(self.host).origin;
+        self.world.move_mark(self.host, origin);
         Ok(())
     }
 }

@@ -1,9 +1,12 @@
 //! Disks that are rolled back or cloned beneath the file system.
 
+mod images;
+
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Boot, Engine, Event, Now, State};
 use meshrow_core::ids::{MILLI, OriginId, SECOND};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::replica::mark::Assurance;
 use meshrow_sim::disk::Disk;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Mode, Restore, Settings, address};
@@ -269,6 +272,8 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             seeds: vec![address(0)],
             replaced_grace: world.settings.replaced_grace,
             waits_for_voters: false,
+            assurance: Assurance::None,
+            former_member: None,
             seed: 0,
         };
         let now = Now { steady: 0, wall: ledger.clock() };

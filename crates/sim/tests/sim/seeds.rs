@@ -4,7 +4,7 @@ use meshrow_sim::scenario;
 use meshrow_sim::sweep::Sweep;
 use meshrow_sim::verdict::{Bug, Check};
 
-const RARE_PATHS: [&str; 28] = [
+const RARE_PATHS: [&str; 30] = [
     "clock: corrected",
     "crash: between a sync and its news",
     "crash: dropped unsynced work",
@@ -17,6 +17,8 @@ const RARE_PATHS: [&str; 28] = [
     "markers pruned",
     "node: cast out",
     "node: serves alone",
+    "node: starts from a disk that was in doubt",
+    "node: trusted by the operator",
     "partitions overlap",
     "pieces: assembled",
     "pieces: staging failed",
@@ -53,12 +55,21 @@ fn late_writes_break_no_promise() {
 
 #[test]
 fn trouble_among_the_voters_breaks_no_promise() {
-    let from = scenario::VOTER_TROUBLE_FROM;
-    let sweep = Sweep::run(from..from + 30, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    for path in ["fault: old clone of a voter", "reply: too few voters would be left"] {
-        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
+    let mut unreached = vec![
+        "fault: old clone of a voter",
+        "node: joins anew at another address",
+        "reply: too few voters would be left",
+    ];
+    // The last comes in about one seed of 60.
+    for from in (scenario::VOTER_TROUBLE_FROM..).step_by(30).take(10) {
+        let sweep = Sweep::run(from..from + 30, None, None);
+        assert!(sweep.failures.is_empty(), "{sweep}");
+        unreached.retain(|path| !sweep.counts.contains_key(path));
+        if unreached.is_empty() {
+            return;
+        }
     }
+    panic!("no seed reached {unreached:?}");
 }
 
 #[test]

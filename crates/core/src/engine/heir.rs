@@ -1,0 +1,39 @@
+//! A disk that turned up at another address and joined anew takes over its former member's seat.
+//!
+//! That member stays one, since its original may return with writes that nobody else holds. But if
+//! it kept its seat, voters that move one after another would soon leave no majority.
+
+use super::{CHORE, Engine};
+use crate::control::Decree;
+use crate::ids::{MemberId, Micros, SECOND};
+use crate::ledger::Ledger;
+
+const TIMEOUT: Micros = 5 * SECOND;
+/// By this long after the start, every voter has noticed a former member that is down, and none
+/// gives it a seat again.
+const NOTICED: Micros = 15 * SECOND;
+
+impl Engine {
+    pub(super) fn take_over_seat(&mut self, now: Micros) {
+        let is_due = self.has_voice() && self.council.is_idle();
+        let Some(former) = self.former_member.filter(|it| is_due && !self.is_up(*it)) else {
+            return;
+        };
+        let voters = self.durable.voters().iter().copied();
+        let others = voters.filter(|id| ![former, self.member].contains(id));
+        let decree = Decree::Voters(others.chain([self.member]).collect());
+        if now >= self.timers.start_at + NOTICED {
+            self.former_member = None;
+        } else if unseats_one(&self.durable, &decree) {
+            self.council.propose_if(now, CHORE, decree, TIMEOUT, unseats_one);
+        }
+    }
+}
+
+/// Whether the decree undoes no other change of the voters, and leaves at least three.
+fn unseats_one(ledger: &Ledger, decree: &Decree) -> bool {
+    let (before, after) = (ledger.voters(), ledger.voters_after(decree));
+    let missing =
+        |of: &[MemberId], from: &[MemberId]| of.iter().filter(|id| !from.contains(id)).count();
+    missing(before, &after) == 1 && missing(&after, before) <= 1 && after.len() >= 3
+}

@@ -1,0 +1,78 @@
+//! What tells a restarted process from a disk that may have been rolled back.
+//!
+//! Nothing on a disk can: an image has all that the disk had. So a running member keeps a [`Mark`]
+//! in its machine's memory, where it outlives the process and no image has it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{OriginId, TxnId};
+use crate::ledger::Ledger;
+
+/// How far a member had got. It is moved after each sync, before anyone is shown or told anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The last transaction of its run.
+    last: TxnId,
+    /// See [`Ledger::extent`].
+    extent: (u64, u64),
+    /// Names the fleet's members.
+    members: u64,
+}
+
+impl Mark {
+    /// The mark of the run `origin`, given the one `before`. A run that has not started has none,
+    /// since its disk may still be in doubt.
+    pub fn of(ledger: &Ledger, origin: OriginId, before: Option<Self>) -> Option<Self> {
+        let last = TxnId { origin, version: ledger.origins().get(&origin)?.version };
+        let extent = ledger.extent();
+        let same = before.filter(|it| it.last.origin == origin && it.decree() == extent.0);
+        Some(Self { last, extent, members: same.map_or_else(|| members(ledger), |it| it.members) })
+    }
+
+    pub fn is_reached_by(&self, ledger: &Ledger) -> bool {
+        ledger.contains(self.last) && ledger.extent() >= self.extent
+    }
+
+    /// The number of the latest decree that the member knew.
+    pub fn decree(&self) -> u64 {
+        self.extent.0
+    }
+
+    /// Whether the fleet had just the members that the ledger names.
+    pub fn has_members_of(&self, ledger: &Ledger) -> bool {
+        self.members == members(ledger)
+    }
+}
+
+fn members(ledger: &Ledger) -> u64 {
+    ledger.members().fold(0, |all, (id, _)| all ^ id.0)
+}
+
+/// What is known of a disk, apart from what it says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Assurance {
+    /// Its machine has booted since the member last ran there, or another process has the mark.
+    None,
+    Mark(Mark),
+    /// An operator says that it is the member's latest disk, and the only one.
+    Operator,
+}
+
+impl Assurance {
+    /// Whether a disk with this ledger holds all that its member ever showed.
+    pub fn covers(&self, ledger: &Ledger) -> bool {
+        match self {
+            Self::None => false,
+            Self::Mark(mark) => mark.is_reached_by(ledger),
+            Self::Operator => true,
+        }
+    }
+}
+
+impl Ledger {
+    /// The number of decrees, and of the open origins' transactions. Only a decree closes origins, so
+    /// the pair rises with every transaction.
+    pub fn extent(&self) -> (u64, u64) {
+        (self.decree_number(), self.origins().values().map(|origin| origin.version).sum())
+    }
+}

@@ -1,0 +1,157 @@
+//! The marks in machines' memories, and checks on disks that start without one that fits.
+
+use meshrow_core::engine::State;
+use meshrow_core::ids::{MemberId, OriginId};
+use meshrow_core::ledger::Member;
+use meshrow_core::replica::mark::{Assurance, Mark};
+
+use super::host::Run;
+use super::{World, address, trace};
+use crate::disk::Disk;
+use crate::network::Host;
+use crate::verdict::Check;
+
+impl World {
+    /// Cuts the machine's power. It is left stopped.
+    pub fn reboot(&mut self, host: Host) {
+        self.kill(host);
+        trace!(self, 1, host, "loses its memory");
+        self.machines[host].marks.clear();
+    }
+
+    /// It takes nothing from the run's random numbers, so a seed's other faults stay as they are.
+    pub(super) fn draws_reboot(&self, host: Host) -> bool {
+        let draw = fastrand::Rng::with_seed(self.now() ^ (host as u64) << 48).u64(..100);
+        draw < self.settings.reboots
+    }
+
+    pub(super) fn move_mark(&mut self, host: Host, origin: OriginId) {
+        let machine = &mut self.machines[host];
+        let Some(Disk { member, ledger, .. }) = &machine.disk else { return };
+        if let Some(mark) = Mark::of(ledger, origin, machine.marks.get(member).copied()) {
+            machine.marks.insert(*member, mark);
+        }
+    }
+
+    pub(super) fn assurance(&self, host: Host) -> Assurance {
+        let machine = &self.machines[host];
+        match machine.marks.get(&self.disk(host).member) {
+            _ if machine.is_trusted => Assurance::Operator,
+            Some(mark) => Assurance::Mark(*mark),
+            None => Assurance::None,
+        }
+    }
+
+    pub(super) fn join_anew(&mut self, host: Host) {
+        self.kill(host);
+        self.count("node: joins anew at another address");
+        let member = MemberId(self.rng.u64(..));
+        let disk = self.disk_mut(host);
+        let former = std::mem::replace(&mut disk.member, member);
+        (disk.vote, disk.past.served, disk.past.is_clone) = (None, false, false);
+        self.machines[host].former_member = Some(former);
+        self.boot(host);
+    }
+
+    /// A member is about to start. Without assurance it must have heard from half of its region or
+    /// of the voters, and be where it last ran.
+    pub(super) fn check_witnessed(&mut self, host: Host) {
+        let (me, card) = (self.disk(host).member, self.card(host));
+        let Run { startup, engine, .. } = &*self.run_mut(host);
+        if !startup.returning || startup.is_assured {
+            return;
+        }
+        let ledger = engine.ledger();
+        let others: Vec<_> = ledger.members().filter(|(id, _)| *id != me).collect();
+        let is_heard = |(id, it): &&(MemberId, &Member)| {
+            let mut senders = startup.senders.iter().map(|(host, id)| (address(*host), id));
+            it.card.address == card.address
+                || senders.any(|(at, sender)| at == it.card.address || sender == id)
+        };
+        let is_half = |is_in: &dyn Fn(&MemberId, &Member) -> bool| {
+            let group = || others.iter().filter(|(id, it)| is_in(id, it));
+            let size = group().count();
+            size > 0 && 2 * group().filter(is_heard).count() >= size
+        };
+        let is_witnessed = others.is_empty()
+            || is_half(&|_, it| it.started.is_some() && it.card.region == card.region)
+            || is_half(&|id, it| it.started.is_some() && ledger.voters().contains(id))
+            || others.iter().all(|(id, it)| it.started.is_none() || !ledger.voters().contains(id))
+                && is_half(&|_, _| true);
+        let has_moved = ledger.member(me).is_some_and(|it| it.card.address != card.address);
+        if has_moved && !others.is_empty() {
+            self.violate(Check::Stranding, format!("n{host} takes the place of its original"));
+        } else if !is_witnessed {
+            self.violate(Check::NoStaleAnswers, format!("n{host} starts on too few peers' word"));
+        }
+        self.count("node: starts from a disk that was in doubt");
+    }
+
+    /// Whether the host's disk must be admitted as a new member before it can answer.
+    pub(super) fn is_misplaced(&self, host: Host) -> bool {
+        let Disk { ledger, member, .. } = self.disk(host);
+        ledger.member(*member).is_some_and(|it| it.card.address != address(host))
+            && self.is_in_doubt(host)
+    }
+
+    /// Whether the node has yet to answer, and began with no assurance.
+    fn is_in_doubt(&self, host: Host) -> bool {
+        match &self.machines[host].run {
+            Some(run) => run.state != State::Ready && !run.startup.is_assured,
+            None => !self.assurance(host).covers(&self.disk(host).ledger),
+        }
+    }
+
+    /// Whether a starting member waits for something that no disk in any machine can give it. The
+    /// manual then has the operator vouch for its disk.
+    pub fn needs_trust(&self, host: Host) -> bool {
+        let Disk { ledger, member: me, .. } = self.disk(host);
+        let (assurance, living) = (self.assurance(host), self.living());
+        if !ledger.has_started(*me) || !self.is_in_doubt(host) {
+            return false;
+        }
+        if self.is_misplaced(host) {
+            // It joins anew if anyone is left to admit it, if need be by force.
+            return living.iter().all(|it| self.is_misplaced(*it) || !self.disk(*it).past.served);
+        }
+        let is_gone = |(id, member): &(MemberId, &Member)| {
+            let is_here = |it: &Host| self.disk(*it).member == *id;
+            !living.iter().any(|it| is_here(it) || address(*it) == member.card.address)
+        };
+        let is_there = |(id, _): &(MemberId, &Member)| {
+            living.iter().any(|it| self.disk(*it).member == *id && self.disk(*it).past.served)
+        };
+        let others = || ledger.members().filter(|(id, _)| id != me);
+        let count = |group: Vec<(MemberId, &Member)>| {
+            (
+                group.iter().filter(|it| is_there(it)).count(),
+                group.into_iter().filter(is_gone).count(),
+            )
+        };
+        let mut voters = count(others().filter(|(id, _)| ledger.voters().contains(id)).collect());
+        if voters == (0, 0) {
+            voters = count(others().collect());
+        }
+        let region = self.card(host).region;
+        let region = count(others().filter(|(_, it)| it.card.region == region).collect());
+        if let Assurance::Mark(mark) = assurance
+            && !mark.is_reached_by(ledger)
+        {
+            let has_decree = |it: &Host| self.disk(*it).ledger.decree_number() >= mark.decree();
+            if !living.iter().any(has_decree)
+                || voters.1 > 0 && voters.0 <= ledger.voters().len() / 2
+            {
+                return true;
+            }
+        }
+        voters.0 < voters.1 && (region.0 == 0 || region.0 < region.1)
+    }
+
+    /// Starts a node again, on the operator's word that its disk is the member's latest.
+    pub fn trust(&mut self, host: Host) {
+        self.kill(host);
+        self.count("node: trusted by the operator");
+        self.machines[host].is_trusted = true;
+        self.boot(host);
+    }
+}

@@ -1,0 +1,257 @@
+//! Old and cloned disks that nobody vouches for, with their machines' marks and without.
+
+use meshrow_core::engine::State;
+use meshrow_core::ids::SECOND;
+use meshrow_sim::network::Host;
+use meshrow_sim::scenario;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play_with};
+
+/// Every crash and every restored disk is a boot, or none is.
+fn settings(boots: bool) -> Settings {
+    Settings { trusts_images: false, reboots: 100 * u64::from(boots), ..Settings::default() }
+}
+
+fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    [false, true].into_iter().for_each(|boots| play_with(size, &settings(boots), &history));
+}
+
+fn passes_a_schema_change(world: &mut World, host: Host) -> Outcome<bool> {
+    let request = world.change_schema(host);
+    Ok(matches!(world.reply_to(request)?, Some(Ok(_))))
+}
+
+fn clone_of(world: &mut World, host: Host) -> Host {
+    let (image, clone) = (world.disk(host).clone(), world.add_host());
+    world.restore(clone, image, Restore::Undetected);
+    clone
+}
+
+#[test]
+fn a_rolled_back_disk_that_is_cut_off_answers_nothing_and_then_catches_up() {
+    for size in [2, 3, 5] {
+        play(size, |world| {
+            let host = size - 1;
+            world.commit(host, Upsert(1, 7))?;
+            let image = world.disk(host).clone();
+            let member = image.member;
+            world.commit(host, Delete(1, 7))?;
+            world.run(SECOND)?;
+            world.restore(host, image, Restore::Undetected);
+            let cut = world.isolate(&[host]);
+            world.boot(host);
+            world.run(20 * SECOND)?;
+            // A start that is cut short proves nothing to the next.
+            world.kill(host);
+            world.boot(host);
+            world.run(20 * SECOND)?;
+            assert!(!world.answers(host));
+            world.network.heal(cut);
+            world.start(host)?;
+            assert!(world.holders(7).is_empty() && world.disk(host).member == member);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_restarted_process_serves_alone_and_a_booted_machine_only_on_the_operators_word() {
+    play_with(3, &settings(false), |world| {
+        world.isolate(&[2]);
+        world.kill(2);
+        world.start(2)?;
+        world.reboot(2);
+        world.boot(2);
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(2));
+        world.trust(2);
+        world.start(2)
+    });
+}
+
+#[test]
+fn a_region_that_boots_while_cut_off_needs_only_half_of_its_other_members() {
+    play_with(7, &settings(true), |world| {
+        let near = [(); 3].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
+        near.into_iter().try_for_each(|host| world.start(host))?;
+        world.run(5 * SECOND)?;
+        world.isolate(&near);
+        near.into_iter().for_each(|host| world.crash(host));
+        world.boot(near[0]);
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(near[0]));
+        world.start(near[1])?;
+        world.start(near[0])
+    });
+}
+
+#[test]
+fn a_fleet_returns_from_a_power_cut_even_if_that_costs_a_minority_of_its_disks() {
+    for (size, lost) in [(1, 0), (2, 0), (2, 1), (3, 0), (3, 1), (4, 1), (5, 2), (9, 3)] {
+        for waits_for_voters in [false, true] {
+            play_with(size, &Settings { waits_for_voters, ..settings(true) }, |world| {
+                world.hosts().for_each(|host| world.crash(host));
+                (size - lost..size).for_each(|host| world.wipe(host));
+                world.heal();
+                world.until("answering", |world| world.divergence().is_none())?;
+                world.must_change_schema(0)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_clone_costs_its_original_no_write_whether_that_is_cut_off_or_stopped() {
+    for is_stopped in [false, true] {
+        play(3, |world| {
+            world.isolate(&[2]);
+            world.run(5 * SECOND)?;
+            let (member, clone) = (world.disk(2).member, clone_of(world, 2));
+            world.commit(2, Upsert(1, 7))?;
+            if is_stopped {
+                world.crash(2);
+            }
+            world.start(clone)?;
+            world.commit(clone, Upsert(1, 8))?;
+            world.run(60 * SECOND)?;
+            world.converge()?;
+            assert_eq!((world.holders(7).len(), world.holders(8).len()), (4, 4));
+            assert_eq!(world.disk(2).member, member);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_clones_of_a_majority_decide_nothing_beside_their_originals() {
+    for (size, cloned) in [(2, &[0][..]), (3, &[0, 1]), (3, &[0, 1, 2]), (5, &[0, 1, 2])] {
+        play(size, |world| {
+            world.run(20 * SECOND)?;
+            world.isolate(cloned);
+            let clones: Vec<_> = cloned.iter().map(|host| clone_of(world, *host)).collect();
+            clones.iter().for_each(|clone| world.boot(*clone));
+            world.run(20 * SECOND)?;
+            world.must_change_schema(0)?;
+            for host in world.hosts().filter(|host| !cloned.contains(host)) {
+                assert!(!passes_a_schema_change(world, host)?);
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn voters_that_move_one_after_another_keep_their_unsent_writes_and_go_on_deciding() {
+    play(3, |world| {
+        for host in 0..3 {
+            world.isolate(&[host]);
+            let write = world.commit(host, Upsert(1, 7))?;
+            let moved = clone_of(world, host);
+            world.destroy(host);
+            world.start(moved)?;
+            world.run(5 * SECOND)?;
+            world.must_change_schema(moved)?;
+            assert!(world.living().into_iter().all(|it| world.disk(it).ledger.holds(write)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_founders_early_image_catches_up_with_the_members_that_it_does_not_know() {
+    for boots in [false, true] {
+        play_with(1, &Settings { seeds: 1, ..settings(boots) }, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            let image = world.disk(0).clone();
+            for host in [(); 2].map(|()| world.add_host()) {
+                world.start(host)?;
+            }
+            world.run(5 * SECOND)?;
+            world.commit(0, Delete(1, 7))?;
+            world.must_change_schema(0)?;
+            world.run(SECOND)?;
+            world.restore(0, image, Restore::Undetected);
+            world.boot(0);
+            world.just_until(|world| world.answers(0))?;
+            assert!(world.holders(7).is_empty());
+            world.change_schema(0);
+            Ok(())
+        });
+    }
+}
+
+/// The fleet grows from two while n1 is down, and n0 then goes back to before that.
+fn roll_back_the_sole_voter(world: &mut World) -> Outcome {
+    world.run(20 * SECOND)?;
+    let image = world.disk(0).clone();
+    world.crash(1);
+    for host in [(); 3].map(|()| world.add_host()) {
+        world.start(host)?;
+    }
+    world.run(10 * SECOND)?;
+    world.must_change_schema(0)?;
+    world.run(SECOND)?;
+    world.restore(0, image, Restore::Undetected);
+    Ok(())
+}
+
+fn boot_and_ask(world: &mut World) -> Outcome<bool> {
+    [0, 1].into_iter().for_each(|host| world.boot(host));
+    world.run(10 * SECOND)?;
+    passes_a_schema_change(world, 0)
+}
+
+#[test]
+fn a_rolled_back_sole_voter_hears_of_later_members_though_its_one_peer_is_as_old() {
+    play(2, |world| {
+        roll_back_the_sole_voter(world)?;
+        assert!(boot_and_ask(world)?);
+        assert_eq!(world.disk(0).ledger.members().count(), 5);
+        Ok(())
+    });
+}
+
+fn cut_off_a_rolled_back_sole_voter(boots: bool) {
+    play_with(2, &settings(boots), |world| {
+        roll_back_the_sole_voter(world)?;
+        world.isolate(&[0, 1]);
+        assert!(!boot_and_ask(world)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rolled_back_sole_voter_that_is_cut_off_with_a_peer_as_old_decides_nothing() {
+    cut_off_a_rolled_back_sole_voter(false);
+}
+
+/// Both disks, and all that reaches them, are those of a fleet of two that returns from a power cut.
+#[test]
+#[should_panic(expected = "OneSchema")]
+fn known_issue_that_sole_voter_forks_the_fleet_if_its_machine_has_booted_too() {
+    cut_off_a_rolled_back_sole_voter(true);
+}
+
+#[test]
+fn a_voter_whose_mark_shows_a_lost_decree_does_not_help_to_use_its_number_again() {
+    play_with(3, &settings(false), |world| {
+        world.run(20 * SECOND)?;
+        let image = world.disk(0).clone();
+        world.crash(2);
+        world.must_change_schema(0)?;
+        world.restore(0, image, Restore::Undetected);
+        world.wipe(1);
+        world.heal();
+        world.run(20 * SECOND)?;
+        assert_eq!(world.state(0), Some(State::Waiting));
+        assert!(!passes_a_schema_change(world, 2)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_seed_in_which_the_only_voters_clone_forked_the_schema_passes() {
+    scenario::run(2_030_000_617, None, 0).result.unwrap();
+}

@@ -37,6 +37,12 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
                 "the fleet's table has no column {name}. Add it, or leave the table out with --table"
             )
         };
+        if own.not_null && source.has_null(table, name)? {
+            bail!(
+                "column {name} holds NULL, which a key or a NOT NULL column cannot. Correct or \
+                 delete those rows"
+            )
+        }
         let form = forms.iter().find(|it| it.0.id == own.id).map(|it| it.1);
         let is_alike =
             own.declared_type.eq_ignore_ascii_case(declared) && table.strict == target.strict;
@@ -51,12 +57,18 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
     }
     let converts = |column: &Column| column.form.is_some() || column.affinity.is_some();
     let place = |name: &str| columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
-    let key: Option<Vec<_>> = target.key_columns().map(|column| place(&column.name)).collect();
+    // A part of the key that the file lacks gets its default, which only a random one varies.
+    let part = |column: &meshrow_schema::Column| {
+        let default = column.default.as_deref().unwrap_or_default().to_ascii_lowercase();
+        Some(place(&column.name)).filter(|at| at.is_some() || !default.contains("random"))
+    };
+    let key: Option<Vec<_>> = target.key_columns().map(part).collect();
     // Rows that the file tells apart stay apart, if the fleet has the same key and takes it as it is.
     let key = key.filter(|key| {
-        key.iter().any(|&at| converts(&columns[at]))
+        key.iter().flatten().any(|&at| converts(&columns[at]))
             || target.key.iter().any(|part| part.collation != "BINARY")
-            || !key.iter().map(|&at| &table.columns[at]).eq(&table.key)
+            || table.key.is_empty()
+            || !key.iter().flatten().map(|&at| &table.columns[at]).eq(&table.key)
     });
     if key.is_none() && !columns.iter().any(converts) {
         return Ok(Vec::new());
@@ -73,10 +85,11 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
         }
         let Some(key) = &key else { continue };
         let stored = |&at: &usize| converted[at].as_ref().map_or(row.get_ref_unwrap(at), borrowed);
-        let values = key.iter().map(stored);
+        let values = key.iter().map(|at| at.as_ref().map_or(ValueRef::Integer(0), stored));
         match scratch.prepare_cached(&add_key)?.execute(params_from_iter(values)) {
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
-                let shown: Vec<_> = key.iter().map(|at| show(&owned(stored(at)))).collect();
+                let shown: Vec<_> =
+                    key.iter().flatten().map(|at| show(&owned(stored(at)))).collect();
                 bail!(
                     "two rows would have the one key ({}). Create the table yourself with a key \
                      that tells them apart, such as one declared TEXT",

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use meshrow_client::api::words::count;
-use meshrow_client::{Client, Statement, WriteOptions};
+use meshrow_client::{Client, Statement};
 use meshrow_schema::{Catalog, quote};
 
 use self::source::{Batch, Source, Table};
@@ -69,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             });
             copy.await.with_context(|| {
                 let (name, done) = (&table.name, bar.position());
-                format!("stopped in {name} after {done} rows in all; go on with --replace")
+                format!("stopped in {name} after {done} rows in all; mend the cause, and go on with --replace")
             })?;
         }
         drop(bar);
@@ -159,11 +159,10 @@ async fn create_missing(client: &Client, source: &Source, live: &Catalog) -> any
 
 async fn insert(client: &Client, statement: Statement) -> anyhow::Result<()> {
     let statements = [statement];
-    let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
     let mut tries = 0;
     loop {
         tries += 1;
-        match client.execute_with(&statements, &options).await {
+        match client.execute(&statements).await {
             Err(error) if error.is_retryable() && tries < MAX_TRIES => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }

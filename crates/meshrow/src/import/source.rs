@@ -92,6 +92,11 @@ impl Source {
         Ok(Self { conn, objects, tables, left_out })
     }
 
+    pub fn has_null(&self, table: &Table, column: &str) -> Result<bool> {
+        let sql = format!("SELECT 1 FROM {} WHERE {} IS NULL", quote(&table.name), quote(column));
+        Ok(self.conn.prepare(&sql)?.exists([])?)
+    }
+
     /// Reads a table in key order, which is how a node takes rows fastest.
     pub fn select(&self, table: &Table) -> Result<rusqlite::Statement<'_>> {
         let list =

@@ -141,6 +141,7 @@ fn import_changes_no_value_in_silence_and_merges_no_rows() {
     let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
     let node = fleet.n(0);
     node.migrate("CREATE TABLE zips (v INTEGER PRIMARY KEY); CREATE TABLE names (v TEXT PRIMARY KEY COLLATE NOCASE)").ok();
+    node.migrate("CREATE TABLE tenants (name TEXT PRIMARY KEY DEFAULT 'all', v TEXT)").ok();
     let file = Connection::open(temp.path().join("old.db")).unwrap();
     let import = |table: &str, kind: &str, values: &str, flags: &str| {
         let fill = format!(
@@ -183,9 +184,22 @@ fn import_changes_no_value_in_silence_and_merges_no_rows() {
             "two rows",
         ),
         ("names", "TEXT", "('a'), ('A')", "two rows"),
+        ("nulls", "TEXT DEFAULT ''", "(NULL), ('')", "NULL"),
+        ("tenants", "TEXT", "('a'), ('b')", "two rows"),
         ("odd", "DATE", "('2027-01-05'), ('soon')", "no date"),
     ] {
         let refusal = import(table, kind, values, " --replace --convert").unwrap_err();
         assert!(refusal.contains(words) && refusal.contains("nothing was imported"), "{refusal}");
     }
+}
+
+#[test]
+fn import_is_strict_on_a_strict_node() {
+    let (fleet, temp) = (TestFleet::up_with(3, 1, &["--strict"]), tempfile::tempdir().unwrap());
+    let file = "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1)";
+    Connection::open(temp.path().join("old.db")).unwrap().execute_batch(file).unwrap();
+    fleet.partition("n0").unwrap();
+    let import = format!("import old.db --url {}", fleet.n(0).url);
+    let error = meshrow(temp.path(), &import).unwrap_err();
+    assert!(error.contains("committed here"), "{error}");
 }

@@ -1,7 +1,8 @@
 //! The data directory's lock and layout.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use meshrow_store::StagedFile;
@@ -41,7 +42,7 @@ impl Directory {
     /// Locks the directory, creating it if need be.
     pub fn lock(path: impl AsRef<Path>) -> Result<Self, Error> {
         let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
-        fs::create_dir_all(&path).map_err(unusable)?;
+        create_private(path.as_ref()).map_err(unusable)?;
         let path = fs::canonicalize(&path).map_err(unusable)?;
         let lock =
             File::options().create(true).append(true).open(path.join(LOCK)).map_err(unusable)?;
@@ -95,6 +96,17 @@ impl Directory {
     pub fn is_empty(&self) -> Result<bool, Error> {
         Ok(set_aside::folders(self)?.is_empty() && recovery::holds_nothing(self)?)
     }
+}
+
+/// A new directory is closed to all but its owner and its group, since its files hold every row.
+fn create_private(path: &Path) -> io::Result<()> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    DirBuilder::new().recursive(true).mode(0o750).create(path)?;
+    if path.metadata()?.permissions().mode() & 0o001 != 0 {
+        let path = path.display();
+        tracing::warn!("any user of this machine can read every row: run `chmod o= {path}`");
+    }
+    Ok(())
 }
 
 /// Makes the folder again if it was removed. If that fails, so does whatever uses it.

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -45,19 +45,22 @@ pub fn folders(dir: &Directory) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Moves files out of the way, and gives their folder.
-pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
+fn new_folder(dir: &Directory) -> io::Result<PathBuf> {
     let last = folders(dir)?.pop();
     let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());
-    let parent = dir.path().join(FOLDER);
-    let folder = parent.join(format!("{:04}", number.unwrap_or(0) + 1));
-    fs::create_dir_all(&folder)?;
+    let folder = dir.path().join(FOLDER).join(format!("{:04}", number.unwrap_or(0) + 1));
+    fs::create_dir_all(&folder).map(|()| folder)
+}
+
+/// Moves files out of the way, and gives their folder.
+pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
+    let folder = new_folder(dir)?;
     // A full disk costs only the explanation, and the member's id.
     let _ = fs::write(folder.join(REASON), reason);
     // The link keeps the inode number, by which a copy is told from the original.
     let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
     let _ = fs::copy(dir.path().join(identity::SPARE), folder.join(identity::SPARE));
-    meshrow_log::sync_dir(&parent)?;
+    meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
     move_files(files, dir.path(), &folder)?;
     Ok(folder)
 }
@@ -217,12 +220,41 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool
     }
 }
 
+/// Whether the rows whose versions a file has forgotten are surely in `fleet`.
+fn has_pruned_only_what_is_in(
+    fleet: &Ledger,
+    (file, own): (&Connection, &Ledger),
+) -> Result<bool, Error> {
+    Ok(fleet.holds_writes_of(own, own.prune_point().max(meshrow_store::pruned_in(file)?)))
+}
+
+/// Keeps a copy of tables that are about to be replaced, if they may have rows that `fleet` lacks
+/// and that cannot be stranded.
+pub fn keep_if_pruned_apart(
+    dir: &Directory,
+    (file, own): (&Connection, &Ledger),
+    fleet: &Ledger,
+) -> Result<(), Error> {
+    if has_pruned_only_what_is_in(fleet, (file, own))? {
+        return Ok(());
+    }
+    let draft = dir.scratch_folder()?;
+    file.backup("main", draft.path().join(DB), None::<fn(_)>)?;
+    let reason = "this node had pruned writes that the fleet lacks, as on one side of a fork";
+    meshrow_log::replace_file(&draft.path().join(REASON), reason.as_bytes())?;
+    meshrow_log::replace_file(&draft.path().join(SALVAGED), &[])?;
+    let folder = new_folder(dir)?;
+    fs::rename(draft.path(), &folder)?;
+    meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
+    tracing::warn!("{reason}, so its tables are kept in {}", folder.display());
+    Ok(meshrow_log::sync_dir(dir.path())?)
+}
+
 /// A SQLite file that was set aside.
 struct OldTables {
     conn: Connection,
     basis: Basis,
-    /// It may have forgotten which of its rows were written up to here.
-    prune_point: Micros,
+    ledger: Ledger,
 }
 
 impl OldTables {
@@ -242,14 +274,12 @@ impl OldTables {
         let mut basis = Basis::new(catalog, &saved.ledger);
         // The tables may have applied decrees since the ledger was saved.
         basis.decree.take_if(|_| applied != saved.position);
-        let prune_point = saved.ledger.prune_point().max(meshrow_store::pruned_in(&conn)?);
-        Ok(Some(Self { conn, basis, prune_point }))
+        Ok(Some(Self { conn, basis, ledger: saved.ledger }))
     }
 
-    /// Says whether that was all. What the file has pruned is surely in `fleet` only if that has
-    /// sealed as far, which a restored backup has not.
+    /// Says whether that was all.
     fn strand(self, dir: &Directory, fleet: &Ledger) -> Result<bool, Error> {
         stranded::keep_from_file(dir, &self.conn, &self.basis, fleet)?;
-        Ok(self.basis.fleet == fleet.fleet() && self.prune_point <= fleet.prune_point())
+        has_pruned_only_what_is_in(fleet, (&self.conn, &self.ledger))
     }
 }

@@ -42,6 +42,14 @@ impl Base {
 }
 
 impl Ledger {
+    /// Whether this holds every row change of `other` up to `point`. If `other` has pruned that far
+    /// and this does not, as across a fork or a restore, nothing says which rows those changed.
+    pub fn holds_writes_of(&self, other: &Self, point: Micros) -> bool {
+        other
+            .write_times()
+            .all(|(origin, time)| self.holds(Stamp { time: time.min(point), origin }))
+    }
+
     /// The time of the last transaction held of each origin, open or closed.
     fn ends(&self) -> impl Iterator<Item = (OriginId, Micros)> {
         let closed = self.decreed.closed.iter().map(|(origin, end)| (*origin, end.time));

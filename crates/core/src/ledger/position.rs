@@ -12,7 +12,7 @@ use crate::token::{Position, Token};
 
 /// A shortened id keeps this many more bits than it takes to number the origins.
 const SPARE_BITS: u32 = 12;
-/// How many ways to match shortened ids to origins are tried. Two are already rare.
+/// No node writes a position with more ways to match its shortened ids to origins. Two are already rare.
 const MAX_READINGS: usize = 4096;
 
 /// An origin's last transaction that changed rows.
@@ -184,7 +184,10 @@ impl Ledger {
                     let longer = readings.iter().flat_map(|reading: &Vec<Stamp>| {
                         fitting().map(|origin| [&reading[..], &[Stamp { time, origin }]].concat())
                     });
-                    readings = longer.take(MAX_READINGS).collect();
+                    readings = longer.take(MAX_READINGS + 1).collect();
+                    if readings.len() > MAX_READINGS {
+                        return None;
+                    }
                 }
             }
         }
@@ -282,6 +285,18 @@ mod tests {
         assert_eq!(reader.causes(&token(&issuer), |_| false), Some(vec![txn.stamp()]));
         reader.fleet = FleetId(10);
         assert!(!reader.covers(&token(&issuer)));
+    }
+
+    #[test]
+    fn a_position_that_no_node_would_write_costs_little() {
+        let ledger = ledger_of((0..4096).map(|id| id << 52));
+        let of = |shift, entries| Position { shift, top: 1, entries, ..Position::default() };
+        assert_eq!(Position::decode(&of(63, vec![(0, 1); 1000]).encode()), None);
+
+        // Two origins fit each entry, and the first of each pair make up the check.
+        let mut pairs = of(53, (0..2048).map(|id| (id, 1)).collect());
+        pairs.check = ledger.fleet.0;
+        assert!(!ledger.covers(&Position::decode(&pairs.encode()).unwrap().into()));
     }
 
     #[test]

@@ -110,7 +110,8 @@ impl Position {
             let age = if power == ZERO_AGE { 0 } else { odd.checked_mul(1 << power)? };
             entries.push((id, top.checked_sub(age)?));
         }
-        input.is_finished().then_some(Self {
+        let are_distinct = entries.is_sorted_by(|a, b| a.0 < b.0);
+        (are_distinct && input.is_finished()).then_some(Self {
             floor,
             schema_number,
             decree,

@@ -162,7 +162,8 @@ pub fn keep_from_replica(
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &basis, log, is_stranded)?;
-    keep_from_file(dir, file, &basis, fleet)
+    keep_from_file(dir, file, &basis, fleet)?;
+    set_aside::keep_if_pruned_apart(dir, (file, own), fleet)
 }
 
 pub fn keep_from_file(

@@ -131,7 +131,7 @@ impl Rivals {
         // What came after the log was read may have been pruned already.
         let known_after =
             if pruned > self.settled { pruned } else { pruned.min(self.complete_after) };
-        let (mut objection, live) = (None, db.catalog().clone());
+        let (mut objection, live, mut own_deletes) = (None, db.catalog().clone(), HashSet::new());
         for_each_row(&live, effects, |row, effect| {
             if objection.is_some() {
                 return Ok(());
@@ -146,8 +146,11 @@ impl Rivals {
             let knew = match effect.knew {
                 Knew::Delete(marker) if effect.op == Op::Insert => marker.time,
                 Knew::Nothing { pruned } if effect.op == Op::Insert => pruned,
+                // A fleet of format 1 says this of every insert.
+                Knew::Own if effect.op == Op::Insert && !own_deletes.contains(&row) => 0,
                 _ => written.time,
             };
+            own_deletes.extend((effect.op == Op::Delete).then_some(row));
             objection = match () {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
                 () if changed > written => Some(OVERWRITES),

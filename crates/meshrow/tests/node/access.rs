@@ -1,6 +1,7 @@
 //! Tokens, TLS, and pages from other sites.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually};
@@ -106,6 +107,35 @@ fn an_insecure_node_answers_only_at_names_that_no_other_site_can_have() {
     {
         assert_eq!(status_with(&node.http, "/v1/status", &[("Host", host)]), status, "{host}");
     }
+    for host in ["a{b.site.example", "a\"b.site.example", "a`b.site.example"] {
+        assert_eq!(status_with(&node.http, "/v1/status", &[("Host", host)]), 403, "{host}");
+    }
+}
+
+#[test]
+fn each_way_to_sign_in_has_a_header_of_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = dir.path().join("tokens");
+    fs::write(&tokens, "ops admin admin-0123456789ab").unwrap();
+    let node =
+        Process::start(&dir.path().join("node"), &["--tokens-file", tokens.to_str().unwrap()]);
+    let reply = node.http.agent.get(&node.http.url).call().unwrap();
+    let challenges: Vec<_> = reply.headers().get_all("www-authenticate").iter().collect();
+    assert_eq!(challenges, ["Basic realm=\"meshrow\"", "Bearer"]);
+}
+
+#[test]
+fn a_new_directory_is_closed_to_other_users_and_an_open_one_draws_a_warning() {
+    let temp = tempfile::tempdir().unwrap();
+    let dir = temp.path().join("deep/node");
+    let mode = || dir.metadata().unwrap().permissions().mode() & 0o777;
+    assert!(meshrow("init", &dir, &[]).status().unwrap().success());
+    assert_eq!(mode() & 0o027, 0);
+
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
+    let said = meshrow("init", &dir, &[]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("chmod o="));
+    assert_eq!(mode(), 0o755);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use meshrow_core::rows::{self, Effect, Knew};
 use serde_json::json;
 
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
@@ -314,4 +315,38 @@ fn after_a_new_founding_only_force_replays_what_the_old_fleet_stranded() {
         assert_eq!(replay(&node.http, true).0, 1);
         assert_eq!(node.http.rows("SELECT value FROM items WHERE id = 1"), json!([["stale"]]));
     }
+}
+
+#[test]
+fn a_node_that_is_cut_off_replays_nothing_without_force() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    node.write("UPDATE items SET value = 'old' WHERE id = 1").ok();
+    strand(&fleet, 1);
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    peer.write("UPDATE items SET value = 'new' WHERE id = 1").ok();
+    node.post("/v1/stranded/replay", "").refused(503, "no_majority", "nothing was replayed");
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([["new"]]));
+}
+
+#[test]
+fn an_insert_of_the_first_format_is_not_taken_to_have_known_of_deletes() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    peer.write("INSERT INTO items VALUES (11, 'revoked')").ok();
+    peer.write("DELETE FROM items WHERE id = 11").ok();
+    node.write("INSERT INTO items VALUES (11, 'revived')").ok();
+    strand(&fleet, 1);
+    let file =
+        rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db")).unwrap();
+    let kept: Vec<u8> = file.query_row("SELECT effect FROM effects", [], |row| row.get(0)).unwrap();
+    let effects =
+        rows::decode(&kept).unwrap().into_iter().map(|it| Effect { knew: Knew::Own, ..it });
+    file.execute("UPDATE effects SET effect = ?, crc = NULL", [&rows::encode(effects)[..]])
+        .unwrap();
+    let (replayed, reasons) = replay(&node, false);
+    assert!(replayed == 0 && reasons.contains("deleted a row"), "{reasons}");
 }

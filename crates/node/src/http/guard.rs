@@ -45,8 +45,10 @@ pub(super) fn refusal<B>(access: &Access, request: &Request<B>) -> Option<Respon
         let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`";
         let mut response = Failure(ApiError::new(Code::Unauthorized, reason)).into_response();
         // A browser then asks for the token as a password, which opens the status page.
-        let challenge = HeaderValue::from_static("Basic realm=\"meshrow\", Bearer");
-        response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
+        // Chromium reads only one challenge from each header.
+        for challenge in ["Basic realm=\"meshrow\"", "Bearer"] {
+            response.headers_mut().append(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
+        }
         return Some(response);
     };
     let (name, has, needs) = (&user.name, user.role.name(), needed.name());
@@ -74,8 +76,10 @@ pub(super) fn lack_of_room<B>(full: Option<&ApiError>, request: &Request<B>) -> 
 /// requests to the node directly, or point its own DNS name there.
 fn foreign_site<B>(access: &Access, request: &Request<B>) -> Option<String> {
     let headers = request.headers();
-    let named = || Authority::try_from(headers.get(HOST)?.as_bytes()).ok();
-    let host = request.uri().authority().cloned().or_else(named);
+    let named = headers.get(HOST).map(|name| Authority::try_from(name.as_bytes()));
+    let Ok(host) = request.uri().authority().cloned().map(Ok).or(named).transpose() else {
+        return Some("the request's `Host` is not a host name".into());
+    };
     let is_other = |page: &HeaderValue| {
         let page = Uri::try_from(page.as_bytes()).ok();
         host.is_none() || page.as_ref().and_then(Uri::authority) != host.as_ref()

@@ -139,6 +139,7 @@ struct Shared {
     log_limit: LogLimit,
     stream_ids: RandomState,
     refusal: Mutex<Option<(SocketAddr, String)>>,
+    has_met_older_peer: Mutex<bool>,
 }
 
 impl Shared {
@@ -218,6 +219,7 @@ impl Transport {
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
             refusal: Mutex::default(),
+            has_met_older_peer: Mutex::default(),
         });
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
         Ok((
@@ -309,6 +311,11 @@ impl Transport {
     /// The key that the peer with this advertised address proved, while it has a connection to this node.
     pub fn key_of(&self, peer: SocketAddr) -> Option<PublicKey> {
         lock(&self.shared.peer_keys).values().find(|it| it.0 == peer).map(|it| it.1)
+    }
+
+    /// Whether any peer that it dialled spoke an earlier wire version.
+    pub fn has_met_older_peer(&self) -> bool {
+        *lock(&self.shared.has_met_older_peer)
     }
 
     /// The latest refusal by a peer (another secret or wire version), until that peer accepts this node.

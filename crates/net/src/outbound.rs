@@ -226,6 +226,8 @@ impl Sender<'_> {
             }
             None => shared.log_limit.warn("cannot reach a peer", peer, error),
         }
+        *lock(&shared.has_met_older_peer) |=
+            matches!(error, HandshakeError::Version(version) if *version < crate::WIRE_VERSION);
         shared.inbox.report_unreachable(peer);
     }
 }

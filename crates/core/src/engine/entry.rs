@@ -123,6 +123,14 @@ impl Engine {
         self.timers.join_at = Micros::MAX;
     }
 
+    /// A peer runs version 0.1.0, which cannot talk to this one. If the fleet is being upgraded from
+    /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
+    pub fn on_older_peer(&mut self) {
+        if let Some(gate) = self.gate.as_mut().filter(|_| self.durable.format() == 1) {
+            gate.waive_witnesses();
+        }
+    }
+
     fn approach(&mut self, now: Micros) -> State {
         let is_new = !self.durable.has_started(self.member);
         let fleet = if is_new { self.find_fleet(now) } else { Ok(()) };

@@ -226,6 +226,11 @@ impl Host {
     }
 
     fn on_transport(&mut self, event: meshrow_net::Event) {
+        if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running)
+            && self.transport.has_met_older_peer()
+        {
+            running.engine.on_older_peer();
+        }
         self.feed(match event {
             meshrow_net::Event::Frame { from, bytes, .. } => Event::Frame { from, frame: bytes },
             meshrow_net::Event::Unreachable(peer) => Event::Unreachable(peer),

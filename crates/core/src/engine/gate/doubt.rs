@@ -65,6 +65,11 @@ impl Gate {
         self.doubt.may_be_clone && self.fellows(held).next().is_some()
     }
 
+    /// Lets a disk of which nothing is known start like an intact one.
+    pub fn waive_witnesses(&mut self) {
+        self.doubt.may_be_old &= self.doubt.lost.is_some();
+    }
+
     /// Whether enough voters are running to admit this disk as a new member.
     pub fn could_be_admitted(&self, held: &Ledger) -> bool {
         let running = self.voters(held).filter(|(id, _)| self.is_running(*id));

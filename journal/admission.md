@@ -31,13 +31,13 @@ These were compared by reasoning through histories, and the chosen ones were tes
 | A disk that finds it has a double | Starts again from a snapshot, unless it is only older | Keeping its data under a new id. Its cut-off inserts know of no delete whose marker has gone, so nodes would merge them differently |
 | `--retire-after-seconds` | Removed | No rule tells three dead members from three cut-off ones that confirm each other's writes |
 
-`--wait-for-voters` is off by default because an intact node that reboots while cut off must serve, and nothing on a disk tells a
-rollback beneath the file system from a reboot.
+Nothing on a disk tells a rollback beneath the file system from a reboot, but [a mark in memory](bugs/known_rolled_back_disk.md) tells both from
+a restarted process. `--wait-for-voters` is off by default because a region that is cut off must serve.
 
 ## What it costs
 
 - No node joins without a majority. A fleet of two needs force when its one voter loses its disk.
-- What a rolled-back disk writes while cut off is always stranded. 0.1.0 often kept it.
+- What a rolled-back disk writes while cut off, which takes `--trust-disk`, is always stranded. 0.1.0 often kept it.
 - After a disk is replaced, markers stay for an hour.
 - Three disks that are replaced at once may hold the only copies of a strict write, so [pruning waits for force](doubles.md#seats-and-force).
 - An up-to-date clone that boots while its original is cut off takes its place, since a machine that has moved looks the same.

@@ -155,11 +155,11 @@ was sound, against the one member left. Only a member that has started can now s
 
 ## The only voter's clone
 
-This is not fixed. In seed 2030000617, at fe5476f, a fleet of two has one voter. Its disk is cloned to another address while the original is cut off. The clone hears
+[A disk at another address now joins as a new member](bugs/clone_evicts_original.md), which is the first option below. In seed 2030000617, at fe5476f, a fleet of two has one voter. Its disk is cloned to another address while the original is cut off. The clone hears
 nothing of the original, takes itself for a moved disk, recovers its votes from the other member, and passes decree 19. The original is a majority by itself, and passes another decree 19.
 The rule that answers count together only if their authors know each voter at one address cannot help, since neither copy needs any other answer. Clones of any majority do the same.
 
-| Option, none built yet | Cost |
+| Option | Cost |
 |---|---|
 | A voter that has moved counts only once a majority at the old addresses has agreed to the move, or an operator forces it | A fleet of two whose voter gets a new address, or a fleet that is renumbered at once, needs force |
 | The same, but a refused connection or another directory at the old address counts as that agreement | Force is needed only where the old address stays silent |

@@ -215,16 +215,8 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
-        let fences = self.shared.queue.lock().fences.clone();
-        if !fence::stops(&fences, self.replica.db.catalog(), &write.work) {
-            return write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write);
-        }
-        let mut queue = self.shared.queue.lock();
-        queue.schedule.hold(write);
-        if queue.fences != fences {
-            queue.schedule.release();
-        }
-        None
+        let write = fence::admit(self.shared, self.replica.db.catalog(), write)?;
+        write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
     fn run_write(&mut self, work: Work, terms: &Terms, is_trial: bool) -> Result<Done, Error> {

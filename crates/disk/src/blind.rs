@@ -16,7 +16,7 @@ pub fn is_blind(request: &Request) -> bool {
         room.checked_sub(sql.len()).map(|left| room = left).is_some() && is_plain_insert(sql)
     };
     match request {
-        Request::Statements(statements) => statements.iter().all(|it| inserts(&it.sql)),
+        Request::Statements(statements) => statements.given().iter().all(|it| inserts(&it.sql)),
         Request::Script(script) => {
             let is_insert =
                 |step: &Step| matches!(step, Step::Line(line, _) if inserts(&line.statement.sql));
@@ -40,7 +40,7 @@ mod tests {
     #[test]
     fn only_inserts_that_read_nothing_are_blind() {
         let blind = |sql: &[&str]| {
-            is_blind(&Request::Statements(sql.iter().map(|&it| it.into()).collect()))
+            is_blind(&Request::Statements(Vec::from_iter(sql.iter().map(|&it| it.into())).into()))
         };
         assert!(blind(&["INSERT INTO t VALUES (1, 'select')", " insert into u (a) values (?);"]));
         for sql in [

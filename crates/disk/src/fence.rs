@@ -1,32 +1,74 @@
 //! Keeps this node's writes in series with the rows of a migration.
 //!
 //! Those rows are made before the vote and applied after it. Meanwhile a write to one of their
-//! tables waits, as it would for a lock. Writes to other tables go on.
+//! tables waits, as it would for a lock, and is refused if the voters take long. Writes to other
+//! tables go on. A decree that has been offered may pass after its client has given up, or after a
+//! restart, so its fence is kept in a file until the outcome is known.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use meshrow_api::ApiError;
+use meshrow_api::{ApiError, Code};
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::tokenize;
 use meshrow_store::Request;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use crate::queue::{Terms, Work};
+use crate::directory::if_there;
+use crate::queue::{self, Queue, Terms, Work, Write};
 use crate::shared::Shared;
+use crate::{Error, vote};
 
-/// The ids of tables.
-pub type Tables = BTreeSet<u32>;
+const FILE: &str = "undecided";
+/// How long a write waits for the voters.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How often the writer looks whether a write has waited that long.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// While it lives, this node's writes that name one of its tables wait.
+/// The ids of tables. `None` stands for all.
+type Tables = Option<BTreeSet<u32>>;
+
+#[derive(Default)]
+struct State {
+    tables: Tables,
+    /// When its rows were made, and the wait for other nodes began.
+    drafted: OnceLock<Duration>,
+    /// Once it may have been offered to the voters: the number of the schema that it changes.
+    base: OnceLock<u64>,
+}
+
+/// The fences that are up.
+#[derive(Default)]
+pub struct Fences {
+    up: Vec<Arc<State>>,
+    /// When the writes that wait for a vote are looked at again.
+    pub look_at: Option<Instant>,
+}
+
+/// The fences whose votes nobody awaits any more.
+#[derive(Default)]
+pub struct Undecided {
+    waiting: Mutex<Vec<Arc<State>>>,
+    added: Notify,
+    /// Held while the file is written.
+    saving: Mutex<()>,
+}
+
+/// While it lives, this node's writes that name one of its tables wait. One that is dropped after
+/// its [offer](Self::offer) stays up, for [`Disk::undecided`](crate::Disk::undecided).
 pub struct Fence {
     shared: Arc<Shared>,
-    tables: Arc<Tables>,
+    state: Arc<State>,
 }
 
 impl Fence {
     /// Fences the tables that `request` may use after `ddl`. It blocks until every write that has
     /// begun on them is committed.
-    pub fn raise(
+    pub(crate) fn raise(
         shared: &Arc<Shared>,
         ddl: &[String],
         request: &Request,
@@ -35,37 +77,134 @@ impl Fence {
         // These give an existing table another name, by which the request may know it.
         let names_anew = |sql: &&str| tokenize(sql).iter().any(|it| it.is_any(&["RENAME", "VIEW"]));
         let aliases = ddl.iter().map(String::as_str).filter(names_anew);
-        let tables = Arc::new(named(&catalog, request.sql().chain(aliases)).collect::<Tables>());
-        shared.queue.lock().fences.push(tables.clone());
-        let fence = Self { shared: shared.clone(), tables };
+        let tables = Some(named(&catalog, request.sql().chain(aliases)).collect());
+        let state = Arc::new(State { tables, ..State::default() });
+        shared.queue.lock().fences.up.push(state.clone());
+        let fence = Self { shared: shared.clone(), state };
         // No write passes one that is running, so the answer to an empty one comes after that.
-        let empty =
-            Work::Client(Arc::new(Request::Statements(Vec::new())), std::time::Duration::MAX);
+        let empty = Work::Client(Arc::new(Request::Statements(Vec::new().into())), Duration::MAX);
         let answer = shared.submit(empty, Terms::default())?.blocking_recv();
         answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| fence)
+    }
+
+    /// From here on writes wait for other nodes, and so only briefly.
+    pub(crate) fn note_drafted(&self) {
+        self.state.drafted.get_or_init(queue::now);
+        self.shared.queue.lock().schedule.release();
+        self.shared.wake.notify_one();
+    }
+
+    /// Call it before the voters hear of a migration with rows, whose base this is. It blocks.
+    pub fn offer(self, base: u64) -> Result<Self, ApiError> {
+        self.state.base.get_or_init(|| base);
+        let Err(error) = save(&self.shared) else { return Ok(self) };
+        self.settle();
+        let error = format!("this node's disk failed ({error}); nothing changed");
+        Err(ApiError::new(Code::NotReady, error))
+    }
+
+    /// Whether a node whose schema has this number knows the outcome from that alone.
+    pub fn is_passed_by(&self, schema_number: u64) -> bool {
+        self.state.base.get().is_none_or(|base| *base < schema_number)
+    }
+
+    /// Takes it down, once this node has applied its migration or that can no longer pass. It blocks.
+    pub fn settle(self) {
+        self.take_down();
+        // A fence that is left in the file costs the next start one vote.
+        save(&self.shared).unwrap_or_else(|error| tracing::warn!("cannot update {FILE}: {error}"));
+    }
+
+    fn take_down(&self) {
+        let mut queue = self.shared.queue.lock();
+        queue.fences.up.retain(|state| !Arc::ptr_eq(state, &self.state));
+        queue.schedule.release();
+        drop(queue);
+        self.shared.wake.notify_one();
+    }
+
+    /// Waits for a fence whose vote has an unknown outcome.
+    pub(crate) async fn undecided(shared: &Arc<Shared>) -> Self {
+        loop {
+            if let Some(state) = shared.undecided.waiting.lock().pop() {
+                return Self { shared: shared.clone(), state };
+            }
+            shared.undecided.added.notified().await;
+        }
     }
 }
 
 impl Drop for Fence {
     fn drop(&mut self) {
-        let mut queue = self.shared.queue.lock();
-        queue.fences.retain(|tables| !Arc::ptr_eq(tables, &self.tables));
-        queue.schedule.release();
-        drop(queue);
-        self.shared.wake.notify_one();
+        if self.state.base.get().is_none() {
+            return self.take_down();
+        }
+        if self.shared.queue.lock().fences.up.iter().any(|it| Arc::ptr_eq(it, &self.state)) {
+            self.shared.undecided.waiting.lock().push(self.state.clone());
+            self.shared.undecided.added.notify_one();
+        }
     }
 }
 
-/// Whether the work must wait for one of these fences.
-pub fn stops(fences: &[Arc<Tables>], catalog: &Catalog, work: &Work) -> bool {
-    match work {
-        _ if fences.is_empty() => false,
-        Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
-            named(catalog, request.sql()).any(|id| fences.iter().any(|it| it.contains(&id)))
-        }
-        Work::Replay(_) => true,
-        Work::Aside(_) => false,
+fn path(db_path: &Path) -> PathBuf {
+    db_path.with_file_name(FILE)
+}
+
+fn save(shared: &Shared) -> Result<(), Error> {
+    let (_saving, path) = (shared.undecided.saving.lock(), path(&shared.db_path));
+    let up = shared.queue.lock().fences.up.clone();
+    let offered: Vec<_> = up.iter().filter_map(|it| Some((it.base.get()?, &it.tables))).collect();
+    match offered.is_empty() {
+        true => Ok(if_there(fs::remove_file(path)).map(drop)?),
+        false => vote::write_checked(&path, &offered),
     }
+}
+
+/// Raises the fences that an earlier run left. If their file cannot be read, all tables are fenced.
+pub fn restore(shared: &Shared) {
+    let saved = match fs::read(path(&shared.db_path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return,
+        bytes => bytes.ok().and_then(|bytes| vote::read_checked::<Vec<(u64, Tables)>>(&bytes)),
+    };
+    for (base, tables) in saved.unwrap_or_else(|| vec![(u64::MAX, None)]) {
+        let state = Arc::new(State { tables, drafted: Duration::ZERO.into(), base: base.into() });
+        shared.queue.lock().fences.up.push(state.clone());
+        shared.undecided.waiting.lock().push(state);
+    }
+}
+
+/// Gives the write back, unless a fence makes it wait or refuses it.
+pub fn admit(shared: &Shared, catalog: &Catalog, write: Write) -> Option<Write> {
+    let up = shared.queue.lock().fences.up.clone();
+    let named: Option<BTreeSet<_>> = match &write.work {
+        _ if up.is_empty() => return Some(write),
+        Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
+            Some(named(catalog, request.sql()).collect())
+        }
+        Work::Replay(_) => None,
+        Work::Aside(_) => return Some(write),
+    };
+    let stops = |state: &&Arc<State>| match (&named, &state.tables) {
+        (Some(named), Some(fenced)) => !named.is_disjoint(fenced),
+        (Some(named), None) => !named.is_empty(),
+        (None, _) => true,
+    };
+    let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
+    let mut stopping = fences.up.iter().filter(stops).peekable();
+    if stopping.peek().is_none() {
+        return Some(write);
+    }
+    if let Some(drafted) = stopping.filter_map(|state| state.drafted.get()).min() {
+        if queue::now() >= write.since.max(*drafted) + PATIENCE {
+            let error = "this node waits for the voters to decide on a transaction that changes the \
+                         schema and rows of a table that this write names; nothing was written, so try again";
+            let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));
+            return None;
+        }
+        fences.look_at.get_or_insert_with(|| Instant::now() + LOOK_EVERY);
+    }
+    schedule.hold(write);
+    None
 }
 
 fn named<'a>(catalog: &Catalog, sql: impl Iterator<Item = &'a str>) -> impl Iterator<Item = u32> {

@@ -10,10 +10,11 @@ use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::token::Token;
 use meshrow_schema::Change;
-use meshrow_store::{Rehearsals, Request, Script};
+use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;
 
 use crate::audit::undo;
+use crate::fence::{self, Fence};
 use crate::queue::{Status, Terms, Work};
 use crate::replies::Key;
 use crate::shared::Shared;
@@ -45,6 +46,7 @@ impl Disk {
     ) -> Result<Self, Error> {
         recovery::check_usable(&dir)?;
         let shared = Arc::new(Shared::new(dir.db_path(), options, Box::new(notify)));
+        fence::restore(&shared);
         let for_writer = shared.clone();
         let writer = thread::Builder::new()
             .name("writer".into())
@@ -76,14 +78,14 @@ impl Disk {
         statements: Vec<Statement>,
         idempotency_key: Option<String>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        self.write_within(statements, idempotency_key, Duration::MAX, Vec::new())
+        self.write_within(statements.into(), idempotency_key, Duration::MAX, Vec::new())
     }
 
     /// Like [`Disk::write`], with a shorter limit on how long the statements may run. No node
     /// shows the transaction before the writes of `after`, which this one must hold.
     pub fn write_within(
         &self,
-        statements: Vec<Statement>,
+        statements: Statements,
         idempotency_key: Option<String>,
         run_time: Duration,
         after: Vec<Token>,
@@ -111,6 +113,12 @@ impl Disk {
         run_time: Duration,
     ) -> Result<Draft, ApiError> {
         migration::draft(&self.shared, (ddl, change), &Request::Script(script), run_time)
+    }
+
+    /// Waits for the fence of a migration whose outcome is unknown, since its client gave up or the
+    /// node was restarted. The caller must find that out, and [settle](Fence::settle) it.
+    pub async fn undecided(&self) -> Fence {
+        Fence::undecided(&self.shared).await
     }
 
     fn submit(

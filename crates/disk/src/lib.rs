@@ -57,6 +57,7 @@ use meshrow_store::{Limits, Readers};
 pub use backup::check_backup;
 pub use directory::Directory;
 pub use error::Error;
+pub use fence::Fence;
 pub use handle::Disk;
 pub use migration::Draft;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};

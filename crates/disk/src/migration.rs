@@ -45,6 +45,7 @@ pub fn draft(
         );
         return Err(ApiError::new(Code::TooLarge, error));
     }
+    fence.note_drafted();
     let results = std::mem::take(&mut local.results);
     if local.rows.is_empty() {
         return Ok(Draft { results, rows: None, fence });

@@ -13,7 +13,7 @@ use meshrow_store::Request;
 use tokio::sync::oneshot;
 
 use crate::aside::Aside;
-use crate::fence::Tables;
+use crate::fence::Fences;
 use crate::replies::Key;
 use crate::stranded::Replay;
 use crate::writer::Writer;
@@ -122,8 +122,7 @@ pub struct Queue {
     /// What writes get while the writer waits for room on the disk.
     suspended: Option<ApiError>,
     pub schedule: Schedule<Write>,
-    /// The tables of each [`Fence`](crate::fence::Fence) that is up.
-    pub fences: Vec<Arc<Tables>>,
+    pub fences: Fences,
 }
 
 impl Queue {

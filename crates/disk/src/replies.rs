@@ -5,13 +5,13 @@
 
 use std::io;
 
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
 use meshrow_core::ids::{Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
-use meshrow_store::Database;
+use meshrow_store::{Database, Statements};
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -39,6 +39,9 @@ const TABLES: &str = "
 pub struct Key {
     text: String,
     fingerprint: u128,
+    /// Earlier releases saved a hash of the statements as they were converted.
+    #[serde(skip)]
+    converted: Option<u128>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,17 +74,21 @@ fn decode(bytes: &[u8]) -> Result<(Note<Key>, Coverage), Error> {
     Ok((note, if rest.is_empty() { released } else { postcard::from_bytes(rest)? }))
 }
 
+fn fingerprint(statements: impl Serialize) -> Result<u128, ApiError> {
+    let json = serde_json::to_vec(&statements);
+    json.map(|json| xxh3_128(&json)).map_err(|error| ApiError::new(Code::BadRequest, error))
+}
+
 impl Key {
-    pub fn new(text: String, statements: &[Statement]) -> Result<Self, ApiError> {
+    pub fn new(text: String, statements: &Statements) -> Result<Self, ApiError> {
         check_length(&text)?;
-        let json = serde_json::to_vec(statements)
-            .map_err(|error| ApiError::new(Code::BadRequest, error))?;
-        Ok(Self { text, fingerprint: xxh3_128(&json) })
+        let converted = statements.converted().map(fingerprint).transpose()?;
+        Ok(Self { text, fingerprint: fingerprint(statements.given())?, converted })
     }
 
     /// The key under which a stranded transaction is written again.
     pub fn of_replay(stranded: Stamp) -> Result<Self, ApiError> {
-        Self::new(format!("{REPLAY_PREFIX}{stranded}"), &[])
+        Self::new(format!("{REPLAY_PREFIX}{stranded}"), &Vec::new().into())
     }
 
     /// The answer for a request with this key, if the key was used before.
@@ -95,7 +102,7 @@ impl Key {
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         let Some(bytes) = found else { return Ok(None) };
         let (Note { key, txn, token, results }, Coverage { changed, found }) = decode(&bytes)?;
-        if key.fingerprint != self.fingerprint {
+        if key.fingerprint != self.fingerprint && Some(key.fingerprint) != self.converted {
             let error = format!(
                 "the Idempotency-Key {:?} was already used for different statements; \
                  use a new key for each write",

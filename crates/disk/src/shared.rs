@@ -13,6 +13,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::directory::scratch_in;
+use crate::fence::Undecided;
 use crate::queue::{self, Queue, Status, Terms, Work, Write};
 use crate::shown::Shown;
 use crate::{Error, Notice, Options, Stats, Written};
@@ -24,6 +25,7 @@ pub struct Shared {
     pub queue: Mutex<Queue>,
     /// Signalled when the queue changes.
     pub wake: Condvar,
+    pub undecided: Undecided,
     pub committed: Mutex<Committed>,
     /// It is ahead of `committed` during a commit.
     pub shown: Shown,
@@ -63,6 +65,7 @@ impl Shared {
             feed: Default::default(),
             queue: Mutex::default(),
             wake: Condvar::new(),
+            undecided: Undecided::default(),
             committed: Mutex::default(),
             shown: Shown::default(),
             stats: Mutex::default(),

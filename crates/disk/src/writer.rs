@@ -108,6 +108,9 @@ impl<'a> Writer<'a> {
             running.start(self.shared);
             Instant::now() + aside::LOOK_EVERY
         });
+        if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {
+            queue.schedule.release();
+        }
         let is_idle =
             !queue.schedule.has_next() && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
@@ -115,6 +118,7 @@ impl<'a> Writer<'a> {
             match chore
                 .into_iter()
                 .chain(look)
+                .chain(queue.fences.look_at)
                 .chain(queue.schedule.grace().map(|grace| since + grace))
                 .min()
             {

@@ -207,7 +207,7 @@ impl Subscription {
             self.table = found;
         }
         for at in self.outdated(&view.catalog) {
-            let plan = Plan::new(&self.statements()[at], view)?;
+            let plan = Plan::new(&*view.schema.convert(&self.statements()[at])?, view)?;
             match self.queries.get_mut(at) {
                 Some(query) if query.plan.columns == plan.columns => query.replan(plan),
                 Some(_) if self.started => {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_store::{Lease, MemberRow, ReadKind, Readers, bound, budget, owned};
+use meshrow_store::{Lease, MemberRow, ReadKind, Readers, Schema, bound, budget, owned};
 use parking_lot::Mutex;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, Row};
@@ -21,6 +21,8 @@ const PROGRESS_STEPS: i32 = 500;
 
 pub struct View {
     pub conn: Connection,
+    pub schema: Arc<Schema>,
+    /// The schema's, with the members table.
     pub catalog: Catalog,
     pub readers: Readers,
     /// The snapshot holds all that was committed before this.
@@ -65,6 +67,7 @@ impl View {
         conn.progress_handler(PROGRESS_STEPS, Some(should_stop))?;
         Ok(Self {
             conn,
+            schema: Arc::default(),
             catalog: Catalog::default(),
             readers: readers.clone(),
             moment: Instant::now(),
@@ -107,6 +110,9 @@ impl View {
 
     pub fn load_catalog(&mut self) -> Result<()> {
         self.catalog = Catalog::load(&self.conn).map_err(storage)?;
+        self.schema = Schema::new(self.catalog.clone());
+        // SQLite compiles a statement again only if it reads a table, which a view need not.
+        self.conn.flush_prepared_statement_cache();
         crate::members::add_to(&mut self.catalog);
         Ok(())
     }

@@ -113,6 +113,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     tokio::spawn(node.clone().follow_members());
+    tokio::spawn(node.clone().settle_votes());
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
     let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));

@@ -68,6 +68,8 @@ const BY_WORDS: &[(&str, &str)] = &[
     ("unrecognized token", state::SYNTAX),
 ];
 
+pub(crate) const RESULT_CHANGED: &str = "cached plan must not change result type";
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Error {
     pub state: &'static str,
@@ -141,6 +143,10 @@ impl Error {
             (b'M', message),
         ];
         fields.extend(self.token.as_ref().map(|token| (b'D', format!("token {token}"))));
+        if self.message == RESULT_CHANGED {
+            // Drivers know by PostgreSQL's name for the routine that they must prepare again.
+            fields.push((b'R', "RevalidateCachedQuery".to_owned()));
+        }
         fields
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Prepared {
     /// The [`Schema::id`] and the settings that all this holds for.
     pub schema: u64,
     pub reading: Arc<Reading>,
+    /// That schema, for whichever connection runs it to compare with its own.
+    pub made_for: Arc<meshrow_store::Schema>,
 }
 
 /// One statement, and what its meaning depends on.
@@ -77,6 +79,7 @@ impl Prepared {
             rolls_back: false,
             schema: schema.id,
             reading: reading.clone(),
+            made_for: schema.stored.clone(),
         };
         match &prepared.command {
             Command::Read { .. } | Command::Write(_) => {
@@ -173,12 +176,7 @@ impl Prepared {
     }
 
     fn in_sqlite(&mut self, sql: String, request: Request) -> Result<()> {
-        let mut statement = Statement::new(sql, []);
-        let normaliser = request.schema.normaliser();
-        if normaliser.concerns(&statement) {
-            normaliser.apply(&mut statement);
-        }
-        self.sql = statement.sql;
+        self.sql = request.schema.stored.convert(&Statement::new(sql, []))?.into_owned().sql;
         let description = request.schema.describe(&self.sql)?;
         self.infer_types(&description, request);
         self.writes = description.written;

@@ -13,7 +13,7 @@ use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_store::{Column, RowSink, Spool};
 use meshrow_values::{Interval, Zone, is_regular, numeric_to_binary, print_float, time_to_binary};
 
-use crate::error::{Error, Result, state};
+use crate::error::{Error, RESULT_CHANGED, Result, state};
 use crate::types::{Field, Type, by_affinity};
 
 /// The largest integer up to which a real holds every one.
@@ -109,7 +109,7 @@ impl RowWriter {
 }
 
 pub(crate) fn result_changed() -> Error {
-    Error::new(state::NOT_SUPPORTED, "cached plan must not change result type")
+    Error::new(state::NOT_SUPPORTED, RESULT_CHANGED)
 }
 
 pub(crate) fn spool_failed(error: std::io::Error) -> ApiError {

@@ -1,11 +1,11 @@
 //! One version of the schema, and the means to compile statements against it without running them.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use meshrow_node::Node;
 use meshrow_schema::lexer::{outermost, tokenize};
-use meshrow_schema::{Catalog, Normaliser, quote};
+use meshrow_schema::{Catalog, quote};
 use meshrow_store::{Describer, Description, MEMBERS_TABLE};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
@@ -21,9 +21,9 @@ const IDLE_DESCRIBERS: usize = 4;
 pub(crate) struct Schema {
     /// Different for every schema in this process.
     pub id: u64,
-    pub catalog: Catalog,
+    pub stored: Arc<meshrow_store::Schema>,
+    pub catalog: Arc<Catalog>,
     idle: Mutex<Vec<Describer>>,
-    normaliser: OnceLock<Normaliser>,
 }
 
 /// A column of a view.
@@ -36,14 +36,10 @@ pub(crate) struct ViewColumn {
 }
 
 impl Schema {
-    pub fn new(catalog: Catalog) -> Arc<Self> {
+    pub fn new(stored: Arc<meshrow_store::Schema>) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let (id, (idle, normaliser)) = (NEXT_ID.fetch_add(1, Relaxed), Default::default());
-        Arc::new(Self { id, catalog, idle, normaliser })
-    }
-
-    pub fn normaliser(&self) -> &Normaliser {
-        self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
+        let (id, catalog) = (NEXT_ID.fetch_add(1, Relaxed), stored.catalog().clone());
+        Arc::new(Self { id, stored, catalog, idle: Mutex::default() })
     }
 
     /// Nothing, if no view has this name. The members table counts as one.
@@ -104,12 +100,15 @@ impl Schema {
 pub(crate) struct Schemas(tokio::sync::Mutex<Option<(u64, Arc<Schema>)>>);
 
 impl Schemas {
-    /// The schema as of decree `number`, or a later one.
-    pub async fn live(&self, node: &Node, number: u64) -> Result<Arc<Schema>> {
+    /// The schema as of decree `number`, or a later one. Readers see a change just before the
+    /// number moves, so if they have `differed` it is read again in any case.
+    pub async fn live(&self, node: &Node, number: u64, differed: bool) -> Result<Arc<Schema>> {
         let mut latest = self.0.lock().await;
-        match &*latest {
-            Some((loaded, schema)) if *loaded == number => Ok(schema.clone()),
-            _ => Ok(latest.insert((number, Schema::new(node.catalog().await?))).1.clone()),
+        if let Some((_, schema)) = latest.as_ref().filter(|it| it.0 == number && !differed) {
+            return Ok(schema.clone());
         }
+        let stored = node.schema().await?;
+        let known = latest.take().map(|(_, schema)| schema).filter(|it| it.stored == stored);
+        Ok(latest.insert((number, known.unwrap_or_else(|| Schema::new(stored)))).1.clone())
     }
 }

@@ -36,7 +36,7 @@ use crate::sandbox::Sandbox;
 use crate::turn::Rivals;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
-use crate::{Error, Limits, Result, copy, file, seal, structure};
+use crate::{Error, Limits, Result, Schema, copy, file, seal, structure};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -94,6 +94,8 @@ pub struct Database {
     fork: Option<Arc<dyn Pages + Send + Sync>>,
     conn: Connection,
     capture: Capture,
+    schema: Arc<Schema>,
+    /// The schema's.
     catalog: Arc<Catalog>,
     path: PathBuf,
     dir: Arc<Path>,
@@ -176,6 +178,7 @@ impl Database {
             checkpointer,
             fork: None,
             conn,
+            schema: Arc::default(),
             catalog: Arc::default(),
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
@@ -204,7 +207,8 @@ impl Database {
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
         self.replica.set_layouts(&layouts);
         self.sandbox.forget();
-        self.catalog = Arc::new(catalog);
+        self.schema = Schema::new(catalog);
+        self.catalog = self.schema.catalog().clone();
         Ok(())
     }
 
@@ -337,7 +341,7 @@ impl Database {
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone(), self.rows_to_widen());
         let cancel = request.and_then(Request::cancel);
-        let (conn, rivals) = (&self.conn, self.rivals.take());
+        let (conn, rivals) = ((&self.conn, &*self.schema), self.rivals.take());
         let runner =
             Runner::new(&mut self.sandbox, conn, &self.capture, limits, cancel, None, rivals);
         let results = runner.and_then(|mut runner| run(&mut runner));

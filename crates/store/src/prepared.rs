@@ -28,18 +28,6 @@ impl Prepared {
         Ok(prepared)
     }
 
-    /// Like [`first`](Self::first). When `INDEXED BY` names an index that does not fit, SQLite fails
-    /// without asking whether the index has changed since it read the schema. This asks.
-    pub fn current<'a>(conn: &Connection, sql: &'a str) -> Result<(Self, &'a str)> {
-        match Self::first(conn, sql) {
-            Err(Error::Client(error)) if error.error == "no query solution" => {
-                Self::first(conn, "SELECT 1 FROM sqlite_schema LIMIT 0")?.0.execute([])?;
-                Self::first(conn, sql)
-            }
-            outcome => outcome,
-        }
-    }
-
     /// Compiles the first statement in `sql`, and gives the text after it.
     pub fn first<'a>(conn: &Connection, sql: &'a str) -> Result<(Self, &'a str)> {
         let (mut stmt, mut tail) = (ptr::null_mut(), ptr::null());

@@ -6,22 +6,80 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Digest, Statement};
+use meshrow_core::rows::ValueRef;
+use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::drain::{Drain, Lease, ReadKind};
-use crate::sandbox::{Interrupt, Sandbox};
+use crate::prepared::Prepared;
+use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Error, Line, Result, RowSink, Seen, Spool, Step, budget, digest, policy, vfs};
+use crate::{Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 32;
 
 struct Reader {
+    // These hold statements, so they come before the connection and are dropped first.
     sandbox: Sandbox,
+    /// Gives SQLite's number for the schema.
+    probe: Prepared,
     conn: Connection,
+    /// The schema that the connection and the sandbox know, and its number.
+    schema: Arc<Schema>,
+    number: Option<i64>,
+}
+
+impl Reader {
+    /// Does `read` on one commit, and by that commit's schema. SQLite would look for a newer schema
+    /// only if the statement, as it compiles under the old one, reads a table.
+    fn read<T>(
+        &mut self,
+        pool: &Pool,
+        read: impl FnOnce(&mut Sandbox, &Connection, &Arc<Schema>) -> Result<T>,
+    ) -> Result<T> {
+        // It is the schema with that number only if the number is still the same afterwards.
+        let mut loaded = None;
+        loop {
+            // The connection stays at this commit until the probe is dropped.
+            let mut probe = self.probe.run([])?;
+            probe.step()?;
+            let ValueRef::Integer(number) = probe.get(0) else {
+                return Err(Error::Storage("the schema has no number".into()));
+            };
+            if let Some((_, schema)) = loaded.take().filter(|(loaded, _)| *loaded == number) {
+                *pool.schema.lock() = Some((number, Arc::clone(&schema)));
+                (self.schema, self.number) = (schema, Some(number));
+            }
+            if self.number == Some(number) {
+                return read(&mut self.sandbox, &self.conn, &self.schema);
+            }
+            // SQLite reads the schema again only while no statement runs.
+            drop(probe);
+            self.sandbox.forget();
+            self.conn.execute_batch("SELECT 1 FROM sqlite_schema LIMIT 0")?;
+            let latest = pool.schema.lock().clone().filter(|(loaded, _)| *loaded == number);
+            loaded = match latest {
+                None => Some((number, Schema::new(Catalog::load(&self.conn)?))),
+                latest => latest,
+            };
+        }
+    }
+}
+
+/// Runs a client's statement, which may have been translated for some schema.
+fn run(
+    visit: &mut Visit,
+    schema: &Schema,
+    statement: &Statement,
+    made_for: Option<&Schema>,
+    sink: &mut dyn RowSink,
+) -> Result<()> {
+    let statement = schema.fit(statement, made_for).map_err(Error::Client)?;
+    visit.run(&statement, |_| {}, sink).map(drop)
 }
 
 struct Pool {
@@ -31,6 +89,8 @@ struct Pool {
     drain: Arc<Drain>,
     withdrawn: Arc<AtomicBool>,
     idle: Mutex<Vec<Reader>>,
+    /// The last schema that a reader took up, with SQLite's number for it.
+    schema: Mutex<Option<(i64, Arc<Schema>)>>,
 }
 
 /// Runs queries on the calling thread. They never wait for a write, but a long one may wait for
@@ -75,6 +135,7 @@ impl Readers {
             drain: Drain::of(path),
             withdrawn,
             idle,
+            schema: Mutex::default(),
         }))
     }
 
@@ -104,24 +165,36 @@ impl Readers {
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
-        self.query_again(0, statement, deadline, cancel, sink)
+        self.query_again(0, (statement, None), deadline, cancel, sink)
     }
 
-    /// Like [`query`](Self::query), for a statement that has given way `stops` times.
+    /// Like [`query`](Self::query), for a statement that has given way `stops` times. If it
+    /// comes with a schema, it is a translation for that one.
     pub fn query_again(
         &self,
         stops: u32,
-        statement: &Statement,
+        (statement, made_for): (&Statement, Option<&Schema>),
         deadline: Instant,
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
         let lease = self.lease(ReadKind::Repeatable);
         let interrupt = interrupt(cancel, move || lease.must_stop(stops));
-        self.borrow(|Reader { sandbox, conn }| {
-            sandbox.enter(conn, deadline, Some(interrupt))?.run(statement, |_| {}, sink).map(drop)
+        self.borrow(|sandbox, conn, schema| {
+            run(
+                &mut sandbox.enter(conn, deadline, Some(interrupt))?,
+                schema,
+                statement,
+                made_for,
+                sink,
+            )
         })
         .map_err(ApiError::from)
+    }
+
+    /// The schema of the latest commit.
+    pub fn schema(&self) -> Result<Arc<Schema>> {
+        self.borrow(|_, _, schema| Ok(schema.clone()))
     }
 
     /// Waits until a long read may begin. Reads on a connection from [`connect`](Self::connect) need one.
@@ -134,19 +207,19 @@ impl Readers {
         self.0.drain.is_closed()
     }
 
-    /// Like [`query`](Self::query), on a thread that others need. It also gives up with
+    /// Like [`query_again`](Self::query_again), on a thread that others need. It also gives up with
     /// [`Code::Timeout`] at a value so large that one function call could hold the thread.
     pub fn query_briefly(
         &self,
-        statement: &Statement,
+        (statement, made_for): (&Statement, Option<&Schema>),
         deadline: Instant,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
-        self.borrow(|Reader { sandbox, conn }| {
+        self.borrow(|sandbox, conn, schema| {
             let mut visit = sandbox.enter(conn, deadline, None)?;
             // The deadline comes long before the turn's end.
             visit.take_turn(Turn::new(Duration::from_secs(60), Box::new(|| 0)));
-            visit.run(statement, |_| {}, sink).map(drop)
+            run(&mut visit, schema, statement, made_for, sink)
         })
         .map_err(ApiError::from)
     }
@@ -198,9 +271,12 @@ impl Readers {
         Spool::for_reply(self.0.dir.clone())
     }
 
-    fn borrow<T>(&self, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
+    fn borrow<T>(
+        &self,
+        read: impl FnOnce(&mut Sandbox, &Connection, &Arc<Schema>) -> Result<T>,
+    ) -> Result<T> {
         let mut reader = self.take(budget::check_files)?;
-        let result = read(&mut reader);
+        let result = reader.read(&self.0, read);
         self.give_back(reader);
         self.vouch(result)
     }
@@ -212,7 +288,9 @@ impl Readers {
         }
         may_open().map_err(Error::Client)?;
         let mut conn = (self.0.connect)(&self.0.path)?;
-        Ok(Reader { sandbox: Sandbox::install(&mut conn, false)?, conn })
+        let sandbox = Sandbox::install(&mut conn, false)?;
+        let probe = Prepared::new(&conn, "PRAGMA schema_version")?;
+        Ok(Reader { sandbox, probe, conn, schema: Arc::default(), number: None })
     }
 
     fn give_back(&self, reader: Reader) {
@@ -253,14 +331,16 @@ impl Moment {
         cancel: &Arc<AtomicBool>,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Seen, ApiError> {
-        let Reader { sandbox, conn } = self.reader.as_mut().expect("a moment has its reader");
+        let reader = self.reader.as_mut().expect("a moment has its reader");
         let lease = self.lease.clone();
         let overdue = "could not serialize access: the transaction's snapshot held back too many newer writes";
         let check = move || lease.is_overdue().then(|| ApiError::new(Code::Conflict, overdue));
-        let mut visit =
-            sandbox.enter(conn, deadline, Some(interrupt(Some(cancel.clone()), check)))?;
-        let mut witness = Witness::new(sink);
-        self.readers.vouch(line.pin.during(|| visit.run(&line.statement, |_| {}, &mut witness)))?;
+        let (interrupt, mut witness) = (interrupt(Some(cancel.clone()), check), Witness::new(sink));
+        self.readers.vouch(reader.read(&self.readers.0, |sandbox, conn, schema| {
+            let (mut visit, made_for) =
+                (sandbox.enter(conn, deadline, Some(interrupt))?, line.made_for.as_deref());
+            line.pin.during(|| run(&mut visit, schema, &line.statement, made_for, &mut witness))
+        }))?;
         Ok(witness.finish(0))
     }
 

@@ -12,12 +12,15 @@ use crate::capture::Capture;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::{Rivals, Turn};
-use crate::{Collected, Error, Limits, Line, Result, RowSink, Script, Seen, Step, pitfalls};
+use crate::{
+    Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements, Step,
+    pitfalls,
+};
 
 /// A client's transaction.
 #[derive(Debug)]
 pub enum Request {
-    Statements(Vec<Statement>),
+    Statements(Statements),
     Script(Script),
 }
 
@@ -25,7 +28,7 @@ impl Request {
     /// About how much memory it takes that its client does not hold anyway.
     pub fn size(&self) -> usize {
         match self {
-            Self::Statements(statements) => statements.iter().map(Statement::size).sum(),
+            Self::Statements(statements) => statements.size(),
             Self::Script(script) => script.new.iter().map(|it| it.statement.size()).sum(),
         }
     }
@@ -33,7 +36,9 @@ impl Request {
     /// The text of each of its statements.
     pub fn sql(&self) -> Box<dyn Iterator<Item = &str> + '_> {
         match self {
-            Self::Statements(statements) => Box::new(statements.iter().map(|it| it.sql.as_str())),
+            Self::Statements(statements) => {
+                Box::new(statements.given().iter().map(|it| it.sql.as_str()))
+            }
             Self::Script(script) => Box::new(script.lines().map(|it| it.statement.sql.as_str())),
         }
     }
@@ -65,6 +70,8 @@ impl Request {
 
 pub(crate) struct Runner<'a> {
     visit: Visit<'a>,
+    /// The one that the connection sees.
+    schema: &'a Schema,
     capture: &'a Capture,
     result_bytes: usize,
 }
@@ -72,7 +79,7 @@ pub(crate) struct Runner<'a> {
 impl<'a> Runner<'a> {
     pub fn new(
         sandbox: &'a mut Sandbox,
-        conn: &'a Connection,
+        (conn, schema): (&'a Connection, &'a Schema),
         capture: &'a Capture,
         limits: &Limits,
         cancel: Option<&Arc<AtomicBool>>,
@@ -93,12 +100,17 @@ impl<'a> Runner<'a> {
                 Turn::new(length, Box::new(move || capture.rows())).unless_alone(rivals),
             );
         }
-        Ok(Self { visit, capture, result_bytes: limits.result_bytes })
+        Ok(Self { visit, schema, capture, result_bytes: limits.result_bytes })
     }
 
     pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
         match request {
-            Request::Statements(statements) => self.statements(statements),
+            Request::Statements(statements) => {
+                self.each(0..statements.given().len(), |runner, at, sink| {
+                    let statement = statements.fit(at, runner.schema);
+                    runner.run(&*statement.map_err(Error::Client)?, sink)
+                })
+            }
             Request::Script(script) => {
                 self.repeat(&script.steps)?;
                 self.each(&script.new, |runner, line, sink| runner.run_line(line, sink))
@@ -106,14 +118,14 @@ impl<'a> Runner<'a> {
         }
     }
 
+    /// Runs them as they are, with no values converted.
     pub fn statements(&mut self, statements: &[Statement]) -> Result<Vec<StatementResult>> {
         self.each(statements, Self::run)
     }
 
     pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
-        let (results, touched) = (self.capture).watching(line, || {
-            self.each(&[line], |runner, line, sink| runner.run_line(line, sink))
-        });
+        let (results, touched) = (self.capture)
+            .watching(line, || self.each([line], |runner, line, sink| runner.run_line(line, sink)));
         let result = results?.pop().unwrap_or_default();
         let seen = Seen::of(&result).with(touched);
         Ok((result, seen))
@@ -161,8 +173,8 @@ impl<'a> Runner<'a> {
 
     fn each<T>(
         &mut self,
-        items: &[T],
-        run: impl Fn(&mut Self, &T, &mut dyn RowSink) -> Result<u64>,
+        items: impl IntoIterator<Item = T>,
+        run: impl Fn(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
     ) -> Result<Vec<StatementResult>> {
         let mut sink = Collected::with_limit(self.result_bytes);
         let result = |(index, item)| {
@@ -173,13 +185,15 @@ impl<'a> Runner<'a> {
             let time = started.elapsed().as_secs_f64();
             Ok(StatementResult { rows_affected, time, columns, rows })
         };
-        items.iter().enumerate().map(result).collect()
+        items.into_iter().enumerate().map(result).collect()
     }
 
     fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
+        let statement = self.schema.fit(&line.statement, line.made_for.as_deref());
+        let statement = statement.map_err(Error::Client)?;
         line.pin.during(|| {
-            let Some(input) = &line.input else { return self.run(&line.statement, sink) };
-            let (mut statement, mut changed) = (line.statement.clone(), 0);
+            let Some(input) = &line.input else { return self.run(&statement, sink) };
+            let (mut statement, mut changed) = (statement.into_owned(), 0);
             for record in input.records() {
                 let (place, values) = record.map_err(Error::Client)?;
                 statement.params = Params::Positional(values);

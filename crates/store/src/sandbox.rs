@@ -296,9 +296,8 @@ impl Visit<'_> {
             return Err(Error::client(Code::Forbidden, reason));
         }
         self.sandbox.watch.lock().facts = Facts::default();
-        let (prepared, tail) = budget::compiling(sql.len(), || {
-            Prepared::current(self.conn, policy::skip_trivia(sql))
-        })?;
+        let (prepared, tail) =
+            budget::compiling(sql.len(), || Prepared::first(self.conn, policy::skip_trivia(sql)))?;
         if !policy::skip_trivia(tail).is_empty() {
             let message = "this is more than one statement: send each as a string of its own";
             return Err(Error::client(Code::BadSql, message));

@@ -13,12 +13,14 @@ use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::layout::Layout;
-use crate::{Column, Pin, RowSink};
+use crate::{Column, Pin, RowSink, Schema};
 
 /// A statement that gives the same result whenever it meets the same rows.
 #[derive(Debug)]
 pub struct Line {
     pub statement: Statement,
+    /// The schema that it was translated for. Without one it is as its client wrote it.
+    pub made_for: Option<Arc<Schema>>,
     pub pin: Pin,
     /// With this, the statement runs once for each record, which gives its parameters.
     pub input: Option<Box<dyn Input>>,

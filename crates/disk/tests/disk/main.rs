@@ -6,5 +6,6 @@ mod identity;
 mod large;
 mod racing;
 mod released;
+mod schema_changes;
 mod views;
 mod writes;

@@ -63,7 +63,7 @@ impl Pair {
         let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
         let line = |sql: &str, input| {
             let pin = Pin::at(SystemTime::now());
-            Arc::new(Line { statement: sql.into(), pin, input, copies: false })
+            Arc::new(Line { statement: sql.into(), made_for: None, pin, input, copies: false })
         };
         let mut new: Vec<_> = [LARGE].iter().chain(sql).map(|sql| line(sql, None)).collect();
         new.push(line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait))))));

@@ -14,7 +14,7 @@ use crate::catch_up::write_much;
 use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually};
 
 /// A stream's id and its events.
-fn open(
+pub fn open(
     node: &Http,
     path: &str,
     body: Option<&str>,

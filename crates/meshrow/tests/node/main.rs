@@ -32,6 +32,7 @@ mod proxy;
 mod restarts;
 mod restores;
 mod retiring;
+mod schema_changes;
 mod schema_files;
 mod shapes;
 mod space;

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use crate::{Cluster, catch_up, state, text};
+use meshrow_fleet::{Fleet, Options};
+
+use crate::{Cluster, SCHEMA, catch_up, state, text};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_node_shows_a_schema_change_without_its_rows() {
@@ -135,3 +138,54 @@ async fn a_migration_on_a_node_that_is_cut_off_holds_up_no_write() {
     migration.await.unwrap().unwrap();
     assert_eq!(text(&writer, "SELECT balance FROM accounts WHERE id = 1").await, "8");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_killed_during_its_vote_refuses_writes_to_those_tables_until_it_knows() {
+    // Votes between regions take long enough to be cut short.
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(5, 5);
+    let cluster = Cluster { fleet: Fleet::up(options).unwrap(), _dir: dir };
+    let client = cluster.connect("n0").await;
+    client.batch_execute(SCHEMA).await.unwrap();
+    let (fleet, raise) = (&cluster.fleet, "UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+    let offered = fleet.node("n4").unwrap().dir.join("undecided");
+    let (mut raised, mut was_refused) = (0, false);
+    // The vote may be over before the kill.
+    for step in 0.. {
+        let migrator = cluster.connect("n4").await;
+        catch_up(&migrator, &client).await;
+        let block = format!("BEGIN; {}; COMMIT", RAISES[0].replace("{n}", &step.to_string()));
+        let migration = tokio::spawn(async move { migrator.batch_execute(&block).await });
+        while !offered.exists() && !migration.is_finished() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        fleet.kill("n4").unwrap();
+        fleet.partition("n4").unwrap();
+        fleet.start("n4").unwrap();
+        let writer = cluster.connect("n4").await;
+        writer.batch_execute("INSERT INTO things (n) VALUES (1)").await.unwrap();
+        let mut outcome = writer.batch_execute(raise).await;
+        fleet.heal().unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while outcome.is_err() {
+            assert_eq!(state(outcome), "57000");
+            assert!(Instant::now() < deadline, "the fence never came down");
+            (outcome, was_refused) = (writer.batch_execute(raise).await, true);
+        }
+        raised += 1;
+        // A further decree would bring one that was left open.
+        writer
+            .batch_execute(&format!("CREATE TABLE after_{step} (k INT PRIMARY KEY)"))
+            .await
+            .unwrap();
+        let sql = "SELECT balance - (SELECT count(*) FROM sqlite_schema WHERE name GLOB 'step_*')
+                   FROM accounts WHERE id = 1";
+        assert_eq!(text(&writer, sql).await, (100 + raised).to_string());
+        if was_refused {
+            return;
+        }
+        assert!(step < 5, "no write was refused");
+    }
+}
+#[path = "schema_changes.rs"]
+mod schema_changes;

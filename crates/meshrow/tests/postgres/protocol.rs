@@ -299,18 +299,18 @@ async fn a_stopping_node_tells_its_idle_clients() {
     assert!(String::from_utf8_lossy(&read_message(&mut socket).await.1).contains("57P01"));
 }
 
-fn message(kind: u8, body: &[u8]) -> Vec<u8> {
+pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
 }
 
-async fn read_message(socket: &mut (impl AsyncReadExt + Unpin)) -> (u8, Vec<u8>) {
+pub async fn read_message(socket: &mut (impl AsyncReadExt + Unpin)) -> (u8, Vec<u8>) {
     let kind = socket.read_u8().await.unwrap();
     let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
     socket.read_exact(&mut body).await.unwrap();
     (kind, body)
 }
 
-async fn raw_session(cluster: &Cluster) -> TcpStream {
+pub async fn raw_session(cluster: &Cluster) -> TcpStream {
     let url = cluster.url("n0");
     let mut socket = TcpStream::connect(url.split(['@', '/']).nth(3).unwrap()).await.unwrap();
     socket.write_all(&message(0, b"\0\x03\0\0user\0me\0\0")[1..]).await.unwrap();

@@ -22,19 +22,17 @@ const SETTINGS: [&str; 7] =
 
 pub(super) async fn subscribe(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let (mut statement, _room) = body::statement(body).await?;
+    let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(&params)?;
-    app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
     stream(&app, &params, app.node.subscribe(statement, start(&params)?, &options)).await
 }
 
 pub(super) async fn subscribe_all(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let (mut statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
+    let (statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(&params)?;
-    app.node.normalise(&mut statements, &options).await?;
     stream(&app, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
 }
 

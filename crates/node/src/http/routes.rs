@@ -56,11 +56,9 @@ pub(super) fn router(node: Node) -> Router {
 
 async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
-    let (mut statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
+    let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
     let options = write_options(&params, &head.headers)?;
-    let wait = ReadOptions { after: options.after.clone(), timeout: options.timeout };
-    app.node.normalise(&mut statements, &wait).await?;
     app.node.write(statements, options).await
 }
 
@@ -97,13 +95,13 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
 
 async fn query(State(app): State<App>, request: Request) -> Reply {
     let (head, body) = request.into_parts();
-    let (mut statement, _room) = body::statement(body).await?;
+    let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
     let wants_token = params.flag("token")?.unwrap_or(true);
     let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
-    app.node.normalise(std::slice::from_mut(&mut statement), &options).await?;
+    app.node.wait_for(&options.after, options.timeout).await?;
     let reading = app.node.begin_reading();
-    let lines = app.node.query(statement, &options, Lines::new).await?;
+    let lines = app.node.query(statement, None, &options, Lines::new).await?;
     let token = if wants_token { app.node.read_token(reading)? } else { None };
     Ok(reply::with_type(reply::NDJSON, lines.finish(token.as_deref())?))
 }

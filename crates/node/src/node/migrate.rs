@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
+use super::undecided::behind;
 use super::write::is_too_small_for_strict;
 use super::{Node, WriteOptions, allowed, internal, unblock};
 use crate::gate::Gate;
@@ -45,8 +46,7 @@ enum Plan {
 impl Node {
     /// This node's schema.
     pub async fn catalog(&self) -> Result<Catalog, ApiError> {
-        let readers = self.readers()?;
-        unblock(move || readers.with(|conn| Ok(Catalog::load(conn)))?.map_err(internal)).await
+        Ok(Catalog::clone(self.schema().await?.catalog()))
     }
 
     /// The schema with every change that the voters had agreed when this was called.
@@ -143,16 +143,22 @@ impl Node {
                 continue;
             }
             order.deadline += began.elapsed();
-            let (results, rows, _fence) = match drafted? {
+            let (results, rows, fence) = match drafted? {
                 Some(Draft { results, rows, fence }) => (results, rows, Some(fence)),
                 None => Default::default(),
             };
+            let has_effects = rows.is_some();
             let follows = !options.after.is_empty() && !change.is_empty();
             let rows = rows.or_else(|| follows.then(|| self.no_rows()));
             if rows.is_some() {
                 cancel.unless(self.spread_causes(order.deadline)).await??;
             }
-            if let Some(number) = self.enact(&order, base, &change, rows).await? {
+            let enacting = self.enact(&order, base, &change, rows);
+            let enacted = match fence {
+                Some(fence) if has_effects => behind(fence, base, enacting).await,
+                _ => enacting.await,
+            };
+            if let Some(number) = enacted? {
                 let reply = WriteReply { results, notes, ..WriteReply::default() };
                 break (if change.is_empty() { base } else { number }, reply);
             }

@@ -13,6 +13,7 @@ mod read;
 mod status;
 mod stranded;
 mod throttle;
+mod undecided;
 mod verify;
 mod wait;
 mod write;

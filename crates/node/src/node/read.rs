@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::token::Token;
-use meshrow_store::{Readers, RowSink, Spool, budget, timed_out};
+use meshrow_store::{Readers, RowSink, Schema, Spool, budget, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -84,12 +84,14 @@ impl Drop for CancelOnDrop {
 }
 
 impl Node {
-    /// Runs a read-only statement and returns the sink that took all of its rows.
+    /// Runs a read-only statement and returns the sink that took all of its rows. It is as its
+    /// client wrote it, unless it was translated for the schema `made_for`.
     ///
     /// The query may be started several times, each time with a sink made from a new spool. Dropping the future stops it.
     pub async fn query<S: RowSink + Send + 'static>(
         &self,
         statement: Statement,
+        made_for: Option<&Arc<Schema>>,
         options: &ReadOptions,
         new_sink: impl Fn(Spool) -> S,
     ) -> Result<S, ApiError> {
@@ -99,33 +101,32 @@ impl Node {
         let shape = Shape::of(&statement.sql);
         if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape, &readers) {
             let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
-            let outcome = readers.query_briefly(&statement, deadline, &mut sink);
+            let outcome =
+                readers.query_briefly((&statement, made_for.map(Arc::as_ref)), deadline, &mut sink);
             reads.pace.record(shape, Instant::now() < deadline);
             if !outcome.as_ref().is_err_and(|error| error.code == Code::Timeout) {
                 return outcome.map(|()| sink);
             }
         }
         // The rarer paths are boxed, so that the usual one has little to set up and copy.
-        Box::pin(self.query_aside(statement, shape, options, move || new_sink(readers.spool())))
-            .await
+        let query = Arc::new((statement, made_for.cloned()));
+        Box::pin(self.query_aside(query, shape, options, move || new_sink(readers.spool()))).await
     }
 
     async fn query_aside<S: RowSink + Send + 'static>(
         &self,
-        statement: Statement,
+        query: Arc<(Statement, Option<Arc<Schema>>)>,
         shape: Shape,
         options: &ReadOptions,
         new_sink: impl Fn() -> S,
     ) -> Result<S, ApiError> {
-        let (statement, mut time) = (Arc::new(statement), allowed(options.timeout, RUN_TIME));
-        let mut stops = 0;
+        let (mut time, mut stops) = (allowed(options.timeout, RUN_TIME), 0);
         loop {
-            let (node, statement, began) = (self.clone(), statement.clone(), Instant::now());
+            let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let mut sink = new_sink();
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
-                let started = Instant::now();
-                let outcome =
-                    readers.query_again(stops, &statement, deadline, Some(cancel), &mut sink);
+                let (started, query) = (Instant::now(), (&query.0, query.1.as_deref()));
+                let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
                 node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
                 outcome.map(|()| sink)
             });

@@ -72,6 +72,7 @@ impl Node {
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
         let turn = self.0.writes.throttle.admit(&statements[0].sql, bytes, options.timeout).await?;
+        let statements = self.normalise(statements).await?;
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_api::{StatementResult, WriteReply};
-use meshrow_store::{Line, Script, Step};
+use meshrow_store::{Line, SCHEMA_CHANGED, Script, Step};
 use pgwire::messages::startup::ParameterStatus;
 
 use super::transaction::Transaction;
@@ -19,10 +19,17 @@ impl Session {
             return Ok(Vec::new());
         };
         let steps = transaction.finish();
-        let outcome = match last.is_empty() && !transaction.has_changes() {
+        let has_last = !last.is_empty();
+        let outcome = match !has_last && !transaction.has_changes() {
             true => self.confirm_reads(&mut transaction, &steps).await.map(|()| None),
             false => self.save(&mut transaction, &steps, last).await.map(Some),
         };
+        if has_last && outcome.as_ref().is_err_and(|error| error.message == SCHEMA_CHANGED) {
+            // As if the last statements had failed before the commit. They may be translated again.
+            transaction.steps = steps;
+            self.transaction = Some(transaction);
+            return outcome.map(|_| Vec::new());
+        }
         let saved = outcome.as_ref().map_or_else(|error| error.token.is_some(), |_| true);
         self.settings =
             if saved { transaction.settings_after } else { transaction.settings_before };

@@ -33,11 +33,19 @@ struct Statement {
     /// The client has asked for its types, and relies on them.
     announced: bool,
     /// How one of its portals was last described. A client that stops asking relies on that.
-    told: Option<Arc<[Field]>>,
+    told: Option<Told>,
+}
+
+struct Told {
+    fields: Arc<[Field]>,
+    /// What the statement's own fields were then. The values may have decided further types.
+    planned: Arc<[Field]>,
 }
 
 struct Portal {
-    statement: String,
+    /// The message that made it. It loses its parameters once the portal has run.
+    bind: Bind,
+    source: Arc<Source>,
     prepared: Arc<Prepared>,
     values: Vec<Value>,
     layout: Layout,
@@ -47,7 +55,19 @@ struct Portal {
     outcome: Option<Outcome>,
 }
 
+impl Portal {
+    fn statement(&self) -> &str {
+        self.bind.statement_name.as_deref().unwrap_or_default()
+    }
+}
+
 impl Extended {
+    /// The statement that a portal came from, unless that has been closed or replaced.
+    fn statement_of(&mut self, portal: &Portal) -> Option<&mut Statement> {
+        let statement = self.statements.get_mut(portal.statement());
+        statement.filter(|statement| Arc::ptr_eq(&statement.source, &portal.source))
+    }
+
     pub fn close_portals(&mut self) {
         self.portals.clear();
     }
@@ -151,36 +171,60 @@ impl Session {
         self.extended.statement(name)
     }
 
-    async fn bind(&mut self, bind: Bind) -> Result<()> {
-        let statement = bind.statement_name.unwrap_or_default();
-        let current = self.current_statement(&statement).await?;
-        let (prepared, announced) = (current.prepared.clone(), current.announced);
-        let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
-        if given != wanted {
-            fail!(PROTOCOL_VIOLATION, "the statement takes {wanted} parameters, and got {given}");
-        }
-        let (formats, results) = (bind.parameter_format_codes, bind.result_column_format_codes);
-        check_formats(&formats, given, "parameters")?;
-        check_formats(&results, prepared.fields.len(), "columns")?;
-        let decode = |at: usize| match &bind.parameters[at] {
-            None => Ok(Value::Null),
-            Some(bytes) => prepared.parameters[at]
-                .decode(bytes, is_binary(&formats, at), announced, &prepared.reading.zone)
-                .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
-        };
-        let values = (0..prepared.bound).map(decode).collect::<Result<_>>()?;
-        let name = bind.portal_name.unwrap_or_default();
+    async fn bind(&mut self, mut bind: Bind) -> Result<()> {
+        let name = bind.portal_name.take().unwrap_or_default();
+        let portal = self.portal(bind).await?;
         if self.extended.portals.len() >= MAX_PORTALS && !name.is_empty() {
             fail!(TOO_LARGE, "a session is limited to {MAX_PORTALS} open portals");
         }
         if !name.is_empty() {
             meshrow_store::budget::check_to_keep()?;
         }
-        let layout = Layout { announced, formats: results, ..Layout::of(&prepared) };
-        let portal =
-            Portal { statement, prepared, values, layout, owes_description: false, outcome: None };
         self.extended.portals.insert(name, portal);
         self.link.wire.send(BindComplete::new())
+    }
+
+    async fn portal(&mut self, mut bind: Bind) -> Result<Portal> {
+        let current =
+            self.current_statement(bind.statement_name.as_deref().unwrap_or_default()).await?;
+        let (prepared, announced) = (current.prepared.clone(), current.announced);
+        let source = current.source.clone();
+        let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
+        if given != wanted {
+            fail!(PROTOCOL_VIOLATION, "the statement takes {wanted} parameters, and got {given}");
+        }
+        let (formats, results) =
+            (&bind.parameter_format_codes, std::mem::take(&mut bind.result_column_format_codes));
+        check_formats(formats, given, "parameters")?;
+        check_formats(&results, prepared.fields.len(), "columns")?;
+        let decode = |at: usize| match &bind.parameters[at] {
+            None => Ok(Value::Null),
+            Some(bytes) => prepared.parameters[at]
+                .decode(bytes, is_binary(formats, at), announced, &prepared.reading.zone)
+                .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
+        };
+        let values = (0..prepared.bound).map(decode).collect::<Result<_>>()?;
+        let layout = Layout { announced, formats: results, ..Layout::of(&prepared) };
+        Ok(Portal {
+            bind,
+            source,
+            prepared,
+            values,
+            layout,
+            owes_description: false,
+            outcome: None,
+        })
+    }
+
+    /// Binds a portal that has not run to its statement as that is translated now.
+    async fn bind_again(&mut self, old: Portal) -> Result<Portal> {
+        let Layout { announced, formats, .. } = old.layout;
+        let mut new = self.portal(old.bind).await?;
+        if (announced || formats.len() > 1) && new.prepared.fields != old.prepared.fields {
+            return Err(result_changed());
+        }
+        new.layout = Layout { announced, formats, ..new.layout };
+        Ok(Portal { owes_description: old.owes_description, ..new })
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
@@ -209,7 +253,13 @@ impl Session {
             Some(outcome) => outcome.rows.fields.clone(),
             None => portal.layout.expected.as_deref().unwrap_or_default().to_vec(),
         };
-        let formats = portal.layout.formats.clone();
+        let (formats, planned) = (portal.layout.formats.clone(), portal.prepared.fields.clone());
+        let (statement, source) = (portal.statement().to_owned(), portal.source.clone());
+        if let Some(statement) = self.extended.statements.get_mut(&statement)
+            && Arc::ptr_eq(&statement.source, &source)
+        {
+            statement.told = Some(Told { fields: fields.as_slice().into(), planned });
+        }
         self.send_description(&fields, &formats)
     }
 
@@ -220,41 +270,66 @@ impl Session {
         }
     }
 
+    /// A client that does not ask for a portal's types goes by those that it was last told.
+    fn layout_of(&mut self, portal: &Portal) -> Result<Layout> {
+        let mut layout = portal.layout.clone();
+        if !layout.announced && !portal.owes_description {
+            if let Some(told) = self.extended.statement_of(portal).and_then(|it| it.told.as_ref()) {
+                if told.planned != portal.prepared.fields {
+                    return Err(result_changed());
+                }
+                layout.expected = Some(told.fields.clone());
+            }
+            layout.announced = true;
+        }
+        Ok(layout)
+    }
+
     async fn execute_portal(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.extended.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.check_not_failed(&portal.prepared.command)?;
-        let outcome = match &mut portal.outcome {
-            Some(outcome) => outcome,
-            None => {
-                let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
-                let mut layout = portal.layout.clone();
-                if !layout.announced && !portal.owes_description {
-                    let statement = self.extended.statements.get_mut(&portal.statement);
-                    layout.expected = statement.and_then(|it| it.told.clone()).or(layout.expected);
-                    layout.announced = true;
+        let mut tried = None;
+        let mut outcome = loop {
+            if let Some(outcome) = portal.outcome.take() {
+                break outcome;
+            }
+            let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
+            let (layout, values) = (self.layout_of(&portal)?, std::mem::take(&mut portal.values));
+            match self.execute(&portal.prepared, values, layout, last).await {
+                Ok(outcome) => {
+                    if last {
+                        self.end_implicit_transaction().await?;
+                    }
+                    portal.bind.parameters.clear();
+                    break outcome;
                 }
-                let values = std::mem::take(&mut portal.values);
-                let outcome = self.execute(&portal.prepared, values, layout, last).await?;
-                if last {
-                    self.end_implicit_transaction().await?;
+                Err(error) if self.extended.statement_of(&portal).is_none() => return Err(error),
+                Err(error) => {
+                    Box::pin(self.try_again(&mut tried, &portal.prepared.command, error)).await?;
+                    portal = Box::pin(self.bind_again(portal)).await?;
                 }
-                portal.outcome.insert(outcome)
             }
         };
         if std::mem::take(&mut portal.owes_description) {
-            self.send_description(&outcome.rows.fields, &portal.layout.formats)?;
-            if let Some(statement) = self.extended.statements.get_mut(&portal.statement)
-                && !portal.statement.is_empty()
-                && statement.told.as_deref() != Some(&outcome.rows.fields)
+            let (fields, planned) = (&outcome.rows.fields, &portal.prepared.fields);
+            self.send_description(fields, &portal.layout.formats)?;
+            if let Some(statement) = self.extended.statement_of(&portal)
+                && !portal.statement().is_empty()
+                && statement
+                    .told
+                    .as_ref()
+                    .is_none_or(|it| *it.fields != **fields || it.planned != *planned)
             {
-                statement.told = Some(outcome.rows.fields.as_slice().into());
+                statement.told =
+                    Some(Told { fields: fields.as_slice().into(), planned: planned.clone() });
             }
         }
         let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
-        if !self.link.deliver(outcome, limit.unwrap_or(u64::MAX)).await? {
+        if !self.link.deliver(&mut outcome, limit.unwrap_or(u64::MAX)).await? {
             self.link.wire.send(PortalSuspended::new())?;
         }
+        portal.outcome = Some(outcome);
         self.extended.portals.insert(name, portal);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! One client's connection: the message loop, and the simple query protocol.
 
+mod attempts;
 mod blocks;
 mod commands;
 mod commit;
@@ -272,7 +273,7 @@ impl Session {
         let number = node.schema_number();
         let current = match self.live.take().filter(|(loaded, _)| *loaded == number) {
             Some(current) => current,
-            None => (number, schemas.live(node, number).await?),
+            None => (number, schemas.live(node, number, false).await?),
         };
         Ok(&self.live.insert(current).1)
     }
@@ -286,7 +287,7 @@ impl Session {
         }
         let last_of = |verbs: &[&str]| statements.iter().rposition(|it| it[0].is_any(verbs));
         let (last_begin, last_commit) = (last_of(&["BEGIN", "START"]), last_of(&["COMMIT", "END"]));
-        let (mut at, mut searched) = (0, 0);
+        let (mut at, mut searched, mut tried) = (0, 0, None);
         while let Some(&statement) = statements.get(at) {
             self.begin_statement();
             let schema = self.schema().await?;
@@ -303,17 +304,28 @@ impl Session {
                 if writes
                     && let Some(ending) = self.commits_after(statements.get(searched), &schema)
                 {
-                    self.finish_with(text, &statements[at..searched], &schema, ending == 1).await?;
-                    at = searched + ending;
+                    let last = &statements[at..searched];
+                    match self.finish_with(text, last, &schema, ending == 1).await {
+                        Ok(()) => (at, tried) = (searched + ending, None),
+                        Err(error) => {
+                            Box::pin(self.try_again(&mut tried, &command, error)).await?;
+                            searched = at;
+                        }
+                    }
                     continue;
                 }
             }
             self.check_not_failed(&command)?;
             let (prepared, values) = self.prepare_simple(command, (text, statement), &schema)?;
-            at += 1;
-            let layout = Layout::of(&prepared);
-            let last = at == statements.len();
-            let outcome = self.execute(&prepared, values, layout, last).await?;
+            let (layout, last) = (Layout::of(&prepared), at + 1 == statements.len());
+            let outcome = match self.execute(&prepared, values, layout, last).await {
+                Ok(outcome) => outcome,
+                Err(error) => {
+                    Box::pin(self.try_again(&mut tried, &prepared.command, error)).await?;
+                    continue;
+                }
+            };
+            (at, tried) = (at + 1, None);
             if last {
                 // Success is not reported before the commit, which can fail.
                 self.end_implicit_transaction().await?;

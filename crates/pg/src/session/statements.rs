@@ -50,7 +50,12 @@ impl Session {
         }
         let options = ReadOptions { after: Vec::new(), timeout: self.settings.timeout };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
-        let query = self.server.node.query(self.statement(prepared, values), &options, writer);
+        let query = self.server.node.query(
+            self.statement(prepared, values),
+            Some(&prepared.made_for),
+            &options,
+            writer,
+        );
         Ok(Outcome { rows: self.link.attend(pin!(query)).await?.finish()?, tag: Tag::Select })
     }
 
@@ -233,6 +238,7 @@ impl Session {
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
         Line {
             statement: self.statement(prepared, values),
+            made_for: Some(prepared.made_for.clone()),
             pin: Pin::at(self.time()),
             input: None,
             copies: prepared.copies && !self.commit_follows,

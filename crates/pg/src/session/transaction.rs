@@ -280,8 +280,8 @@ impl Transaction {
         };
         let (draft, (change, catalog)) =
             block_in_place(|| budget::confine(|| build(&base.catalog)))??;
-        self.draft =
-            Some(Drafted { base, draft, schema: Schema::new(catalog), change: Arc::new(change) });
+        let schema = Schema::new(base.stored.drafted(catalog));
+        self.draft = Some(Drafted { base, draft, schema, change: Arc::new(change) });
         Ok(())
     }
 

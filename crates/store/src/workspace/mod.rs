@@ -27,7 +27,7 @@ use crate::capture::Capture;
 use crate::layout::Layout;
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
-use crate::{Error, Limits, Local, Result};
+use crate::{Error, Limits, Local, Result, Schema};
 
 pub struct Workspace {
     // This holds statements, so it comes before the connection and is dropped first.
@@ -36,6 +36,8 @@ pub struct Workspace {
     capture: Capture,
     overlay: layer::Shared,
     dir: Arc<Path>,
+    /// The schema as it is here.
+    tables: Arc<Schema>,
     layouts: Vec<Arc<Layout>>,
     /// SQLite's number for the file's schema, unless this has changed its own.
     schema: Option<u32>,
@@ -56,19 +58,20 @@ impl Workspace {
         conn.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
         let (sandbox, capture) = (Sandbox::install(&mut conn, true)?, Capture::install(&mut conn)?);
         let catalog = Catalog::load(&conn)?;
-        let layouts = Vec::new();
+        let (tables, layouts) = Default::default();
         let mut workspace = Self {
             sandbox,
             conn,
             capture,
             overlay,
             dir,
+            tables,
             layouts,
             schema,
             seen: None,
             progress: None,
         };
-        workspace.adopt(&catalog).map(|()| workspace)
+        workspace.adopt(catalog).map(|()| workspace)
     }
 
     /// Lets go of its commit, and waits until [`Database::show`](crate::Database::show) can give
@@ -121,7 +124,7 @@ impl Workspace {
         self.capture.start(*limits, self.dir.clone(), None);
         let runner = Runner::new(
             &mut self.sandbox,
-            &self.conn,
+            (&self.conn, &self.tables),
             &self.capture,
             limits,
             Some(cancel),
@@ -148,12 +151,13 @@ impl Workspace {
         self.own("BEGIN")?;
         let catalog = meshrow_schema::apply(&self.conn, change)?;
         self.own("COMMIT")?;
-        self.adopt(&catalog)
+        self.adopt(catalog)
     }
 
-    fn adopt(&mut self, catalog: &Catalog) -> Result<()> {
-        self.layouts = Layout::all(catalog)?;
+    fn adopt(&mut self, catalog: Catalog) -> Result<()> {
+        self.layouts = Layout::all(&catalog)?;
         self.sandbox.forget();
+        self.tables = Schema::new(catalog);
         self.capture.attach(&self.conn, &self.layouts, &self.sandbox.trigger_prefix)
     }
 

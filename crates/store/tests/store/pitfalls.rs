@@ -18,6 +18,7 @@ fn refusal(node: &mut Node, sql: &[&str]) -> ApiError {
 
 pub fn line(sql: &str) -> Arc<Line> {
     Arc::new(Line {
+        made_for: None,
         statement: sql.into(),
         pin: Pin::at(SystemTime::now()),
         input: None,
@@ -49,7 +50,7 @@ fn a_quoted_name_that_matches_nothing_is_an_error() {
     a.migrate("ALTER TABLE t RENAME status TO state");
 
     let (request, mut view) = (statements(&[delete]), Workspace::open(&a.path()).unwrap());
-    let aside = view.run(&Request::Statements(request), &Limits::default(), &Arc::default());
+    let aside = view.run(&Request::Statements(request.into()), &Limits::default(), &Arc::default());
     for error in [
         refusal(&mut a, &[delete]).error,
         aside.unwrap_err().to_string(),

@@ -18,7 +18,7 @@ fn numbers(count: u64) -> String {
 }
 
 fn run(workspace: &mut Workspace, sql: &str) -> Local {
-    let request = Request::Statements(statements(&[sql]));
+    let request = Request::Statements(statements(&[sql]).into());
     workspace.run(&request, &Limits::default(), &Arc::default()).unwrap()
 }
 
@@ -31,8 +31,13 @@ fn far() -> Instant {
 }
 
 fn rehearse(rehearsal: &mut Rehearsal, sql: &str) -> Result<String, Error> {
-    let line =
-        Line { statement: sql.into(), pin: Pin::at(SystemTime::now()), input: None, copies: false };
+    let line = Line {
+        statement: sql.into(),
+        made_for: None,
+        pin: Pin::at(SystemTime::now()),
+        input: None,
+        copies: false,
+    };
     let rows = rehearsal.run(&line, far(), &Arc::default())?.0.rows.unwrap_or_default();
     Ok(rows.iter().flatten().map(Value::to_string).collect::<Vec<_>>().join(" "))
 }

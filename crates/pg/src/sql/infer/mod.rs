@@ -279,7 +279,10 @@ mod tests {
     fn types(sql: &str) -> String {
         let ddl = "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER, r REAL, b BLOB, ok BOOLEAN, x);
                    CREATE TABLE u (id INTEGER PRIMARY KEY)";
-        let (schema, tokens) = (Schema::new(Catalog::from_ddl(&[ddl]).unwrap()), tokenize(sql));
+        let (schema, tokens) = (
+            Schema::new(meshrow_store::Schema::new(Catalog::from_ddl(&[ddl]).unwrap())),
+            tokenize(sql),
+        );
         let reading =
             std::sync::Arc::new(Reading { dialect: Dialect::Sqlite, ..Default::default() });
         let request = Request {

@@ -134,9 +134,9 @@ impl World {
                 let new = sql.iter().map(|sql| line(sql)).collect();
                 Request::Script(Script { steps: steps.into(), new, ..Script::default() })
             }
-            None => {
-                Request::Statements(statements(&Vec::from_iter(sql.iter().map(String::as_str))))
-            }
+            None => Request::Statements(
+                statements(&Vec::from_iter(sql.iter().map(String::as_str))).into(),
+            ),
         };
         self.history.push(format!("{at} writes {}: {}", self.txns.len(), sql.join("; ")));
         let [node, twin] = &mut self.nodes[at];

@@ -1,0 +1,88 @@
+//! Writes that meet a schema change on their way to the writer.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use meshrow_api::{ApiError, Code};
+use meshrow_disk::{Options, Written};
+use meshrow_store::{Line, Pin, Schema, Script, Statements};
+use tempfile::tempdir;
+
+use crate::host::{Host, block_on};
+
+fn convert(sql: &str, schema: &Arc<Schema>) -> Statements {
+    Statements::new(vec![sql.into()], schema.clone()).unwrap()
+}
+
+fn write(host: &Host, statements: Statements, key: Option<&str>) -> Result<Written, ApiError> {
+    let key = key.map(str::to_owned);
+    block_on(host.disk.write_within(statements, key, Duration::MAX, Vec::new()))
+}
+
+#[test]
+fn a_write_is_converted_for_the_schema_that_it_runs_on() {
+    // The second moves to a private view.
+    for also in ["", " AND length(printf('%.*c', 2000000, 'x'))"] {
+        let dir = tempdir().unwrap();
+        let host = Host::found(dir.path(), Options::default());
+        let before = host.readers().schema().unwrap();
+        host.change_schema("ALTER TABLE t ADD COLUMN at TIMESTAMPTZ");
+        host.write("INSERT INTO t VALUES (1, 1, '2027-01-05 18:00:00')").unwrap();
+        let delete = format!("DELETE FROM t WHERE at < '2027-01-05T06:00:00Z'{also}");
+        assert!(!write(&host, convert(&delete, &before), None).unwrap().changed);
+
+        let typed = host.readers().schema().unwrap();
+        host.change_schema("ALTER TABLE t DROP COLUMN at; ALTER TABLE t ADD COLUMN at TEXT");
+        let update = format!("UPDATE t SET at = '2027-01-05T06:00:00Z' WHERE k = 1{also}");
+        write(&host, convert(&update, &typed), None).unwrap();
+        assert_eq!(host.number("SELECT at = '2027-01-05T06:00:00Z' FROM t"), 1);
+    }
+}
+
+#[test]
+fn a_key_that_an_earlier_release_saved_with_converted_statements_still_matches() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    host.change_schema("ALTER TABLE t ADD COLUMN at TIMESTAMPTZ");
+    let sql = "INSERT INTO t (k, at) VALUES (1, '2027-01-05T06:00:00Z')";
+    let statements = convert(sql, &host.readers().schema().unwrap());
+    let converted: Vec<_> = statements.converted().unwrap().into_iter().cloned().collect();
+    let first = write(&host, converted.into(), Some("key")).unwrap();
+    let again = write(&host, statements, Some("key")).unwrap();
+    assert!(again.repeated && again.token == first.token);
+}
+
+#[test]
+fn an_offered_migration_fences_its_tables_across_restarts_until_it_is_settled() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    host.change_schema("CREATE TABLE other (k INTEGER PRIMARY KEY)");
+    host.write("INSERT INTO t VALUES (1, 0)").unwrap();
+    let (ddl, raise) = (["CREATE INDEX by_v ON t (v)".to_owned()], "UPDATE t SET v = v + 1");
+    let change = meshrow_schema::plan(host.readers().schema().unwrap().catalog(), &ddl).unwrap();
+    let pin = Pin::at(SystemTime::now());
+    let line = Line { statement: raise.into(), made_for: None, pin, input: None, copies: false };
+    let script = Script { new: vec![Arc::new(line)], ..Script::default() };
+    let draft = host.disk.draft(&ddl, &change, script, Duration::MAX).unwrap();
+    drop(draft.fence.offer(host.disk.with_ledger(|ledger| ledger.schema_number())).unwrap());
+    let restart = |host| {
+        drop(host);
+        Host::start(dir.path(), Options::default())
+    };
+    let is_refused =
+        |host: &Host, sql| host.write(sql).is_err_and(|it| it.code == Code::NoMajority);
+    assert!(is_refused(&host, raise));
+
+    let host = restart(host);
+    assert!(is_refused(&host, raise));
+    host.write("INSERT INTO other VALUES (1)").unwrap();
+
+    std::fs::write(dir.path().join("undecided"), "damaged").unwrap();
+    let host = restart(host);
+    assert!(is_refused(&host, "DELETE FROM other"));
+    block_on(host.disk.undecided()).settle();
+    host.write(raise).unwrap();
+    let host = restart(host);
+    host.write(raise).unwrap();
+    assert_eq!(host.number("SELECT v FROM t"), 2);
+}

@@ -1,0 +1,70 @@
+//! Queries, subscriptions and retries over HTTP, after the schema has changed.
+
+use serde_json::json;
+
+use crate::harness::{TestFleet, numbers};
+use crate::live::open;
+
+fn tiers(limit: u32) -> String {
+    format!("CREATE VIEW tiers AS WITH t (most) AS (VALUES ({limit}), (0)) SELECT * FROM t")
+}
+
+#[test]
+fn a_view_that_reads_no_table_is_replaced_and_dropped_for_queries_and_subscriptions() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, sql) = (fleet.n(0), "SELECT max(most) FROM tiers");
+    node.migrate(&tiers(1)).ok();
+    let (_, mut events) = open(&node, "/v1/subscriptions", Some(sql));
+    assert_eq!(events.nth(1).unwrap()["row"][1], json!([1]));
+    for limit in 2..5 {
+        (0..3).for_each(|_| assert_eq!(node.rows(sql), json!([[limit - 1]])));
+        node.migrate(&format!("DROP VIEW tiers; {}", tiers(limit))).ok();
+        assert_eq!(node.rows(sql), json!([[limit]]));
+        assert!(events.any(|event| event["change"][2] == json!([limit])));
+    }
+    node.migrate("DROP VIEW tiers").ok();
+    node.query("", sql).refused(400, "bad_sql", "no such table");
+}
+
+#[test]
+fn every_pooled_reader_answers_from_the_new_schema() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, slow) = (fleet.n(0), format!("{} SELECT count(*) FROM n", numbers(300_000)));
+    let from_many = |sql: &str| {
+        let sql = format!("SELECT ({slow}) > 0, count(*) FROM {sql}");
+        std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(|| node.rows(&sql))).map(|it| it.join().unwrap())
+        })
+    };
+    from_many("items");
+    node.migrate("ALTER TABLE items ADD COLUMN added").ok();
+    for rows in from_many("items a JOIN items b USING (added)") {
+        assert_eq!(rows, json!([[1, 0]]));
+    }
+}
+
+#[test]
+fn a_subscription_is_converted_again_when_its_column_is_replaced() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, time) = (fleet.n(0), "'2027-01-05T06:00:00Z'");
+    node.migrate("ALTER TABLE items ADD COLUMN at TEXT").ok();
+    let sql = format!("SELECT id FROM items WHERE at < {time}");
+    let (_, mut events) = open(&node, "/v1/subscriptions", Some(&sql));
+    assert!(events.nth(1).unwrap()["eoq"].is_object());
+    node.migrate("ALTER TABLE items DROP COLUMN at; ALTER TABLE items ADD COLUMN at TIMESTAMPTZ")
+        .ok();
+    node.write("INSERT INTO items (id, at) VALUES (1, '2027-01-05 18:00:00')").ok();
+    node.write("INSERT INTO items (id, at) VALUES (2, '2027-01-05 01:00:00')").ok();
+    assert_eq!(events.next().unwrap()["change"][2], json!([2]));
+}
+
+#[test]
+fn a_keyed_write_is_known_again_after_a_migration() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, sql) = (fleet.n(0), "INSERT INTO items (id, at) VALUES (1, '2027-01-05T06:00:00Z')");
+    node.migrate("ALTER TABLE items ADD COLUMN at TIMESTAMPTZ").ok();
+    let token = node.write_keyed("once", "", sql).token();
+    node.migrate("ALTER TABLE items RENAME COLUMN at TO seen").ok();
+    assert_eq!(node.write_keyed("once", "", sql).token(), token);
+    node.write_keyed("once", "", "DELETE FROM items").refused(409, "conflict", "different");
+}

@@ -1,0 +1,150 @@
+//! Statements that are translated for one schema, and meet another.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures_util::SinkExt;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::differential::wire;
+use crate::protocol::{message, raw_session, read_message};
+use crate::{Cluster, send, state, text};
+
+const ROUTES: &str = "DROP TABLE IF EXISTS routes;
+    CREATE TABLE routes (id bigint PRIMARY KEY, legacy text, target text, at timestamp)";
+const SHIFT: &str = "ALTER TABLE routes DROP legacy; ALTER TABLE routes ADD note text";
+const RETYPE: &str = "ALTER TABLE routes DROP at; ALTER TABLE routes ADD at timestamptz";
+
+#[tokio::test]
+async fn a_commit_fails_exactly_if_a_schema_change_gave_its_statements_another_meaning() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let listed = "INSERT INTO routes (id, target, at) VALUES (2, 't', '2027-01-01 09:00:00')";
+    let replace = "ALTER TABLE routes RENAME target TO old; ALTER TABLE routes ADD target text";
+    for (write, change, commits) in [
+        ("INSERT INTO routes VALUES (2, 'l', 't', NULL)", SHIFT, false),
+        ("INSERT INTO routes VALUES (2, 'l', 't', NULL)", "ALTER TABLE things ADD x text", true),
+        ("UPDATE routes SET target = 't'", replace, false),
+        (listed, RETYPE, false),
+        (listed, SHIFT, true),
+    ] {
+        for dialect in ["postgres", "sqlite"] {
+            send(&other, &format!("{ROUTES}; INSERT INTO routes (id) VALUES (1)")).await;
+            send(&client, &format!("SET meshrow.dialect = {dialect}; BEGIN; {write}")).await;
+            other.batch_execute(&change.replace(" x ", &format!(" {dialect} "))).await.unwrap();
+            let outcome = client.batch_execute("COMMIT").await;
+            if commits {
+                outcome.unwrap();
+            } else {
+                assert_eq!(state(outcome), "40001", "{write}, after {change}");
+            }
+            let written = text(&other, "SELECT count(*) FROM routes WHERE target = 't'").await;
+            assert_eq!(written == "1", commits, "{write}, after {change}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_stores_nothing_if_its_columns_move_while_it_is_sent() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    send(&client, ROUTES).await;
+    let mut sink = pin!(client.copy_in("COPY routes FROM STDIN").await.unwrap());
+    other.batch_execute(SHIFT).await.unwrap();
+    sink.send(Bytes::from("1\tlegacy\t\\N\t\\N\n")).await.unwrap();
+    assert_eq!(state(sink.finish().await), "40001");
+    assert_eq!(text(&other, "SELECT count(*) FROM routes").await, "0");
+}
+
+/// Sends these and a `Sync`. Gives the last row or error as text.
+async fn exchange(socket: &mut TcpStream, messages: &[(u8, &[u8])], end: (u8, u8)) -> String {
+    let all = messages.iter().copied().chain([(end.0, &[][..])]);
+    socket
+        .write_all(&all.flat_map(|(kind, body)| message(kind, body)).collect::<Vec<_>>())
+        .await
+        .unwrap();
+    let mut answer = String::new();
+    loop {
+        match read_message(socket).await {
+            (kind, _) if kind == end.1 => return answer,
+            (b'D' | b'E', body) => answer = String::from_utf8_lossy(&body).into_owned(),
+            _ => {}
+        }
+    }
+}
+
+const SYNC: (u8, u8) = (b'S', b'Z');
+const BIND: (u8, &[u8]) = (b'B', b"\0s\0\0\0\0\0\0\0");
+const DESCRIBE: (u8, &[u8]) = (b'D', b"P\0");
+const EXECUTE: (u8, &[u8]) = (b'E', b"\0\0\0\0\0");
+
+#[tokio::test]
+async fn a_portal_is_translated_again_if_the_schema_changes_before_it_runs() {
+    let (cluster, client) = Cluster::start(1).await;
+    send(&client, &format!("SET TimeZone = 'Asia/Tokyo'; {ROUTES}")).await;
+    let mut socket = raw_session(&cluster).await;
+    exchange(
+        &mut socket,
+        &[(b'P', b"\0SET TimeZone = 'Asia/Tokyo'\0\0\0"), (b'B', &[0; 8]), EXECUTE],
+        SYNC,
+    )
+    .await;
+    let parse = (b'P', &b"s\0INSERT INTO routes (id, at) VALUES (1, $1)\0\0\0"[..]);
+    let bind = (b'B', &b"\0s\0\0\0\0\x01\0\0\0\x102027-01-01 09:00\0\0"[..]);
+    exchange(&mut socket, &[parse, bind], (b'H', b'2')).await;
+    client.batch_execute(RETYPE).await.unwrap();
+    assert_eq!(exchange(&mut socket, &[EXECUTE], SYNC).await, "");
+    assert_eq!(text(&client, "SELECT at FROM routes").await, "2027-01-01 09:00:00+09");
+}
+
+#[tokio::test]
+async fn a_client_that_goes_by_old_types_is_told_to_prepare_again_in_words_that_drivers_know() {
+    let (cluster, client) = Cluster::start(1).await;
+    send(&client, &format!("{ROUTES}; INSERT INTO routes (id) VALUES (1)")).await;
+    let mut socket = raw_session(&cluster).await;
+    let parse = (b'P', &b"s\0SELECT at FROM routes\0\0\0"[..]);
+    exchange(&mut socket, &[parse, BIND, DESCRIBE, EXECUTE], SYNC).await;
+    client.batch_execute(SHIFT).await.unwrap();
+    assert!(!exchange(&mut socket, &[BIND, EXECUTE], SYNC).await.contains("ERROR"));
+    client.batch_execute(RETYPE).await.unwrap();
+    let error = exchange(&mut socket, &[BIND, EXECUTE], SYNC).await;
+    assert!(error.contains("C0A000") && error.contains("RRevalidateCachedQuery"), "{error}");
+    for messages in [&[BIND, DESCRIBE, EXECUTE][..], &[BIND, EXECUTE]] {
+        assert!(!exchange(&mut socket, messages, SYNC).await.contains("ERROR"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_that_are_valid_under_every_schema_do_not_fail_beside_changes() {
+    let (cluster, client) = Cluster::start(1).await;
+    let reader = cluster.connect("n0").await;
+    send(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    send(&client, "ALTER TABLE accounts ADD added bigint DEFAULT 7").await;
+    assert_eq!(text(&reader, "SELECT * FROM accounts WHERE id = 1").await, "1|100|7");
+
+    let (done, mut clients) = (Arc::new(AtomicBool::new(false)), Vec::new());
+    for sql in ["SELECT * FROM accounts", "UPDATE accounts SET balance = 1 RETURNING *"] {
+        for is_simple in [false, true] {
+            let (url, done) = (cluster.url("n0"), done.clone());
+            clients.push(std::thread::spawn(move || {
+                let mut client = wire::Client::of_node(&url);
+                while !done.load(Relaxed) {
+                    let outcome = if is_simple {
+                        client.simple(sql)
+                    } else {
+                        client.extended(sql, &[], false)
+                    };
+                    assert_eq!(outcome.unwrap().rows.len(), 2);
+                }
+            }));
+        }
+    }
+    for _ in 0..40 {
+        send(&client, "ALTER TABLE accounts ADD extra text; ALTER TABLE accounts DROP extra").await;
+    }
+    done.store(true, Relaxed);
+    clients.into_iter().for_each(|client| client.join().unwrap());
+}

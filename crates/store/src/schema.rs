@@ -1,0 +1,293 @@
+//! Keeps a statement to the schema that it was rewritten for.
+//!
+//! A statement is rewritten before it runs, and the schema may change in between. So whichever
+//! connection runs it has the last word, by the schema that it sees then. A client's own text is
+//! converted again. A translation runs only if all that it names still means the same.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::sync::{Arc, OnceLock};
+
+use meshrow_api::{ApiError, Code, Statement};
+use meshrow_schema::lexer::{self, Kind, Token};
+use meshrow_schema::{Catalog, Column, Normaliser, Table, View};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::budget;
+
+/// The memory for reading one byte of a statement, at worst.
+const MEMORY_FOR_BYTE: usize = 40;
+/// The error for a translation that no longer fits.
+pub const SCHEMA_CHANGED: &str = "could not serialize access: the schema of a table or view has \
+                                  changed under this transaction, so run it again";
+
+/// One version of the schema.
+#[derive(Default)]
+pub struct Schema {
+    catalog: Arc<Catalog>,
+    /// If it has a transaction's own DDL, the schema without that.
+    base: Option<Arc<Catalog>>,
+    hash: OnceLock<u128>,
+    normaliser: OnceLock<Normaliser>,
+}
+
+impl std::fmt::Debug for Schema {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Schema({})", self.catalog.version)
+    }
+}
+
+/// Versions are not enough: two transactions' DDL may each make the next.
+impl PartialEq for Schema {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash() == other.hash()
+    }
+}
+
+impl Schema {
+    pub fn new(catalog: Catalog) -> Arc<Self> {
+        Arc::new(Self { catalog: Arc::new(catalog), ..Self::default() })
+    }
+
+    /// The schema as a transaction's uncommitted DDL leaves this one.
+    pub fn drafted(&self, catalog: Catalog) -> Arc<Self> {
+        let (catalog, base) = (Arc::new(catalog), Some(self.catalog.clone()));
+        Arc::new(Self { catalog, base, ..Self::default() })
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    fn hash(&self) -> u128 {
+        let bytes = || postcard::to_stdvec(&*self.catalog).expect("a catalog is plain data");
+        *self.hash.get_or_init(|| xxh3_128(&bytes()))
+    }
+
+    /// Gives the times, UUIDs and booleans in a client's statement the forms in which they are stored.
+    pub fn convert<'a>(&self, statement: &'a Statement) -> Result<Cow<'a, Statement>, ApiError> {
+        let normaliser = self.normaliser.get_or_init(|| Normaliser::new(&self.catalog));
+        if !normaliser.concerns(statement) {
+            return Ok(Cow::Borrowed(statement));
+        }
+        let _room = budget::reserve(statement.sql.len() * MEMORY_FOR_BYTE + statement.size())?;
+        let mut converted = statement.clone();
+        normaliser.apply(&mut converted);
+        Ok(if converted == *statement { Cow::Borrowed(statement) } else { Cow::Owned(converted) })
+    }
+
+    /// What to run on this schema for a statement that was translated for `made_for`, or else is
+    /// as its client wrote it.
+    pub(crate) fn fit<'a>(
+        &self,
+        statement: &'a Statement,
+        made_for: Option<&Self>,
+    ) -> Result<Cow<'a, Statement>, ApiError> {
+        match made_for {
+            None => self.convert(statement),
+            Some(old) if old == self || old.agrees_with(&self.catalog, &statement.sql) => {
+                Ok(Cow::Borrowed(statement))
+            }
+            Some(_) => Err(ApiError {
+                statement: Some(0),
+                ..ApiError::new(Code::Conflict, SCHEMA_CHANGED)
+            }),
+        }
+    }
+
+    /// Whether `sql` means under `new` what it means under this schema.
+    fn agrees_with(&self, new: &Catalog, sql: &str) -> bool {
+        let mut words = Words::default();
+        words.read(sql);
+        let (tables, views) = self.catalog.named_in(&words.tokens);
+        views.iter().for_each(|view| words.read(&view.sql));
+        let is_kept = |old: &&Table| {
+            new.table(&old.name).is_some_and(|new| self.is_same_table(old, new, &words))
+        };
+        views.iter().all(|view: &&View| new.views.contains(view)) && tables.iter().all(is_kept)
+    }
+
+    fn is_same_table(&self, old: &Table, new: &Table, words: &Words) -> bool {
+        // What the transaction makes itself gets its id only at the commit.
+        let committed = self.base.as_ref().unwrap_or(&self.catalog).table_by_id(old.id);
+        let is_same = |old: &Column, new: &Column| {
+            let is_own = committed.is_none_or(|table| table.column_by_id(old.id).is_none());
+            (is_own && old.name == new.name || !is_own && old.id == new.id)
+                && (&old.declared_type, &old.default, old.generated)
+                    == (&new.declared_type, &new.default, new.generated)
+        };
+        let keeps_meaning = |column: &Column| {
+            let is_used = words.has_wildcard || words.has(&column.name);
+            let pair = old.column(&column.name).zip(new.column(&column.name));
+            !is_used || pair.is_some_and(|(old, new)| is_same(old, new))
+        };
+        let goes_by_place = words.has_wildcard
+            || words.unlisted.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&old.name));
+        let keeps_places = || {
+            old.columns.len() == new.columns.len()
+                && old.columns.iter().zip(&new.columns).all(|(old, new)| is_same(old, new))
+        };
+        (committed.is_none() || old.id == new.id)
+            && old.columns.iter().chain(&new.columns).all(keeps_meaning)
+            && (!goes_by_place || keeps_places())
+    }
+}
+
+/// How a statement may refer to tables and columns.
+#[derive(Default)]
+struct Words<'a> {
+    /// All that may be names, in lower case.
+    names: HashSet<String>,
+    /// A token for each of those.
+    tokens: Vec<Token<'a>>,
+    /// It may use columns without naming them: through `*`, `NATURAL` or `IN table`.
+    has_wildcard: bool,
+    /// The table that it inserts into with no list of columns.
+    unlisted: Option<String>,
+}
+
+impl<'a> Words<'a> {
+    fn read(&mut self, sql: &'a str) {
+        let blank = Token { kind: Kind::Symbol, text: "", offset: 0 };
+        let (mut last, mut target, mut is_in_target) = (blank, None, false);
+        for token in lexer::tokens(sql) {
+            let may_be_name = token.is_name() || token.kind == Kind::String;
+            self.has_wildcard |= token.is("NATURAL")
+                || token.is("*")
+                    && last.is_any(&["SELECT", "DISTINCT", "ALL", "RETURNING", ",", "."])
+                || may_be_name && last.is("IN");
+            // `INTO [schema .] table [AS alias]` is followed by the list, if there is one.
+            if last.is("INTO") || is_in_target && last.is(".") {
+                (target, is_in_target) = (Some(token.unquoted()), true);
+            } else if is_in_target && !last.is("AS") && !token.is_any(&[".", "AS"]) {
+                (self.unlisted, is_in_target) = (target.take().filter(|_| !token.is("(")), false);
+            }
+            if may_be_name && self.names.insert(token.unquoted().to_ascii_lowercase()) {
+                self.tokens.push(token);
+            }
+            last = token;
+        }
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.names.contains(&name.to_ascii_lowercase())
+    }
+}
+
+/// A transaction's statements as its client sent them, converted ahead to spare the writer that work.
+#[derive(Debug)]
+pub struct Statements {
+    given: Vec<Statement>,
+    /// The schema that they were converted for, and each one that this changed.
+    converted: Option<(Arc<Schema>, Vec<Option<Statement>>)>,
+}
+
+/// They are converted as they run.
+impl From<Vec<Statement>> for Statements {
+    fn from(given: Vec<Statement>) -> Self {
+        Self { given, converted: None }
+    }
+}
+
+impl Statements {
+    /// `schema` is the one that they are likely to run on.
+    pub fn new(given: Vec<Statement>, schema: Arc<Schema>) -> Result<Self, ApiError> {
+        let changed = |statement| match schema.convert(statement)? {
+            Cow::Borrowed(_) => Ok(None),
+            Cow::Owned(converted) => Ok(Some(converted)),
+        };
+        let changed = given.iter().map(changed).collect::<Result<_, ApiError>>()?;
+        Ok(Self { given, converted: Some((schema, changed)) })
+    }
+
+    pub fn given(&self) -> &[Statement] {
+        &self.given
+    }
+
+    /// All of them as they were converted ahead, if that changed any.
+    pub fn converted(&self) -> Option<Vec<&Statement>> {
+        let (_, changed) = self.converted.as_ref()?;
+        let all = changed.iter().zip(&self.given).map(|(new, given)| new.as_ref().unwrap_or(given));
+        changed.iter().any(Option::is_some).then(|| all.collect())
+    }
+
+    /// About how much memory they take.
+    pub fn size(&self) -> usize {
+        let changed = self.converted.iter().flat_map(|(_, changed)| changed).flatten();
+        self.given.iter().chain(changed).map(Statement::size).sum()
+    }
+
+    /// What to run on `schema` for the statement at this index.
+    pub(crate) fn fit(&self, at: usize, schema: &Schema) -> Result<Cow<'_, Statement>, ApiError> {
+        match &self.converted {
+            Some((made_for, changed)) if **made_for == *schema => {
+                Ok(Cow::Borrowed(changed[at].as_ref().unwrap_or(&self.given[at])))
+            }
+            _ => schema.convert(&self.given[at]),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::Connection;
+
+    use super::*;
+
+    const DDL: &str = "CREATE TABLE t (k INT PRIMARY KEY, a, b); CREATE TABLE u (k INT PRIMARY KEY, c); \
+                       CREATE VIEW v AS SELECT * FROM u";
+
+    /// The schema after `DDL` and then each of `changes`.
+    fn after(changes: &[&str]) -> Catalog {
+        let conn = Connection::open_in_memory().unwrap();
+        let changes = [DDL].into_iter().chain(changes.iter().copied());
+        changes.fold(Catalog::default(), |catalog, ddl| {
+            let ddl: Vec<_> = ddl.split("; ").collect();
+            meshrow_schema::apply(&conn, &meshrow_schema::plan(&catalog, &ddl).unwrap()).unwrap()
+        })
+    }
+
+    #[test]
+    fn a_translation_fits_exactly_while_its_names_and_places_mean_the_same() {
+        let (add, rename) = ("ALTER TABLE t ADD z", "ALTER TABLE t RENAME a TO z");
+        let shift = "ALTER TABLE t DROP a; ALTER TABLE t ADD z";
+        let replace = "ALTER TABLE t RENAME a TO z; ALTER TABLE t ADD a";
+        for (sql, change, fits) in [
+            (
+                "INSERT INTO t VALUES (1, 2, 3)",
+                "CREATE INDEX i ON t (a); ALTER TABLE u ADD z",
+                true,
+            ),
+            ("INSERT INTO t VALUES (1, 2, 3)", rename, true),
+            ("INSERT INTO t VALUES (1, 2, 3)", shift, false),
+            ("REPLACE INTO main.\"T\" AS x SELECT 1, 2, 3", shift, false),
+            ("INSERT INTO main.t AS x (k, b) VALUES (1, 2 * 3)", shift, true),
+            ("INSERT INTO u SELECT k, count(*) FROM t", shift, true),
+            ("INSERT INTO t (k, a) VALUES (1, 2)", add, true),
+            ("UPDATE t SET a = 1", replace, false),
+            ("UPDATE t SET a = 1", rename, false),
+            ("UPDATE t SET b = 1", replace, true),
+            ("SELECT (SELECT c FROM t) FROM u", "ALTER TABLE t ADD c", false),
+            ("SELECT t.* FROM t", add, false),
+            ("SELECT 1 FROM t NATURAL JOIN u", "ALTER TABLE t RENAME a TO c", false),
+            ("SELECT (1, 2, 3) IN t", shift, false),
+            ("SELECT k FROM v", "DROP VIEW v; CREATE VIEW v AS SELECT k FROM t", false),
+            ("SELECT k FROM v", add, true),
+            ("DELETE FROM t", "DROP TABLE t; CREATE TABLE t (k INT PRIMARY KEY, a, b)", false),
+        ] {
+            let (old, new) = (Schema::new(after(&[])), Schema::new(after(&[change])));
+            assert_eq!(new.fit(&sql.into(), Some(&old)).is_ok(), fits, "{sql}, after {change}");
+        }
+    }
+
+    #[test]
+    fn what_a_transaction_makes_itself_may_get_other_ids_at_its_commit() {
+        let own = "CREATE TABLE w (k INT PRIMARY KEY, d); ALTER TABLE t ADD e";
+        let draft = Schema::new(after(&[])).drafted(after(&[own]));
+        let other = "CREATE TABLE x (k INT PRIMARY KEY); ALTER TABLE t ADD z";
+        let committed = Schema::new(after(&[other, own]));
+        let fits = |sql: &str| committed.fit(&sql.into(), Some(&draft)).is_ok();
+        assert!(fits("INSERT INTO w VALUES (1, 2)") && fits("UPDATE t SET e = 1"));
+        assert!(!fits("INSERT INTO t VALUES (1, 2, 3, 4)"));
+    }
+}

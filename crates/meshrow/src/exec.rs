@@ -125,7 +125,7 @@ fn report(reply: WriteReply, is_ddl: bool, format: Format) -> anyhow::Result<()>
         return print_json(&reply);
     }
     let changed = count(reply.results.iter().map(|result| result.rows_affected).sum(), "row");
-    reply.notes.iter().for_each(|note| eprintln!("note: {note}"));
+    reply.notes.iter().for_each(|note| crate::terminal::remark(format!("note: {note}")));
     let mut returned_rows = false;
     for result in reply.results {
         if let Some(rows) = result.rows {

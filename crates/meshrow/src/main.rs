@@ -15,6 +15,7 @@ mod schema;
 mod status;
 mod stranded;
 mod target;
+mod terminal;
 mod verify;
 mod wait;
 mod watch;
@@ -106,7 +107,7 @@ fn main() -> ExitCode {
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            terminal::remark(format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -6,6 +6,7 @@ use meshrow_client::api::words::ago;
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 let retired = client.retire(&member, force).await?;
                 match args.json {
                     true => print_json(&retired)?,
-                    false => println!("retired {} ({})", retired.name, retired.id),
+                    false => say(format!("retired {} ({})", retired.name, retired.id))?,
                 }
             }
             Ok(())

@@ -1,6 +1,5 @@
 //! `meshrow schema`
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -13,6 +12,7 @@ use meshrow_schema::{Catalog, diff, is_blank};
 
 use crate::output::{Format, Printer};
 use crate::target::{Target, read_text};
+use crate::terminal::say;
 
 const MAX_TRIES: u32 = 10;
 
@@ -54,7 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| match args.verb {
         Verb::Apply(flags) => apply(&client, flags).await,
         Verb::Irregular { format } => irregular(&client, format).await,
-        Verb::Show => Ok(write!(std::io::stdout(), "{}", live_schema(&client).await?)?),
+        Verb::Show => {
+            Ok(live_schema(&client).await?.to_string().split_terminator('\n').try_for_each(say)?)
+        }
     })
 }
 
@@ -117,10 +119,10 @@ async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Res
         return Ok(());
     }
     for step in &plan.steps {
-        println!("{};{}", step.sql, if step.destructive { "  -- DESTRUCTIVE" } else { "" });
+        say(format!("{};{}", step.sql, if step.destructive { "  -- DESTRUCTIVE" } else { "" }))?;
     }
     for note in &plan.notes {
-        println!("-- Note: {note}.");
+        say(format!("-- Note: {note}."))?;
     }
     if flags.dry_run {
         println!("-- Dry run: nothing was changed.");

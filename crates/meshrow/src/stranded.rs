@@ -6,6 +6,7 @@ use meshrow_client::api::{Stranded, StrandedTransaction};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         println!("{done} {}", count(outcome.transactions, "transaction"));
         for skipped in &outcome.reasons {
-            println!("skipped {}: {}", skipped.token, skipped.reason);
+            say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
         }
         if outcome.skipped > 0 {
             let left = count(outcome.skipped, "transaction");

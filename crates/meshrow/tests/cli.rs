@@ -267,3 +267,20 @@ fn completions_name_the_commands() {
         assert!(meshrow("", &["completions", shell], "").ok().contains("allow-destructive"));
     }
 }
+
+#[test]
+fn stored_escapes_reach_no_terminal_through_errors_or_the_schema() {
+    const ESCAPE: &str = "\x1b[2J";
+    let shell = Shell::with_nodes(1);
+    let create = format!("CREATE TABLE rules (path TEXT PRIMARY KEY, note DEFAULT '{ESCAPE}')");
+    shell.run(&["exec", &create]).ok();
+    shell.run(&["exec", "INSERT INTO rules (path) VALUES ('a')"]).ok();
+    let error = shell.run(&["query", "SELECT json_extract('{}', note) FROM rules"]).err;
+    assert!(error.contains("[2J") && !error.contains(ESCAPE), "{error:?}");
+
+    assert!(shell.run(&["schema", "show"]).ok().contains(ESCAPE), "a file must get it exactly");
+    let show = format!("'{BINARY}' schema show --url {}", shell.fleet.node("n0").unwrap().http);
+    let on_terminal = Command::new("script").args(["-qec", &show, "/dev/null"]).output().unwrap();
+    let shown = String::from_utf8(on_terminal.stdout).unwrap();
+    assert!(shown.contains("[2J") && !shown.contains(ESCAPE), "{shown:?}");
+}

@@ -205,8 +205,11 @@ impl Options {
 
     /// Reads a TOML file. Its relative paths start at its own directory.
     fn read(path: &Path) -> Result<Self> {
-        let mut file: Self = toml::from_str(&read_text(path)?)
-            .with_context(|| format!("{} is not a valid configuration", path.display()))?;
+        let text = read_text(path)?;
+        let mut file: Self =
+            toml::from_str(&text)
+                .map_err(|error| without_values(&error, &text))
+                .with_context(|| format!("{} is not a valid configuration", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
         let paths = [&mut file.dir, &mut file.secret_file].into_iter().flatten();
         for relative in paths.chain(file.clients.paths()) {
@@ -267,6 +270,21 @@ fn default_threads(cores: usize) -> usize {
     if cores == 1 { 1 } else { MAX_DEFAULT_THREADS.min(4 * cores) }
 }
 
+/// Says where a file is wrong, and why. The parser would quote the line, which may hold the secret.
+fn without_values(error: &toml::de::Error, text: &str) -> anyhow::Error {
+    let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+    let (number, line) = (1..).zip(before.split('\n')).last().unwrap_or_default();
+    let is_name =
+        |name: &&str| name.bytes().all(|it| it.is_ascii_lowercase() || b"_.".contains(&it));
+    let setting = line.split_once('=').map(|(name, _)| name.trim()).filter(is_name);
+    let setting = setting.map(|name| format!(", `{name}`")).unwrap_or_default();
+    let why = match error.message().rsplit_once(", expected ") {
+        Some((found, expected)) if found.starts_with("invalid ") => format!("expected {expected}"),
+        _ => error.message().into(),
+    };
+    anyhow::anyhow!("line {number}{setting}: {why}")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -290,6 +308,23 @@ mod tests {
         assert_eq!(config.dir, dir.path().join("data"));
         assert_eq!(config.seeds, ["db.internal:7481".parse().unwrap()]);
         assert_eq!(config.secret.as_deref(), Some("s"));
+    }
+
+    #[test]
+    fn no_mistake_in_the_file_prints_the_secret() {
+        for form in [
+            "secret = @",
+            "secret = '@",
+            "secrets = '@'",
+            "secret = ['@']",
+            "strict = '@'",
+            "secret = '@'\nsecret = '@'",
+            "[clients]\nsecret = '@'",
+        ] {
+            let text = format!("name = 'a'\n{}", form.replace('@', "1234567890123456"));
+            let error = format!("{:#}", with_file(&text, Options::default()).1.err().unwrap());
+            assert!(error.contains("line ") && !error.contains("1234567890"), "{error}");
+        }
     }
 
     #[test]

@@ -15,6 +15,7 @@ use meshrow_schema::{Catalog, quote};
 use self::source::{Batch, Source, Table};
 use crate::schema::live_schema;
 use crate::target::Target;
+use crate::terminal::remark;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_TRIES: u32 = 300;
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
         create_missing(&client, &source, &live).await?;
-        changes.iter().for_each(|change| eprintln!("Converting {change}"));
+        changes.iter().for_each(|change| remark(format!("Converting {change}")));
         let total = source.tables.iter().map(|table| table.rows).sum();
         let bar =
             meshrow_progress::stage(format!("Importing {}", count(total, "row")), Some(total));
@@ -74,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         drop(bar);
         if !source.left_out.is_empty() {
-            eprintln!("Left out as replication's bookkeeping: {}", source.left_out.join(", "));
+            remark(format!("Left out as replication's bookkeeping: {}", source.left_out.join(", ")));
         }
         println!(
             "Imported {} into {}",

@@ -108,7 +108,11 @@ impl<W: Write> Printer<W> {
     fn csv_line(&mut self, cells: &[Value]) -> io::Result<()> {
         let field = |cell: &Value| match cell {
             Value::Null => String::new(),
-            Value::Text(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+            // To psql, a line with just `\.` ends the data.
+            Value::Text(text)
+                if ["", r"\."].contains(&text.as_str())
+                    || text.contains([',', '"', '\n', '\r']) =>
+            {
                 format!("\"{}\"", text.replace('"', "\"\""))
             }
             other => other.to_string(),
@@ -171,6 +175,14 @@ mod tests {
             vec!["".into(), vec![0, 255].into()],
             vec![1.0.into(), "a,\"b\"\n\x1b".into()],
         ]
+    }
+
+    #[test]
+    fn csv_quotes_what_psql_takes_for_the_end_of_the_data() {
+        let mut out = Vec::new();
+        let printer = Printer::new(&mut out, Format::Csv, &["name"]).unwrap();
+        printer.finish(vec![vec![r"\.".into()]]).unwrap();
+        assert_eq!(out, b"name\n\"\\.\"\n");
     }
 
     #[test]

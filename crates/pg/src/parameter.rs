@@ -7,6 +7,7 @@ use crate::error::{Error, Result, fail, state};
 use crate::types::{Type, UNKNOWN_OID};
 
 const TIME_OID: u32 = 1083;
+const OID_OID: u32 = 26;
 
 /// What is known of one parameter.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,9 +45,11 @@ impl Parameter {
     /// `announced` says that the client has been told [`oid`](Self::oid).
     pub fn decode(self, bytes: &[u8], binary: bool, announced: bool, zone: &Zone) -> Result<Value> {
         match (self, binary) {
+            // An OID is read as a `bigint`, but has four bytes and no sign.
+            (_, true) if self.oid() == OID_OID => Ok(u32::from_be_bytes(exactly(bytes)?).into()),
             (Self::Exact(kind, _), true) => from_binary(kind, bytes),
             (Self::Exact(kind, _), false) => Ok(parse(utf8(bytes)?, kind, zone)?),
-            (Self::List(kind, _), true) => Ok(as_json(binary_list(bytes, kind)?)),
+            (Self::List(kind, _), true) => Ok(as_json(binary_list(bytes, kind)?.1)),
             (Self::List(kind, _), false) => Ok(as_json(text_list(utf8(bytes)?, kind, zone)?)),
             // Nothing but raw bytes is sent in binary without a type.
             (Self::Unknown, true) if !announced => Ok(bytes.into()),
@@ -105,6 +108,7 @@ fn sqlite_from_binary(oid: u32, bytes: &[u8]) -> Result<Value> {
             let time = from_binary(Type::Timestamp, bytes)?.to_string();
             Ok(time.split_once(' ').unwrap_or_default().1.into())
         }
+        None if let Some(kind) = Type::of_array_oid(oid) => array_text(bytes, kind),
         None => fail!(NOT_SUPPORTED, "SQLite has nothing like the type with OID {oid}: send text"),
     }
 }
@@ -125,8 +129,6 @@ fn from_binary(kind: Type, bytes: &[u8]) -> Result<Value> {
         Type::Bool => (exactly(bytes)? != [0]).into(),
         Type::Int2 => i64::from(i16::from_be_bytes(exactly(bytes)?)).into(),
         Type::Int4 => i32::from_be_bytes(exactly(bytes)?).into(),
-        // An OID is read as this type, and has four bytes.
-        Type::Int8 if bytes.len() == 4 => u32::from_be_bytes(exactly(bytes)?).into(),
         Type::WideInt4 | Type::Int8 => i64::from_be_bytes(exactly(bytes)?).into(),
         Type::Float4 => real(f32::from_be_bytes(exactly(bytes)?).into())?,
         Type::Float8 => real(f64::from_be_bytes(exactly(bytes)?))?,
@@ -186,8 +188,45 @@ pub(crate) fn text_list(text: &str, kind: Type, zone: &Zone) -> Result<Vec<Value
     Ok(elements)
 }
 
-/// After a header, each element follows its length.
-fn binary_list(bytes: &[u8], kind: Type) -> Result<Vec<Value>> {
+/// A binary array as PostgreSQL prints it.
+fn array_text(bytes: &[u8], kind: Type) -> Result<Value> {
+    let (bounds, elements) = binary_list(bytes, kind)?;
+    let numbers: Vec<_> = bounds.as_chunks().0.iter().map(|it| i32::from_be_bytes(*it)).collect();
+    let lengths = numbers.iter().step_by(2).map(|&length| length as usize);
+    let count = lengths.clone().try_fold(usize::from(!bounds.is_empty()), usize::checked_mul);
+    if count != Some(elements.len()) || lengths.len() > 6 {
+        fail!(BAD_BINARY, "a binary array is malformed");
+    }
+    let is_printed_as_stored = kind.is_integer()
+        || [Type::Text, Type::Uuid, Type::Date, Type::Timestamp, Type::Numeric, Type::Bool]
+            .contains(&kind);
+    if !is_printed_as_stored || numbers.iter().skip(1).step_by(2).any(|&first| first != 1) {
+        fail!(NOT_SUPPORTED, "this binary array of {} is not supported: send text", kind.name());
+    }
+    let print = |element: Value| match element {
+        Value::Null => "NULL".to_owned(),
+        Value::Integer(truth) if kind == Type::Bool => {
+            if truth == 0 { "f" } else { "t" }.to_owned()
+        }
+        other => {
+            let text = other.to_string();
+            let is_special = |it: char| "{},\"\\ \t\n\r\x0b\x0c".contains(it);
+            match text.is_empty() || text.eq_ignore_ascii_case("NULL") || text.contains(is_special)
+            {
+                true => format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\"")),
+                false => text,
+            }
+        }
+    };
+    let mut items: Vec<_> = elements.into_iter().map(print).collect();
+    for length in lengths.rev() {
+        items = items.chunks(length.max(1)).map(|it| format!("{{{}}}", it.join(","))).collect();
+    }
+    Ok(items.pop().unwrap_or_else(|| "{}".to_owned()).into())
+}
+
+/// Gives the length and the first index of each dimension, and the elements, each of which follows its length.
+fn binary_list(bytes: &[u8], kind: Type) -> Result<(&[u8], Vec<Value>)> {
     let malformed = || Error::new(state::BAD_BINARY, "a binary array is malformed");
     let (dimensions, _) = bytes.split_first_chunk().ok_or_else(malformed)?;
     let header = 12 + 8 * u32::from_be_bytes(*dimensions) as usize;
@@ -200,7 +239,7 @@ fn binary_list(bytes: &[u8], kind: Type) -> Result<Vec<Value>> {
         elements.push(length.map_or(Ok(Value::Null), |_| from_binary(kind, element))?);
         rest = after;
     }
-    Ok(elements)
+    Ok((&bytes[12..header], elements))
 }
 
 #[cfg(test)]

@@ -86,6 +86,8 @@ pub(crate) struct Reading {
     pub prints_intervals: bool,
     /// It expects floats with all their digits.
     pub prints_floats: bool,
+    /// Its `search_path` has the schema `public`.
+    pub sees_public: bool,
 }
 
 impl Default for Reading {
@@ -98,14 +100,16 @@ impl Default for Reading {
             prints_times: true,
             prints_intervals: true,
             prints_floats: true,
+            sees_public: true,
         }
     }
 }
 
 impl PartialEq for Reading {
     fn eq(&self, other: &Self) -> bool {
-        let parts =
-            |it: &Self| (it.dialect, it.prints_times, it.prints_intervals, it.prints_floats);
+        let parts = |it: &Self| {
+            (it.dialect, it.prints_times, it.prints_intervals, it.prints_floats, it.sees_public)
+        };
         parts(self) == parts(other) && self.zone_name == other.zone_name
     }
 }
@@ -285,6 +289,7 @@ impl Settings {
                     let reading = Arc::make_mut(&mut self.reading);
                     match name {
                         "IntervalStyle" => reading.prints_intervals = lower == "postgres",
+                        "search_path" => reading.sees_public = crate::sql::has_public(&value),
                         "extra_float_digits" => {
                             reading.prints_floats = value.trim().parse().unwrap_or(1) > 0;
                         }

@@ -146,3 +146,40 @@ async fn a_copy_that_names_no_columns_commits_after_one_is_renamed() {
     client.batch_execute("COMMIT").await.unwrap();
     assert_eq!(text(&other, "SELECT amount FROM accounts WHERE id = 3").await, "7");
 }
+
+#[tokio::test]
+async fn a_blank_header_costs_no_row() {
+    let (_cluster, client) = Cluster::start(1).await;
+    for data in ["\n3,0\n4,0\n", "\r\n\r\n3,0\r\n4,0", "\nid,balance\n3,0\n4,0\n"] {
+        let count = copy_in(&client, "COPY accounts FROM STDIN CSV HEADER", data.as_bytes()).await;
+        assert_eq!(count.unwrap(), 2, "{data:?}");
+        client.batch_execute("DELETE FROM accounts").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_parts_of_iso_8859_are_not_read_as_windows_code_pages() {
+    let (_cluster, client) = Cluster::start(1).await;
+    for (encoding, expected) in [
+        ("LATIN1", "\u{80}\u{85}ý"),
+        ("iso-8859-1", "\u{80}\u{85}ý"),
+        ("LATIN5", "\u{80}\u{85}ı"),
+        ("WIN1252", "€…ý"),
+    ] {
+        let sql = format!("COPY things (id) FROM STDIN ENCODING '{encoding}'");
+        copy_in(&client, &sql, b"\x80\x85\xfd").await.unwrap();
+        assert_eq!(text(&client, "DELETE FROM things RETURNING id").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn four_bytes_are_no_bigint() {
+    let (_cluster, client) = Cluster::start(1).await;
+    client.batch_execute("CREATE TABLE wide (n BIGINT PRIMARY KEY)").await.unwrap();
+    let sink = client.copy_in("COPY wide FROM STDIN BINARY").await.unwrap();
+    let mut writer = pin!(BinaryCopyInWriter::new(sink, &[Type::INT4]));
+    writer.as_mut().write(&[&-5_i32]).await.unwrap();
+    assert_eq!(state(writer.finish().await), "22P03");
+    let oid = client.prepare_typed("SELECT $1::text", &[Type::OID]).await.unwrap();
+    assert_eq!(client.query_one(&oid, &[&u32::MAX]).await.unwrap().get::<_, &str>(0), "4294967295");
+}

@@ -6,6 +6,7 @@ mod commits;
 mod copy;
 mod dialect;
 mod differential;
+mod meanings;
 mod migrations;
 mod options;
 mod programs;

@@ -57,6 +57,14 @@ impl Receiver {
         let mut text = String::with_capacity(room.unwrap_or_default());
         let (outcome, _) =
             self.decoder.decode_to_string_without_replacement(bytes, &mut text, last);
+        if self.options.has_controls && self.decoder.encoding() == self.options.encoding {
+            let controls: Vec<u8> = (0x80..=0x9f).collect();
+            let (signs, _) = self.options.encoding.decode_without_bom_handling(&controls);
+            let pairs: Vec<_> =
+                signs.chars().zip(controls.iter().map(|&it| char::from(it))).collect();
+            let control = |it| pairs.iter().find(|pair| pair.0 == it).map_or(it, |pair| pair.1);
+            text = text.chars().map(|it| if it.is_ascii() { it } else { control(it) }).collect();
+        }
         self.lines += text.bytes().filter(|&byte| byte == b'\n').count();
         if outcome != DecoderResult::InputEmpty || text.contains('\0') {
             fail!(
@@ -95,11 +103,17 @@ impl Data {
     }
 
     fn next_values(&self, fields: &mut Fields, header: &mut Header) -> Result<Option<Vec<Value>>> {
+        let mut follows_blank = false;
         while let Some(row) = fields.next_row()? {
             // In a table of one column, an empty line is a value.
             let is_blank = row.len() == 1 && row[0].bytes.trim_ascii().is_empty();
             if is_blank && self.targets.len() > 1 && !self.options.is_binary() {
+                follows_blank = true;
                 continue;
+            }
+            // To PostgreSQL the blank line was the header, so only the columns' names are still one.
+            if follows_blank && *header == Header::Present && !self.has_only_names(&row) {
+                *header = Header::Absent;
             }
             match std::mem::take(header) {
                 Header::Absent => {
@@ -114,6 +128,12 @@ impl Data {
         Ok(None)
     }
 
+    fn has_only_names(&self, row: &[Field]) -> bool {
+        let names = row.iter().filter(|field| !field.bytes.trim_ascii().is_empty());
+        names.clone().next().is_some()
+            && names.into_iter().all(|field| self.targets.iter().any(|it| is(field, it)))
+    }
+
     /// Spreadsheets leave rows of bare commas. One is skipped only where it could not be stored.
     fn is_filler(&self, values: &[Value]) -> bool {
         self.options.format == Format::Csv
@@ -125,9 +145,6 @@ impl Data {
     /// PostgreSQL ignores a plain header. One that has the columns in another order is a mistake
     /// that would put values in the wrong ones.
     fn check_header(&self, row: &[Field], header: Header) -> Result<()> {
-        let is = |field: &Field, target: &Target| {
-            field.bytes.trim_ascii().eq_ignore_ascii_case(target.name.as_bytes())
-        };
         if row.len() > 1 && row[1..].iter().all(|field| field.bytes.starts_with(b" ")) {
             fail!(
                 BAD_COPY,
@@ -200,6 +217,10 @@ impl Data {
         };
         Error::new(state::BAD_COPY, message)
     }
+}
+
+fn is(field: &Field, target: &Target) -> bool {
+    field.bytes.trim_ascii().eq_ignore_ascii_case(target.name.as_bytes())
 }
 
 impl Input for Data {

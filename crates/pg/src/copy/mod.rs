@@ -52,6 +52,9 @@ pub(crate) struct Options {
     pub quote: u8,
     pub escape: u8,
     pub encoding: &'static encoding_rs::Encoding,
+    /// The bytes 0x80 to 0x9F are control codes, as in ISO 8859. The web's encodings, which are the
+    /// ones at hand, give some of its parts Windows' signs there.
+    pub has_controls: bool,
     pub force_quote: Columns,
     pub force_null: Columns,
     pub force_not_null: Columns,
@@ -68,6 +71,7 @@ impl Options {
             quote: b'"',
             escape: b'"',
             encoding: encoding_rs::UTF_8,
+            has_controls: false,
             force_quote: Columns::Named(Vec::new()),
             force_null: Columns::Named(Vec::new()),
             force_not_null: Columns::Named(Vec::new()),

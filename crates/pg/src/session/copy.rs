@@ -26,7 +26,8 @@ impl Session {
             CopyKind::To(table, columns) => {
                 let columns = self.columns_of(table, columns).await?;
                 let list = if columns.is_empty() { "*".to_owned() } else { quoted(&columns) };
-                self.copy_to(&format!("SELECT {list} FROM {}", quote(table)), &copy.options).await?
+                self.copy_to(&format!("SELECT {list} FROM public.{}", quote(table)), &copy.options)
+                    .await?
             }
             CopyKind::Query(query) => self.copy_to(query, &copy.options).await?,
         };
@@ -63,7 +64,8 @@ impl Session {
         let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
         // A client that named no columns must not fail because one is renamed before its commit.
         let list = if listed.is_empty() { String::new() } else { format!("({})", quoted(listed)) };
-        let insert = format!("INSERT INTO {} {list} VALUES ({})", quote(table), values.join(", "));
+        let insert =
+            format!("INSERT INTO public.{} {list} VALUES ({})", quote(table), values.join(", "));
         let insert = self.prepare_own(&insert).await?;
 
         let (format, count) = (i8::from(options.is_binary()), columns.len());

@@ -1,7 +1,7 @@
 //! Sorts statements: SQLite's, which run on the node, and PostgreSQL's, which run on the session.
 
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, quote, starts_with};
 
 use super::Copy;
 use super::dialect::{locking_clauses, parameter_number};
@@ -223,7 +223,15 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
         };
         return Ok(Command::Set { name, value: Some(format!("INTERVAL '{offset}'")), local });
     }
-    let word = |tokens: &&[Token]| tokens.iter().map(Token::unquoted).collect::<String>();
+    let word = |tokens: &&[Token]| match tokens {
+        // Each item of a path is one name, whatever it holds.
+        [schema] if name == "search_path" => {
+            let schema = self::name(schema);
+            let is_plain = schema.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
+            if is_plain && !schema.is_empty() { schema } else { quote(&schema) }
+        }
+        _ => tokens.iter().map(Token::unquoted).collect(),
+    };
     let value = match value {
         [] => fail!(SYNTAX, "syntax error: SET needs a value"),
         [default] if default.is("DEFAULT") || default.is("LOCAL") && name == "timezone" => None,

@@ -149,7 +149,12 @@ fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
         "HEADER" if is_text => options.header = header(value)?,
         "DELIMITER" if is_text => options.delimiter = byte()?,
         "NULL" if is_text => options.null = text(value)?,
-        "ENCODING" if is_text => options.encoding = encoding(&text(value)?)?,
+        "ENCODING" if is_text => {
+            let name = text(value)?;
+            options.encoding = encoding(&name)?;
+            let page = options.encoding.name().strip_prefix("windows-");
+            options.has_controls = page.is_some_and(|number| !name.contains(number));
+        }
         "QUOTE" if is_csv => options.quote = byte()?,
         "ESCAPE" if is_csv => options.escape = byte()?,
         "FORCE_QUOTE" if is_csv => options.force_quote = columns()?,

@@ -5,11 +5,14 @@
 
 use std::collections::HashMap;
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 use meshrow_schema::{Catalog, TypeName};
 
+use super::dialect::type_name;
 use super::route::is_sqlites;
 use crate::error::{Result, fail};
+use crate::prepared::Request;
+use crate::translate::{Definitions, difference_in_query};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -27,15 +30,32 @@ const FUNCTIONS: &[&str] = &[
 ];
 const OPERATORS: &[&str] = &["LIKE", "->", "->>"];
 const ARITHMETIC: &[&str] = &["+", "-", "*", "/", "%"];
+/// Defaults that PostgreSQL computes, and that SQLite takes for strings.
+const PSEUDO_CONSTANTS: &[&str] = &[
+    "current_catalog",
+    "current_role",
+    "current_schema",
+    "current_user",
+    "localtime",
+    "localtimestamp",
+    "session_user",
+    "user",
+];
+/// Words that start a table's constraint, and not a column.
+const CONSTRAINTS: &[&str] = &["CONSTRAINT", "PRIMARY", "CHECK", "UNIQUE", "FOREIGN"];
 /// Words of a table's definition that PostgreSQL would reject.
 const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL"];
 /// What may stand between a column and the constants that it is compared with.
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
 
+fn is_only_sqlites(tokens: &[Token]) -> bool {
+    (1..tokens.len()).any(|at| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at))
+}
+
+/// Refuses what its words give away.
 pub(crate) fn check_ddl(tokens: &[Token], catalog: &Catalog) -> Result<()> {
-    let is_sqlites = |at: usize| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at);
-    if (1..tokens.len()).any(is_sqlites) {
+    if is_only_sqlites(tokens) {
         return Ok(());
     }
     let typed = typed_columns(tokens, catalog);
@@ -44,19 +64,91 @@ pub(crate) fn check_ddl(tokens: &[Token], catalog: &Catalog) -> Result<()> {
         false if name.is_name() => typed.get(&name.unquoted().to_ascii_lowercase()).copied(),
         false => None,
     };
-    for expression in expressions(tokens) {
-        if let Some(what) =
-            (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
-        {
-            fail!(
-                NOT_SUPPORTED,
-                "{what} is not supported in a view, check, default or generated column, which \
-                 SQLite would read in its own way. To store it with SQLite's meaning, first SET \
-                 meshrow.dialect = sqlite"
-            );
-        }
+    let by_words = expressions(tokens).into_iter().find_map(|expression| {
+        (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
+    });
+    refuse(by_words)
+}
+
+/// Refuses what only the translator can find, since it depends on types or on the statement's structure.
+pub(crate) fn check_ddl_types(request: Request) -> Result<()> {
+    if is_only_sqlites(request.tokens) { Ok(()) } else { refuse(difference_by_types(request)) }
+}
+
+fn refuse(difference: Option<String>) -> Result<()> {
+    if let Some(what) = difference {
+        fail!(
+            NOT_SUPPORTED,
+            "{what} is not supported in a view, check, default or generated column, which \
+             SQLite would read in its own way. To store it with SQLite's meaning, first SET \
+             meshrow.dialect = sqlite"
+        );
     }
     Ok(())
+}
+
+fn difference_by_types(request: Request) -> Option<String> {
+    let Request { source, tokens, schema, reading, .. } = request;
+    let after =
+        |words: &[&str]| outermost(tokens).find(|(_, it)| it.is_any(words)).map(|it| it.0 + 1);
+    if starts_with(tokens, &["CREATE", "VIEW"]) {
+        let query = Some(&tokens[after(&["AS"])?..]).filter(|query| !query.is_empty())?;
+        return difference_in_query(source, query, schema, reading);
+    }
+    let (start, items) = if starts_with(tokens, &["CREATE", "TABLE"]) {
+        let open = tokens.iter().position(|it| it.is("("))?;
+        (open + 1, items(&tokens[open + 1..closing(tokens, open)?]))
+    } else {
+        let start = after(&["ADD"]).filter(|_| starts_with(tokens, &["ALTER", "TABLE"]))?;
+        let item = &tokens[start..];
+        (start, vec![&item[usize::from(starts_with(item, &["COLUMN"]))..]])
+    };
+    let column = |item: &[Token]| {
+        let (name, rest) = item.split_first().filter(|(name, _)| !name.is_any(CONSTRAINTS))?;
+        let words = type_name(rest).map_or(&[][..], |(_, length)| &rest[..length]);
+        Some((name.unquoted(), words.iter().map(|it| it.text).collect::<Vec<_>>().join(" ")))
+    };
+    let table = tokens[start - 2].unquoted();
+    let stored = schema.catalog.table(&table).filter(|_| tokens[0].is("ALTER"));
+    let stored = stored.iter().flat_map(|table| &table.columns);
+    let stored = stored.map(|it| (it.name.clone(), it.declared_type.clone()));
+    let columns = stored.chain(items.iter().filter_map(|item| column(item))).collect();
+    let definitions = Definitions { table, columns, source, schema, reading };
+    let keys = items.iter().filter(|item| item.iter().any(|it| it.is("PRIMARY")));
+    let is_key = |name: &str| {
+        keys.clone().copied().flatten().any(|it| it.unquoted().eq_ignore_ascii_case(name))
+    };
+    items.iter().find_map(|item| {
+        let (name, declared) = column(item).unzip();
+        // Where NULL is not allowed, an insert that leaves the column out is refused.
+        let is_serial =
+            declared.as_ref().is_some_and(|it| it.to_ascii_lowercase().contains("serial"));
+        let is_required = item.windows(2).any(|it| starts_with(it, &["NOT", "NULL"]));
+        if is_serial && !is_required && !name.is_some_and(|name| is_key(&name)) {
+            return Some("the default of a SERIAL column".to_owned());
+        }
+        difference_in_item(item, declared.as_deref(), &definitions)
+    })
+}
+
+/// `item` is a column with its `declared` type, or a table's constraint.
+fn difference_in_item(
+    item: &[Token],
+    declared: Option<&str>,
+    table: &Definitions,
+) -> Option<String> {
+    outermost(item).find_map(|(at, word)| {
+        let rest = &item[at + 1..];
+        let first = rest.first().filter(|_| word.is_any(&["CHECK", "DEFAULT", "AS"]))?;
+        let length = match () {
+            () if first.is("(") => closing(rest, 0)? + 1,
+            () if first.is_any(PSEUDO_CONSTANTS) => return Some(first.text.to_owned()),
+            () => 1 + usize::from(first.is_any(&["+", "-"]) && rest.len() > 1),
+        };
+        let is_virtual = word.is("AS") && !starts_with(&rest[length..], &["STORED"]);
+        let declared = declared.filter(|_| !word.is("CHECK"));
+        (!is_virtual).then(|| table.difference(&rest[..length], declared))?
+    })
 }
 
 /// The times, UUIDs and booleans of the tables that the statement names or defines.

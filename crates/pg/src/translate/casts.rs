@@ -77,7 +77,10 @@ impl Translator<'_> {
 
     pub(super) fn coerce_to_kind(&mut self, term: Term, to: Kind) -> Result<Term> {
         match to {
-            Kind::Known(to) => self.coerce(term, to),
+            Kind::Known(to) => {
+                self.audit_choice(&term, to);
+                self.coerce(term, to)
+            }
             Kind::Unknown => self.settle(term),
             Kind::Bits => unsupported("a bit string"),
             Kind::Any | Kind::Opaque => Ok(as_sqlite_value(term)),
@@ -116,6 +119,7 @@ impl Translator<'_> {
             let state = if context == Context::Explicit { "42846" } else { state::TYPE_MISMATCH };
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
+        self.audit_cast(from, to, context);
         let widens = from.is_integer() && (to == Type::WideInt4 || to.is_integer() && from < to);
         let is_same_text = matches!((from, to), (Type::Timestamp, Type::Timestamptz))
             && self.reading.zone_name == "UTC";
@@ -133,6 +137,7 @@ impl Translator<'_> {
     }
 
     fn literal(&mut self, text: &str, kind: Type) -> Result<Term> {
+        self.audit_literal(text, kind);
         if kind.is_time() && text.eq_ignore_ascii_case("now") {
             let now = self.now();
             return self.convert(now, kind, Context::Explicit);

@@ -68,7 +68,8 @@ impl Translator<'_> {
     fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
         let kind = match (left.kind, right.kind) {
             (Kind::Known(one), Kind::Known(other)) if one.is_number() && other.is_number() => {
-                wider(one, other).into()
+                let kind = wider(one, other);
+                return Ok((self.coerce(left, kind)?, self.coerce(right, kind)?));
             }
             (one, other) => match common_kind([one, other]) {
                 Err(super::Stop::NotPostgres(_)) => return no_operator(&left, sign, &right),
@@ -81,6 +82,7 @@ impl Translator<'_> {
     pub(super) fn compare(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
         let (left, right) = self.pair(left, sign, right)?;
         if left.is(Type::Jsonb) && ["=", "<>"].contains(&sign) {
+            self.differs(|| "comparing jsonb values".into());
             let equal =
                 Term::new(format!("pg_json_equal({}, {})", left.sql, right.sql), Type::Bool);
             return Ok(negate(equal, sign == "<>"));
@@ -249,6 +251,7 @@ impl Translator<'_> {
         is_cast: bool,
     ) -> Result<Term> {
         let at = self.parameter_index(name)?;
+        self.array_uses.listed.insert(at);
         if self.parameters[at] == Parameter::Unknown {
             self.parameters[at] = Parameter::List(kind, kind.array_oid());
         }

@@ -43,8 +43,9 @@ pub(super) fn written_number(expr: &Expr) -> Option<String> {
 
 impl Translator<'_> {
     pub(super) fn term(&mut self, expr: &Expr) -> Result<Term> {
-        check_grouping(expr)?;
-        let term = deeper(|| self.any_term(expr))?;
+        let depth = self.scopes.len();
+        let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
+        let term = term.or_else(|stop| self.pass_over(expr, stop, depth))?;
         self.charge(term.sql.len()).map(|()| term)
     }
 
@@ -90,8 +91,8 @@ impl Translator<'_> {
                 self.cast(term, data_type)
             }
             Expr::Interval(interval) => self.interval(interval),
-            Expr::IsNull(inner) => truth(format!("({} IS NULL)", self.term(inner)?.sql)),
-            Expr::IsNotNull(inner) => truth(format!("({} IS NOT NULL)", self.term(inner)?.sql)),
+            Expr::IsNull(inner) => truth(format!("({} IS NULL)", self.null_tested(inner)?)),
+            Expr::IsNotNull(inner) => truth(format!("({} IS NOT NULL)", self.null_tested(inner)?)),
             Expr::IsUnknown(inner) => truth(format!("({} IS NULL)", self.condition(inner)?)),
             Expr::IsNotUnknown(inner) => truth(format!("({} NOT NULL)", self.condition(inner)?)),
             Expr::IsTrue(inner) => truth(format!("({} IS 1)", self.condition(inner)?)),
@@ -128,6 +129,7 @@ impl Translator<'_> {
                 }
                 Some(sign) => {
                     let (left, right) = (self.term(left)?, self.term(right)?);
+                    self.audit_operator(&left, sign, &right);
                     self.operator(left, sign, right)
                 }
                 None => unsupported(format_args!("the operator {op}")),
@@ -163,6 +165,16 @@ impl Translator<'_> {
         }
     }
 
+    /// An array is NULL or not in either notation, as in `$1 IS NULL OR id = ANY($1)`.
+    fn null_tested(&mut self, expr: &Expr) -> Result<String> {
+        if let Expr::Value(value) = bare(expr)
+            && let ast::Value::Placeholder(name) = &value.value
+        {
+            return Ok(format!("?{}", self.parameter_index(name)? + 1));
+        }
+        Ok(self.term(expr)?.sql)
+    }
+
     fn value(&mut self, value: &ast::Value) -> Result<Term> {
         let unknown = |text: &str| match text.contains('\0') {
             true => rejected(state::BAD_ENCODING, "a string holds a NUL character"),
@@ -180,6 +192,7 @@ impl Translator<'_> {
             }
             ast::Value::Placeholder(name) => {
                 let at = self.parameter_index(name)?;
+                self.array_uses.whole.insert(at);
                 let kind = match self.parameters[at] {
                     Parameter::Exact(kind, _) => kind.into(),
                     Parameter::Unknown => Kind::Unknown,

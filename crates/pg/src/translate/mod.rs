@@ -5,6 +5,7 @@
 //! that PostgreSQL itself would reject is not a failure here: it may be meant for SQLite.
 
 mod aggregates;
+mod arrays;
 mod casts;
 mod comparisons;
 mod expressions;
@@ -14,6 +15,7 @@ mod operators;
 mod parser;
 mod queries;
 mod sources;
+mod stored;
 mod term;
 mod writes;
 
@@ -21,14 +23,17 @@ use meshrow_schema::lexer::Token;
 use meshrow_store::budget::{self, Reservation};
 use sqlparser::ast::{Ident, ObjectName, Statement};
 
+use self::arrays::ArrayUses;
 use self::sources::{Scope, WithQuery};
+use self::stored::{Audit, ViewKinds};
+pub(crate) use self::stored::{Definitions, difference_in_query};
 use self::term::Kind;
 pub(crate) use self::{parser::string_value, sources::column_type};
 use crate::error::{Error, state};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::Reading;
-use crate::sql::parameter_number;
+use crate::sql::{not_on_path, parameter_number};
 use crate::types::{Field, Type};
 
 /// As in SQLite.
@@ -99,6 +104,10 @@ struct Translator<'a> {
     doubt: Option<Error>,
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
+    array_uses: ArrayUses,
+    /// Present if this reads SQL of the schema, which SQLite runs as it is written.
+    audit: Option<Audit>,
+    view_kinds: ViewKinds,
     counts: Counts,
     /// For the copies that the next step makes of the latest long text.
     room: Reservation,
@@ -124,25 +133,13 @@ pub(crate) fn translate(
 ) -> Result<Translation> {
     let count = tokens.iter().filter_map(parameter_number).max().unwrap_or(0);
     let parameter = |at| Parameter::in_postgres(declared.get(at).copied().unwrap_or(0));
-    let mut translator = Translator {
-        schema,
-        reading,
-        parameters: (0..count).map(parameter).collect(),
-        scopes: Vec::new(),
-        with_queries: Vec::new(),
-        more_rows: Vec::new(),
-        source,
-        writes: None,
-        takes_time: false,
-        doubt: None,
-        subquery_label: String::new(),
-        counts: Counts::default(),
-        room: Reservation::default(),
-    };
+    let mut translator = Translator::new(source, schema, reading);
+    translator.parameters = (0..count).map(parameter).collect();
     let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
         translator.more_rows = more_rows;
         translator.statement(statement)
     })?;
+    translator.array_uses.settle(&mut translator.parameters)?;
     let Translator { parameters, writes, takes_time, doubt, .. } = translator;
     match doubt {
         Some(error) => Err(Stop::Refused(error)),
@@ -150,7 +147,36 @@ pub(crate) fn translate(
     }
 }
 
-impl Translator<'_> {
+impl<'a> Translator<'a> {
+    fn new(source: &'a str, schema: &'a Schema, reading: &'a Reading) -> Self {
+        Self {
+            schema,
+            reading,
+            parameters: Vec::new(),
+            scopes: Vec::new(),
+            with_queries: Vec::new(),
+            more_rows: Vec::new(),
+            source,
+            writes: None,
+            takes_time: false,
+            doubt: None,
+            subquery_label: String::new(),
+            array_uses: ArrayUses::default(),
+            audit: None,
+            view_kinds: ViewKinds::default(),
+            counts: Counts::default(),
+            room: Reservation::default(),
+        }
+    }
+
+    /// Refuses a table's name that has no schema, if the session does not look in the only one.
+    fn check_found(&self, name: &ObjectName) -> Result<()> {
+        match name.0.len() == 1 && !self.reading.sees_public {
+            true => Err(Stop::Refused(not_on_path(&name.to_string()))),
+            false => Ok(()),
+        }
+    }
+
     fn statement(&mut self, statement: &Statement) -> Result<(String, Vec<Field>)> {
         match statement {
             Statement::Query(query) => match writes::write_after_with(query) {

@@ -37,9 +37,23 @@ pub(super) fn with_statement<'t, T>(
     let parsed = tokens.len() - rows.iter().map(|row| row.len() + 3).sum::<usize>();
     let room = meshrow_store::budget::reserve(parsed * TOKEN_BYTES + 4 * text.len());
     let _room = room.map_err(|error| Stop::Refused(error.into()))?;
-    // Parsing and translating grow the stack as they go. Dropping the tree does not.
+    with_stack(chain, || work(&parse(&text, Parser::parse_statement)?, rows))
+}
+
+/// Runs `work` on one parsed expression.
+pub(super) fn with_expression<T>(
+    source: &str,
+    tokens: Tokens,
+    work: impl FnOnce(&Expr) -> Result<T>,
+) -> Result<T> {
+    let (chain, text) = (longest_chain(tokens)?, text_of(source, tokens)?);
+    with_stack(chain, || work(&parse(&text, Parser::parse_expr)?))
+}
+
+/// Parsing and translating grow the stack as they go. Dropping the tree does not.
+fn with_stack<T>(chain: usize, work: impl FnOnce() -> T) -> T {
     let stack = LEAST_STACK + chain * STACK_FOR_LINK;
-    stacker::maybe_grow(stack, 2 * stack, || work(&parse(&text, Parser::parse_statement)?, rows))
+    stacker::maybe_grow(stack, 2 * stack, work)
 }
 
 /// One of the rows that [`with_statement`] left out.

@@ -126,6 +126,9 @@ impl Translator<'_> {
                 ))
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                if matches!(**right, SetExpr::SetOperation { .. }) {
+                    self.differs(|| "INTERSECT after UNION or EXCEPT".into());
+                }
                 let (left, right) = (self.body(left)?, self.body(right)?);
                 let (sql, columns) = self.combine(left, (op, set_quantifier), right)?;
                 let alias = self.alias();
@@ -351,10 +354,14 @@ impl Translator<'_> {
                 let name = folded(&later.alias.name)?;
                 self.with_queries.push(WithQuery { name, alias: alias.clone(), columns: None });
             }
+            let random_values = self.counts.random_values;
             let (sql, columns) = self.with_query(cte, with.recursive)?;
+            // Otherwise SQLite runs it again for each row of a query that a subquery depends on.
+            let once =
+                if random_values == self.counts.random_values { "" } else { "MATERIALIZED " };
             self.with_queries.truncate(known);
             let columns = Some(renamed(columns, &cte.alias)?);
-            definitions.push(format!("{alias} AS ({sql})"));
+            definitions.push(format!("{alias} AS {once}({sql})"));
             self.with_queries.push(WithQuery { name: folded(&cte.alias.name)?, alias, columns });
         }
         Ok(format!("WITH {} ", definitions.join(", ")))

@@ -2,8 +2,8 @@
 
 use meshrow_schema::{Table, TypeName, quote};
 use sqlparser::ast::{
-    Ident, Join, JoinConstraint, JoinOperator, SelectItem, SelectItemQualifiedWildcardKind,
-    TableAlias, TableFactor, TableWithJoins,
+    Ident, Join, JoinConstraint, JoinOperator, ObjectName, SelectItem,
+    SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableWithJoins,
 };
 
 use super::casts::rounded;
@@ -121,7 +121,7 @@ pub(crate) fn column_type(declared: &str) -> Option<Type> {
 }
 
 /// Reads a stored column. `is_regular` says that a constraint holds it to its type's one form.
-fn stored(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
+pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
     let (kind, sizes) = column_kind(declared);
     let regular =
         |sql: &str, kind: Type| Term::new(format!("pg_regular({sql}, {})", kind.oid()), kind);
@@ -219,6 +219,12 @@ impl Translator<'_> {
             let (sql, scope) = self.joined(item)?;
             // To SQLite a comma binds as tightly as a JOIN.
             let is_apart = !list.is_empty() && item.joins.iter().any(|join| outer_sides(join).0);
+            let has_using = |join: &Join| join.to_string().contains(" USING");
+            if self.audit.is_some()
+                && (is_apart || !list.is_empty() && item.joins.iter().any(has_using))
+            {
+                self.differs(|| "a comma before a RIGHT JOIN, a FULL JOIN or USING".into());
+            }
             list.push(if is_apart { format!("({sql})") } else { sql });
             all.extend(scope);
         }
@@ -315,7 +321,7 @@ impl Translator<'_> {
             }
             TableFactor::Table { name: full, alias, args: None, sample: None, .. } => {
                 let name = unqualified(full, "public")?;
-                let (sql, columns) = self.relation(&name, full.0.len() == 1, &own)?;
+                let (sql, columns) = self.relation(&name, full, &own)?;
                 (sql, name, columns, alias)
             }
             TableFactor::Table { name, args: Some(_), .. }
@@ -338,15 +344,17 @@ impl Translator<'_> {
     fn relation(
         &mut self,
         name: &str,
-        is_bare: bool,
+        full: &ObjectName,
         alias: &str,
     ) -> Result<(String, Vec<Column>)> {
+        let is_bare = full.0.len() == 1;
         if let Some(query) = self.with_queries.iter().rev().find(|it| is_bare && it.name == name) {
             return match &query.columns {
                 Some(columns) => Ok((query.alias.clone(), columns_of(alias, columns))),
                 None => unsupported(format_args!("this use of {name} before it is defined")),
             };
         }
+        self.check_found(full)?;
         if let Some(table) = self.schema.catalog.table(name) {
             return Ok((quote(&table.name), self.table_columns(table, alias)));
         }
@@ -356,11 +364,21 @@ impl Translator<'_> {
                 false => rejected("42P01", format!("no such table: {name}")),
             };
         };
-        let column = |it: crate::schema::ViewColumn| {
+        let kinds = self.kinds_of_view(name);
+        let column = |(at, it): (usize, crate::schema::ViewColumn)| {
             let sql = format!("{alias}.{}", quote(&it.name));
-            Column { term: stored(sql, &it.declared_type, it.is_regular, true), name: it.name }
+            // SQLite cannot tell that it has computed a time, a UUID, a boolean or JSON.
+            let computed = kinds.get(at).and_then(|kind| kind.known()).filter(|&kind| {
+                (kind.has_one_form() || kind.is_json())
+                    && column_type(&it.declared_type) != Some(kind)
+            });
+            let term = match computed {
+                Some(kind) => stored(sql, kind.short_name(), false, false),
+                None => stored(sql, &it.declared_type, it.is_regular, true),
+            };
+            Column { term, name: it.name }
         };
-        Ok((quote(name), view.into_iter().map(column).collect()))
+        Ok((quote(name), view.into_iter().enumerate().map(column).collect()))
     }
 
     pub(super) fn table_columns(&self, table: &Table, alias: &str) -> Vec<Column> {

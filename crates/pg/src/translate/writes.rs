@@ -1,6 +1,6 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 
-use meshrow_schema::{Table, quote};
+use meshrow_schema::{KeyPart, Table, quote};
 use sqlparser::ast::{
     Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Insert, ObjectName,
     OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement, TableFactor,
@@ -77,6 +77,7 @@ fn plain_rows(query: &Query) -> Option<Vec<&[Expr]>> {
 impl<'a> Translator<'a> {
     /// The table that is written. SQLite allows no alias for it in `RETURNING`, so it gets none.
     fn written(&mut self, name: &ObjectName, alias: Option<String>) -> Result<(&'a Table, Scope)> {
+        self.check_found(name)?;
         let name = unqualified(name, "public")?;
         let catalog = &self.schema.catalog;
         let Some(table) = catalog.table(&name) else {
@@ -317,7 +318,15 @@ impl<'a> Translator<'a> {
         let using = self.enter(scope, delete.using.as_deref().unwrap_or_default())?;
         let mut condition = self.clause("WHERE", delete.selection.as_ref())?;
         if !using.is_empty() {
-            condition = format!(" WHERE EXISTS (SELECT 1 FROM {using}{condition})");
+            // One join finds the keys, so it can use any index, and the others are read just once.
+            let key = |part: &KeyPart| {
+                let column = table.columns.iter().find(|it| it.id == part.column);
+                let name = quote(&column.expect("a key's column is never dropped").name);
+                format!("{}.{name} COLLATE {}", quote(&table.name), part.collation)
+            };
+            let key = table.key.iter().map(key).collect::<Vec<_>>().join(", ");
+            let from = format!("{using}, {}", quote(&table.name));
+            condition = format!(" WHERE ({key}) IN (SELECT {key} FROM {from}{condition})");
         }
         let sql = format!("DELETE FROM {}{condition}", quote(&table.name));
         self.returning(sql, delete.returning.as_deref())

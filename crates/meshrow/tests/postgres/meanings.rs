@@ -1,0 +1,215 @@
+//! Statements that once got another answer than PostgreSQL's. The ignored test checks the expected
+//! answers against a real server.
+
+use tokio_postgres::types::Type;
+
+use crate::differential::wire::{Client, Postgres};
+use crate::{Cluster, state, text};
+
+const SCHEMA: &str = r#"
+    CREATE TABLE beats (host text, n bigint, at timestamptz, id uuid, PRIMARY KEY (host, n));
+    INSERT INTO beats VALUES ('live', 1, '2027-01-05 12:00Z', '95988287-2436-4587-8564-51e415501559'),
+                             ('dead', 1, '2027-01-05 07:00Z', NULL);
+    CREATE VIEW seen AS SELECT host, max(at) AS latest, count(id) > 0 AS known FROM beats GROUP BY host;
+    CREATE VIEW again (name, t) AS SELECT host, coalesce(latest, latest) FROM seen;
+    CREATE VIEW ids AS SELECT host, CASE WHEN n = 1 THEN id END AS id, sign(n) AS s FROM beats;
+    CREATE TABLE jobs (id bigint PRIMARY KEY, shard bigint, tag text);
+    INSERT INTO jobs WITH RECURSIVE c (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM c WHERE i < 199)
+        SELECT i, i % 10, NULL FROM c;
+    CREATE TABLE t (id bigint PRIMARY KEY, d date, ts timestamp, f double precision, j jsonb, raw bytea, ok boolean)"#;
+const SHARDS: &str = "SELECT count(DISTINCT shard), count(*) FROM jobs";
+
+/// Each runs in a transaction that is rolled back. It gives its rows, or its SQLSTATE.
+fn cases() -> Vec<(String, &'static str)> {
+    let pick = "(SELECT floor(random() * 10)::int AS shard)";
+    let away = |sql: &str| format!("SET search_path TO staging; {sql}");
+    vec![
+        ("SELECT host FROM seen WHERE latest < '2027-01-05T08:00:00.000Z'".into(), "dead"),
+        ("SELECT name FROM again WHERE t < '2027-01-05 17:00+09'".into(), "dead"),
+        ("SELECT latest, known FROM seen WHERE host = 'live'".into(), "2027-01-05 12:00:00+00|t"),
+        ("SELECT host FROM ids WHERE id = '9598828724364587856451E415501559'".into(), "live"),
+        (
+            format!(
+                "WITH p AS {pick} DELETE FROM jobs USING p WHERE jobs.shard = p.shard; {SHARDS}"
+            ),
+            "9|180",
+        ),
+        (format!("DELETE FROM jobs USING {pick} p WHERE jobs.shard = p.shard; {SHARDS}"), "9|180"),
+        (
+            format!(
+                "WITH p AS {pick} DELETE FROM jobs WHERE EXISTS (SELECT 1 FROM p WHERE p.shard = jobs.shard); {SHARDS}"
+            ),
+            "9|180",
+        ),
+        (
+            "WITH b AS (SELECT gen_random_uuid() AS id), c AS (SELECT id FROM b)
+             UPDATE jobs SET tag = (SELECT c.id || '/' || jobs.shard FROM c);
+             SELECT count(DISTINCT tag) FROM jobs"
+                .into(),
+            "10",
+        ),
+        (
+            "DELETE FROM beats b USING jobs x RIGHT JOIN beats y ON x.id = -1
+             WHERE b.host = y.host AND y.id IS NULL RETURNING b.host"
+                .into(),
+            "dead",
+        ),
+        (away("DELETE FROM jobs"), "42P01"),
+        (away("SELECT * FROM public.jobs, seen"), "42P01"),
+        (away("DROP TABLE jobs"), "42P01"),
+        (away("COPY jobs TO STDOUT"), "42P01"),
+        (away("CREATE INDEX i ON jobs (tag)"), "42P01"),
+        (away("CREATE VIEW public.v AS SELECT * FROM jobs"), "42P01"),
+        (away("CREATE TABLE more (id bigint PRIMARY KEY)"), "3F000"),
+        (away("CREATE INDEX i ON public.jobs (tag); COPY public.t TO STDOUT"), ""),
+        (away("WITH beats AS (SELECT jobs.id FROM public.jobs) SELECT count(*) FROM beats"), "200"),
+        (away("SELECT known FROM public.seen WHERE host = 'dead'"), "f"),
+        ("SET search_path = 'staging, public'; DELETE FROM jobs".into(), "42P01"),
+        (format!("SET search_path = \"$user\", staging, PUBLIC; {SHARDS}"), "10|200"),
+    ]
+}
+
+fn check_cases(client: &mut Client) {
+    client.simple(SCHEMA).unwrap();
+    for (sql, expected) in cases() {
+        let got = match client.simple(&format!("BEGIN; {sql}")) {
+            Ok(answer) => {
+                let line = |row: Vec<Option<String>>| {
+                    row.into_iter().flatten().collect::<Vec<_>>().join("|")
+                };
+                answer.rows.into_iter().map(line).collect::<Vec<_>>().join(",")
+            }
+            Err(failure) => failure.state,
+        };
+        assert_eq!(got, expected, "{sql}");
+        client.simple("ROLLBACK").unwrap();
+    }
+}
+
+async fn start() -> (Cluster, tokio_postgres::Client) {
+    let cluster = Cluster::empty(1, &[]);
+    let client = cluster.connect("n0").await;
+    client.batch_execute(SCHEMA).await.unwrap();
+    (cluster, client)
+}
+
+#[test]
+fn views_random_queries_and_search_paths_get_the_answer_of_postgresql() {
+    let cluster = Cluster::empty(1, &[]);
+    check_cases(&mut cluster.raw("n0"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn the_expected_answers_are_those_of_postgresql() {
+    let server = Postgres::start();
+    let mut client = server.connect();
+    check_cases(&mut client);
+    for ddl in DIFFERENT.iter().chain(ALIKE) {
+        client
+            .simple(&format!("BEGIN; {ddl}; ROLLBACK"))
+            .unwrap_or_else(|it| panic!("{ddl}: {it:?}"));
+    }
+}
+
+#[tokio::test]
+async fn search_path_and_computed_times_count_in_sqlites_dialect_too() {
+    let (_cluster, client) = start().await;
+    let view =
+        "CREATE VIEW odd AS SELECT hex(host), ifnull(at, at) AS t FROM beats WHERE host GLOB '*e*'";
+    client.batch_execute(view).await.unwrap();
+    assert_eq!(text(&client, "SELECT count(*) FROM odd WHERE t < '2027-01-05T08:00Z'").await, "1");
+    client.batch_execute("SET search_path = ''").await.unwrap();
+    assert_eq!(state(client.batch_execute("DELETE FROM jobs WHERE ifnull(tag, 1)").await), "42P01");
+    assert_eq!(text(&client, "SELECT total(jobs.id) > 0 FROM public.jobs").await, "1");
+}
+
+/// Without an index each takes billions of steps, and runs into the node's time limit.
+#[tokio::test]
+async fn delete_using_finds_its_rows_by_an_index() {
+    let (_cluster, client) = start().await;
+    let fill = "CREATE TABLE gone (id bigint PRIMARY KEY, ref bigint);
+        WITH RECURSIVE c (i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM c WHERE i < 80999)
+        INSERT INTO gone SELECT i, i + 80000 FROM c";
+    client.batch_execute(fill).await.unwrap();
+    let fill = "INSERT INTO jobs SELECT id + 10 FROM gone; INSERT INTO beats SELECT 'h', id + 10 FROM gone";
+    client.batch_execute(fill).await.unwrap();
+    for sql in [
+        "DELETE FROM jobs USING gone WHERE jobs.id = gone.ref",
+        "DELETE FROM beats USING gone WHERE host = 'h' AND n = ref",
+    ] {
+        assert_eq!(client.execute(sql, &[]).await.unwrap(), 10);
+    }
+}
+
+#[tokio::test]
+async fn an_array_parameter_is_stored_in_the_notation_of_postgresql() {
+    let (cluster, client) = start().await;
+    client
+        .batch_execute("CREATE TABLE a (id bigint PRIMARY KEY, v text[], w integer[])")
+        .await
+        .unwrap();
+    let insert = "INSERT INTO a SELECT 1, $1, $2";
+    let insert = client.prepare_typed(insert, &[Type::TEXT_ARRAY, Type::INT4_ARRAY]).await.unwrap();
+    let tags = vec![Some("a"), Some("b \"c\""), None, Some("null")];
+    client.execute(&insert, &[&tags, &Vec::<i32>::new()]).await.unwrap();
+    let (mut raw, grid) = (cluster.raw("n0"), [(1007, "{{1,2},{3,4}}".to_owned())]);
+    raw.extended("INSERT INTO a VALUES (2, NULL, $1)", &grid, false).unwrap();
+    let stored = r#"{a,"b \"c\"",NULL,"null"}|{},NULL|{{1,2},{3,4}}"#;
+    assert_eq!(text(&client, "SELECT v, w FROM a ORDER BY id").await, stored);
+
+    let ids = [(1007, "{2}".to_owned())];
+    let optional = raw.extended("SELECT id FROM a WHERE $1 IS NULL OR id = ANY($1)", &ids, false);
+    assert_eq!(optional.unwrap().rows, [[Some("2".to_owned())]]);
+    let both = raw.extended("UPDATE a SET w = $1 WHERE id = ANY($1)", &ids, false);
+    assert_eq!(both.unwrap_err().state, "0A000");
+}
+
+/// PostgreSQL accepts each, and SQLite would give other values.
+const DIFFERENT: &[&str] = &[
+    "CREATE VIEW v AS SELECT id FROM t WHERE ts > d",
+    "CREATE VIEW v AS SELECT d FROM t GROUP BY d HAVING count(*) > '1'",
+    "CREATE VIEW v AS SELECT id FROM t UNION SELECT id FROM t INTERSECT SELECT id FROM t",
+    "CREATE VIEW v AS SELECT coalesce(f, 1) / 2 AS half FROM t",
+    "CREATE VIEW v AS SELECT sum(id) / count(*) AS mean FROM t",
+    "CREATE VIEW v AS SELECT id FROM t WHERE j = '{}'",
+    r"CREATE VIEW v AS SELECT id FROM t WHERE raw = '\x01'",
+    "CREATE VIEW v AS SELECT x.id FROM t x, t y RIGHT JOIN t z ON z.id = y.id",
+    "CREATE VIEW v AS SELECT x.id FROM t x, t y JOIN t z USING (id)",
+    "CREATE VIEW v AS SELECT 'is ' || ok AS words FROM t",
+    "CREATE VIEW v AS SELECT host FROM seen WHERE latest > '2027-01-05T08:00Z'",
+    "CREATE VIEW v AS SELECT format('%s %L', host, host) FROM beats",
+    r"CREATE TABLE c (id bigint PRIMARY KEY, raw bytea DEFAULT '\x00ff')",
+    "CREATE TABLE c (id bigint PRIMARY KEY, n serial)",
+    "CREATE TABLE c (id bigint PRIMARY KEY, who text DEFAULT current_user)",
+    "CREATE TABLE c (id bigint PRIMARY KEY, n integer DEFAULT -1.5)",
+    "CREATE TABLE c (id bigint PRIMARY KEY, f float8, g bigint GENERATED ALWAYS AS (f * 2) STORED)",
+    "CREATE TABLE c (id bigint PRIMARY KEY, j jsonb, CONSTRAINT filled CHECK (j <> '{}'))",
+    "ALTER TABLE t ADD COLUMN more bytea DEFAULT ''",
+];
+const ALIKE: &[&str] = &[
+    "CREATE VIEW v AS SELECT id / 2 AS a, f / 2 AS b, id / 2.0 AS c, 'n' || id AS e FROM t WHERE ok AND d > '2027-01-05'",
+    "CREATE VIEW v AS SELECT avg(id) AS a, 100.0 * sum(id) / count(*) AS b, coalesce(sum(f), 0) AS c FROM t",
+    "CREATE VIEW v AS SELECT id, lag(id, 2) OVER (ORDER BY id NULLS LAST), ln(f) FROM t WHERE ts < CURRENT_TIMESTAMP",
+    "CREATE VIEW v AS SELECT id FROM t INTERSECT SELECT id FROM jobs UNION SELECT n FROM beats",
+    "CREATE TABLE c (id serial PRIMARY KEY, n integer NOT NULL DEFAULT '5' CHECK (n BETWEEN 0 AND 9),
+        f double precision DEFAULT 1 CHECK (f > 0.5), s varchar(5) DEFAULT 'a' CHECK (length(s) < 3 AND s IN ('a', 'b')),
+        ok boolean DEFAULT 'false', at timestamptz DEFAULT CURRENT_TIMESTAMP, d date DEFAULT CURRENT_DATE,
+        j jsonb DEFAULT '{}', tags text[] DEFAULT '{}', g bigint GENERATED ALWAYS AS (n * 2) STORED)",
+    "ALTER TABLE t ADD more bigint DEFAULT -1",
+];
+
+#[tokio::test]
+async fn ddl_is_refused_only_where_sqlite_would_read_it_otherwise() {
+    let (_cluster, client) = start().await;
+    for ddl in DIFFERENT {
+        let error = client.batch_execute(ddl).await.expect_err(ddl);
+        let error = error.as_db_error().unwrap();
+        let names_way_out = error.message().contains("SET meshrow.dialect = sqlite");
+        assert!(error.code().code() == "0A000" && names_way_out, "{ddl}: {error}");
+    }
+    for ddl in ALIKE {
+        let outcome = client.batch_execute(&format!("BEGIN; {ddl}; ROLLBACK")).await;
+        outcome.unwrap_or_else(|error| panic!("{ddl}: {error:?}"));
+    }
+}

@@ -1,0 +1,268 @@
+//! Reads the schema's own SQL as PostgreSQL would: views, checks, defaults and generated columns.
+//!
+//! SQLite runs that SQL as it is written, so the translation is thrown away. What is kept is the type
+//! of each result, and whether the translation had to do something that SQLite will not.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use meshrow_schema::lexer::{Token, outermost, tokenize};
+use sqlparser::ast::{Expr, FunctionArguments, Statement};
+
+use super::casts::Context;
+use super::expressions::{bare, deeper};
+use super::functions::arguments_of;
+use super::sources::{Column, Scope, column_type, stored};
+use super::term::{Kind, Term};
+use super::{Result, Stop, Translator, parser, unsupported};
+use crate::schema::Schema;
+use crate::settings::Reading;
+use crate::types::Type;
+
+/// Functions that are not translated, and that give the same in both dialects or are only SQLite's.
+const ALIKE: &str = "acos asin atan atan2 concat_ws cos cume_dist current_time degrees exp json \
+    json_object jsonb lag lead ln log log10 log2 nth_value ntile percent_rank pi radians sign sin \
+    sum avg tan";
+
+/// The types of the columns of each view that a statement has met.
+pub(super) type ViewKinds = HashMap<String, Arc<[Kind]>>;
+
+#[derive(Default)]
+pub(super) struct Audit {
+    /// The first thing that SQLite would read otherwise, or that is not known to be the same.
+    difference: Option<String>,
+    /// PostgreSQL would reject it, so it can have only SQLite's meaning.
+    is_sqlites: bool,
+    /// An integer stands where PostgreSQL would make a fraction of it.
+    has_unwidened: bool,
+    has_quotient: bool,
+    /// It calls one of the functions that are [`ALIKE`], whose result has no known type.
+    has_untyped: bool,
+}
+
+/// The columns of a table, as names and declared types.
+pub(crate) struct Definitions<'a> {
+    pub table: String,
+    pub columns: Vec<(String, String)>,
+    pub source: &'a str,
+    pub schema: &'a Schema,
+    pub reading: &'a Reading,
+}
+
+impl Definitions<'_> {
+    /// What SQLite would read otherwise in a check, or in a value for a column that is `declared` so.
+    pub fn difference(&self, expression: &[Token], declared: Option<&str>) -> Option<String> {
+        let reading = Reading { sees_public: true, ..self.reading.clone() };
+        let mut translator = Translator::auditor(self.source, self.schema, &reading);
+        let column = |(name, declared): &(String, String)| {
+            let term = stored("column".to_owned(), declared, true, false);
+            Column { name: name.clone(), term }
+        };
+        let columns = self.columns.iter().map(column).collect();
+        translator.scopes.push(Scope::named(self.table.clone(), columns));
+        let outcome = parser::with_expression(self.source, expression, |expr| {
+            let term = translator.term(expr)?;
+            declared.and_then(column_type).inspect(|&to| translator.audit_assignment(&term, to));
+            Ok(())
+        });
+        translator.verdict(outcome)
+    }
+}
+
+/// What SQLite would read otherwise in a view's query.
+pub(crate) fn difference_in_query(
+    source: &str,
+    query: &[Token],
+    schema: &Schema,
+    reading: &Reading,
+) -> Option<String> {
+    let reading = Reading { sees_public: true, ..reading.clone() };
+    let mut translator = Translator::auditor(source, schema, &reading);
+    let outcome = translator.kinds_of(query).map(drop);
+    translator.verdict(outcome)
+}
+
+impl<'a> Translator<'a> {
+    fn auditor(source: &'a str, schema: &'a Schema, reading: &'a Reading) -> Self {
+        Self { audit: Some(Audit::default()), ..Self::new(source, schema, reading) }
+    }
+
+    /// Empty if they cannot be told.
+    pub(super) fn kinds_of_view(&mut self, name: &str) -> Arc<[Kind]> {
+        let views = &self.schema.catalog.views;
+        let Some(view) = views.iter().find(|it| it.name.eq_ignore_ascii_case(name)) else {
+            return Arc::default();
+        };
+        if let Some(known) = self.view_kinds.get(&view.name) {
+            return known.clone();
+        }
+        let (source, reading) = (with_same_types(&view.sql), Reading::default());
+        let tokens = tokenize(&source);
+        let body = outermost(&tokens).find(|(_, token)| token.is("AS")).map_or(0, |(at, _)| at + 1);
+        let mut inner = Translator::auditor(&source, self.schema, &reading);
+        inner.view_kinds = std::mem::take(&mut self.view_kinds);
+        let kinds: Arc<[Kind]> =
+            deeper(|| inner.kinds_of(&tokens[body..])).unwrap_or_default().into();
+        self.view_kinds = inner.view_kinds;
+        self.view_kinds.insert(view.name.clone(), kinds.clone());
+        kinds
+    }
+
+    fn kinds_of(&mut self, query: &[Token]) -> Result<Vec<Kind>> {
+        parser::with_statement(self.source, query, |statement, _| match statement {
+            Statement::Query(query) => {
+                Ok(self.query(query)?.columns.iter().map(|column| column.term.kind).collect())
+            }
+            _ => unsupported("this kind of query"),
+        })
+    }
+
+    fn verdict(mut self, outcome: Result<()>) -> Option<String> {
+        let mut audit = self.audit.take().unwrap_or_default();
+        outcome.unwrap_or_else(|stop| audit.note(stop));
+        let truncates = audit.has_unwidened && audit.has_quotient;
+        let quotient =
+            truncates.then(|| "dividing what may be an integer or a fraction".to_owned());
+        audit.difference.or(quotient).filter(|_| !audit.is_sqlites)
+    }
+
+    /// An audit goes on past what it cannot translate, so that other columns still get their types.
+    /// There were `depth` scopes before the expression.
+    pub(super) fn pass_over(&mut self, expr: &Expr, stop: Stop, depth: usize) -> Result<Term> {
+        let Some(audit) = &mut self.audit else { return Err(stop) };
+        self.scopes.truncate(depth);
+        let is_alike = match bare(expr) {
+            Expr::Function(function) => {
+                let name = function.name.to_string().to_ascii_lowercase();
+                let is_plain = matches!(function.args, FunctionArguments::None)
+                    || arguments_of(function).is_ok();
+                is_plain && ALIKE.split_whitespace().any(|it| it == name)
+            }
+            _ => false,
+        };
+        match stop {
+            Stop::Refused(_) if is_alike => audit.has_untyped = true,
+            // What has no type here has one in PostgreSQL, which may well accept it.
+            Stop::NotPostgres(_) if audit.has_untyped => {}
+            stop => audit.note(stop),
+        }
+        Ok(Term::new("NULL".to_owned(), Kind::Any))
+    }
+
+    /// Notes something that SQLite would read otherwise, if this is an audit.
+    pub(super) fn differs(&mut self, what: impl FnOnce() -> String) {
+        if let Some(audit) = &mut self.audit {
+            audit.difference.get_or_insert_with(what);
+        }
+    }
+
+    /// SQLite takes a string for text, so it must be spelt as a value of its type is stored.
+    pub(super) fn audit_literal(&mut self, text: &str, kind: Type) {
+        let is_stored_form = || {
+            let value = meshrow_values::parse(text, kind, &self.reading.zone);
+            value.is_ok_and(|value| value.as_str() == Some(text))
+        };
+        if self.audit.is_some() && !kind.is_json() && (kind == Type::Interval || !is_stored_form())
+        {
+            self.differs(|| format!("the string '{text:.60}' as a {}", kind.name()));
+        }
+    }
+
+    /// SQLite converts nothing unasked, and prints only some types as PostgreSQL does.
+    pub(super) fn audit_cast(&mut self, from: Type, to: Type, context: Context) {
+        let differs = match to {
+            Type::Text => {
+                from.is_float()
+                    || [Type::Bool, Type::Timestamptz, Type::Bytes, Type::Jsonb].contains(&from)
+            }
+            Type::Timestamptz if from == Type::Timestamp => self.reading.zone_name != "UTC",
+            _ => from == Type::Date && to > from && context == Context::Operand,
+        };
+        if differs {
+            self.differs(|| format!("using a {} as a {}", from.name(), to.name()));
+        }
+    }
+
+    /// `term` is one of the values that `CASE`, `coalesce` or a union chooses from.
+    pub(super) fn audit_choice(&mut self, term: &Term, to: Type) {
+        if let Some(audit) = &mut self.audit {
+            let is_integer = term.kind.known().is_some_and(Type::is_integer);
+            audit.has_unwidened |= is_integer && !to.is_integer();
+        }
+    }
+
+    /// To PostgreSQL the sum of a `bigint` is `numeric`, and to SQLite an integer.
+    pub(super) fn audit_operator(&mut self, left: &Term, sign: &str, right: &Term) {
+        let Some(audit) = &mut self.audit else { return };
+        let is_whole = |term: &Term| term.kind.known().is_some_and(Type::is_integer);
+        let has_fraction = |term: &Term| {
+            let mut triples = term.sql.as_bytes().windows(3);
+            triples.any(|it| it[1] == b'.' && it[0].is_ascii_digit() && it[2].is_ascii_digit())
+        };
+        let is_sum = |term: &Term| {
+            term.is(Type::Numeric) && !has_fraction(term) && !term.sql.contains("'/'")
+        };
+        let is_truncated = |term: &Term| is_whole(term) || is_sum(term);
+        match sign {
+            _ if is_whole(left) && is_whole(right) => {}
+            "%" => self.differs(|| "% of a fraction".into()),
+            "/" if is_truncated(left) && is_truncated(right) => {
+                self.differs(|| "dividing the sum of a bigint, without a 1.0 * before it,".into());
+            }
+            "/" => {
+                let chooses =
+                    |it: &Term| ["coalesce(", "CASE "].iter().any(|word| it.sql.contains(word));
+                let is_real = |it: &Term| has_fraction(it) && !chooses(it);
+                audit.has_quotient |= !is_real(left) && !is_real(right);
+            }
+            _ => {}
+        }
+    }
+
+    /// A default or a generated value. SQLite rounds nothing, and decodes no `bytea`. The schema's
+    /// own rules see to times, UUIDs and booleans, in UTC.
+    fn audit_assignment(&mut self, term: &Term, to: Type) {
+        let in_zone = |text, reading: &Reading| meshrow_values::parse(text, to, &reading.zone).ok();
+        let differs = match (term.kind, term.text()) {
+            (Kind::Unknown, Some(text)) => {
+                to == Type::Bytes
+                    || in_zone(text, self.reading) != in_zone(text, &Reading::default())
+            }
+            (Kind::Known(from), _) if to.is_integer() => from.is_number() && !from.is_integer(),
+            (Kind::Known(from), _) => to == Type::Text && (from == Type::Bool || from.is_float()),
+            _ => false,
+        };
+        if differs {
+            self.differs(|| format!("giving this value to a column of type {}", to.name()));
+        }
+    }
+}
+
+impl Audit {
+    fn note(&mut self, stop: Stop) {
+        match stop {
+            Stop::NotPostgres(_) => self.is_sqlites |= self.difference.is_none(),
+            Stop::Refused(error) => {
+                let what = error.message.trim_end_matches(" is not supported");
+                self.difference.get_or_insert_with(|| what.to_owned());
+            }
+        }
+    }
+}
+
+/// Replaces words that only SQLite has by PostgreSQL's that give the same types.
+fn with_same_types(sql: &str) -> String {
+    let (tokens, mut text, mut copied) = (tokenize(sql), String::new(), 0);
+    for (at, token) in tokens.iter().enumerate() {
+        let is_call = tokens.get(at + 1).is_some_and(|next| next.is("("));
+        let word = match () {
+            () if token.is("ifnull") && is_call => "coalesce",
+            () if token.is("GLOB") && !is_call => "LIKE",
+            () if token.is("==") => "=",
+            () => continue,
+        };
+        text.extend([&sql[copied..token.offset], word]);
+        copied = token.end();
+    }
+    text + &sql[copied..]
+}

@@ -7,7 +7,7 @@ The manual had stated this limit. An independent test that checked recorded hist
 **Cause.** The fence held writes for as long as the request lasted.
 
 **Fix.** Once the migration's rows are made, and the wait is for other nodes, a write waits 2 s and then gets `no_majority`, which may be retried. It cannot be
-let through, since [that loses an update](known_migration_lost_update.md).
+let through, since [that loses an update](known_migration_lost_update.md). A statement that only reads those tables no longer waits at all.
 
 **Cost.** A vote that takes longer than 2 s now refuses writes that would have passed after it.
 

@@ -13,7 +13,7 @@ use std::{fs, io};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::tokenize;
+use meshrow_schema::lexer::{tokenize, tokens};
 use meshrow_store::Request;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -179,7 +179,7 @@ pub fn admit(shared: &Shared, catalog: &Catalog, write: Write) -> Option<Write> 
     let named: Option<BTreeSet<_>> = match &write.work {
         _ if up.is_empty() => return Some(write),
         Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
-            Some(named(catalog, request.sql()).collect())
+            Some(named(catalog, request.sql().filter(|sql| may_write(sql))).collect())
         }
         Work::Replay(_) => None,
         Work::Aside(_) => return Some(write),
@@ -205,6 +205,11 @@ pub fn admit(shared: &Shared, catalog: &Catalog, write: Write) -> Option<Write> 
     }
     schedule.hold(write);
     None
+}
+
+/// A statement that only reads takes its place before the migration, and so need not wait.
+fn may_write(sql: &str) -> bool {
+    tokens(sql).any(|token| token.is_any(&["INSERT", "REPLACE", "UPDATE", "DELETE"]))
 }
 
 fn named<'a>(catalog: &Catalog, sql: impl Iterator<Item = &'a str>) -> impl Iterator<Item = u32> {

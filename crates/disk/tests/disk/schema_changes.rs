@@ -76,6 +76,7 @@ fn an_offered_migration_fences_its_tables_across_restarts_until_it_is_settled() 
     let host = restart(host);
     assert!(is_refused(&host, raise));
     host.write("INSERT INTO other VALUES (1)").unwrap();
+    host.write("SELECT * FROM t").unwrap();
 
     std::fs::write(dir.path().join("undecided"), "damaged").unwrap();
     let host = restart(host);

@@ -30,6 +30,11 @@ impl Input for Pause {
     }
 }
 
+fn line(sql: &str, input: Option<Box<dyn Input>>) -> Arc<Line> {
+    let pin = Pin::at(SystemTime::now());
+    Arc::new(Line { statement: sql.into(), made_for: None, pin, input, copies: false })
+}
+
 struct Pair {
     here: Host,
     peer: Host,
@@ -61,10 +66,6 @@ impl Pair {
         meanwhile: impl FnOnce(),
     ) -> T {
         let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
-        let line = |sql: &str, input| {
-            let pin = Pin::at(SystemTime::now());
-            Arc::new(Line { statement: sql.into(), made_for: None, pin, input, copies: false })
-        };
         let mut new: Vec<_> = [LARGE].iter().chain(sql).map(|sql| line(sql, None)).collect();
         new.push(line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait))))));
         std::thread::scope(|scope| {
@@ -135,4 +136,25 @@ fn a_slow_write_undoes_only_the_deletes_that_its_view_held() {
 #[test]
 fn the_rows_of_a_migration_undo_only_the_deletes_that_their_view_held() {
     inserts_lose_to_unseen_deletes(Pair::commit_with_ddl);
+}
+
+/// A voter publishes a decree whose proposer has gone quiet, and knows only of its draft's causes.
+#[test]
+#[should_panic(expected = "the peer shows the migration first")]
+fn known_issue_that_a_write_during_its_nodes_vote_may_show_after_the_migration() {
+    let Pair { here, peer, _dirs } = Pair::new();
+    here.change_schema("CREATE TABLE other (k INTEGER PRIMARY KEY)");
+    let ddl = ["CREATE INDEX by_v ON t (v)".to_owned()];
+    let change = meshrow_schema::plan(here.readers().schema().unwrap().catalog(), &ddl).unwrap();
+    let script =
+        Script { new: vec![line("INSERT INTO t VALUES (1, 1)", None)], ..Script::default() };
+    let rows = here.disk.draft(&ddl, &change, script, Duration::MAX).unwrap().rows;
+    let (number, base, causes) =
+        here.disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number(), it.position()));
+    peer.opened.run.apply(everything(&here));
+    block_on(peer.disk.wait_for(causes));
+    let earlier = here.write("INSERT INTO other VALUES (1)").unwrap().token;
+    let migration = Migration { base, change: change.encode().into(), key: None, rows };
+    peer.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
+    assert!(peer.disk.holds(earlier), "the peer shows the migration first");
 }

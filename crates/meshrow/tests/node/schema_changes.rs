@@ -1,4 +1,4 @@
-//! Queries, subscriptions and retries over HTTP, after the schema has changed.
+//! Keyed writes, and queries and subscriptions over HTTP, across changes to the schema.
 
 use serde_json::json;
 
@@ -56,6 +56,15 @@ fn a_subscription_is_converted_again_when_its_column_is_replaced() {
     node.write("INSERT INTO items (id, at) VALUES (1, '2027-01-05 18:00:00')").ok();
     node.write("INSERT INTO items (id, at) VALUES (2, '2027-01-05 01:00:00')").ok();
     assert_eq!(events.next().unwrap()["change"][2], json!([2]));
+}
+
+#[test]
+fn a_keyed_write_that_changes_no_row_has_no_version() {
+    let fleet = TestFleet::up(1, 1);
+    for _ in 0..2 {
+        let reply = fleet.n(0).write_keyed("once", "", "DELETE FROM items").ok();
+        assert!(reply["version"].is_null() && reply["actor_id"].is_null(), "{reply}");
+    }
 }
 
 #[test]

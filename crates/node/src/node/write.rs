@@ -144,15 +144,16 @@ impl Node {
         running.end(written.as_ref().map_or(0, |written| written.bytes));
         let written = written?;
         let token = written.client_token();
+        // A key's reply needs a transaction even if no row has changed.
+        let txn = written.txn.filter(|_| written.changed);
         if slot.is_some() {
-            let txn = written.txn.filter(|_| written.changed);
             Box::pin(self.confirm(txn, &token, options, cancel)).await?;
         }
         Ok(WriteReply {
             results: written.results,
             time: started.elapsed().as_secs_f64(),
-            version: written.txn.map(|txn| txn.version),
-            actor_id: written.txn.map(|txn| txn.origin.to_string()),
+            version: txn.map(|txn| txn.version),
+            actor_id: txn.map(|txn| txn.origin.to_string()),
             token: token.to_string(),
             ..WriteReply::default()
         })

@@ -159,7 +159,7 @@ impl Reader<'_> {
         }
     }
 
-    fn operand(&mut self) -> Read<Id> {
+    pub fn operand(&mut self) -> Read<Id> {
         let (start, first) = (self.at, self.peek(0));
         if self.sees_name(0) && self.peek(1).is(".") {
             return self.column();
@@ -285,8 +285,10 @@ impl Reader<'_> {
         if self.sees(&["OVER", "("]) {
             self.skip();
             self.window()?;
-        } else if self.sees(&["OVER"]) && self.sees_name(1) && !self.peek(1).is_any(RESERVED) {
-            self.at += 2;
+        } else if self.eat(&["OVER"]) {
+            // With no window's name after it, the word is an alias.
+            let has_name = self.sees_name(0) && !self.sees(&["FROM"]) && !self.sees_clause();
+            self.at = if has_name { self.at + 1 } else { self.at - 1 };
         }
         Ok(self.function(start, &arguments))
     }

@@ -14,6 +14,8 @@ use crate::quote;
 const MAX_COLUMNS: usize = 2_000;
 /// The work of making a column, against that of looking at one.
 const COLUMN_WORK: usize = 500;
+/// The work of copying one byte of a name.
+const BYTE_WORK: usize = 4;
 /// What ends a list of results, or a join's condition. None can be a name.
 const CLAUSES: &[&str] = &[
     ")",
@@ -125,16 +127,15 @@ impl Reader<'_> {
     pub fn columns(&mut self, outputs: &[Output], names: Option<&[String]>) -> Read<Columns> {
         let (mut taken, mut columns) = (HashSet::new(), Vec::new());
         for (at, output) in outputs.iter().enumerate() {
-            self.spend(COLUMN_WORK + output.site.len())?;
             let text = || crate::lexer::render(&self.tokens[output.site.clone()]).into();
             let listed = names.and_then(|names| names.get(at)).map(|name| name.as_str().into());
             let own: Arc<str> = listed.or(output.name.clone()).unwrap_or_else(text);
             let mut name = own.clone();
             for copy in 1.. {
+                self.spend(COLUMN_WORK + BYTE_WORK * name.len())?;
                 if taken.insert(name.to_ascii_lowercase()) {
                     break;
                 }
-                self.spend(COLUMN_WORK)?;
                 name = format!("{own}:{copy}").into();
             }
             let nature = self.flow.nature(output.value);
@@ -160,6 +161,7 @@ impl Reader<'_> {
                 it.scopes.pop();
                 arms.push(it.arm(false)?);
             }
+            it.spend(arms.len() * arms[0].len())?;
             let mut outputs = arms[0].clone();
             for (at, output) in outputs.iter_mut().enumerate().filter(|_| arms.len() > 1) {
                 let values: Vec<_> = arms.iter().filter_map(|it| Some(it.get(at)?.value)).collect();
@@ -234,12 +236,14 @@ impl Reader<'_> {
         let listed =
             self.elsewhere(start, |it| list(it).and_then(|x| whole(it, end).map(|()| x)))?;
         for Range { start, end } in conditions {
-            self.elsewhere(start, |it| it.expression().and_then(|_| whole(it, end)))?;
+            let is_condition = self.tokens[start - 1].is("ON");
+            let read = if is_condition { Self::expression } else { Self::operand };
+            self.elsewhere(start, |it| read(it).and_then(|_| whole(it, end)))?;
         }
         Ok(listed)
     }
 
-    fn sees_clause(&self) -> bool {
+    pub fn sees_clause(&self) -> bool {
         self.peek(0).is_any(CLAUSES)
             || self.sees(&["WINDOW"]) && self.sees_name(1) && self.peek(2).is("AS")
     }
@@ -282,7 +286,7 @@ impl Reader<'_> {
                 names = right.map(|column| column.name.to_string()).collect();
             }
             for name in names {
-                self.spend(scope.width() + scope.merged.len())?;
+                self.spend(scope.width() + BYTE_WORK * name.len())?;
                 let keeps = |side| has(side) || has("FULL");
                 self.merge(scope, first, &name, [keeps("LEFT"), keeps("RIGHT")]);
             }
@@ -310,6 +314,9 @@ impl Reader<'_> {
             self.joins(&mut inner, later)?;
             self.expect(")")?;
             let group = self.alias(true)?;
+            self.spend(
+                inner.sources.len() * (COLUMN_WORK + group.as_ref().map_or(0, String::len)),
+            )?;
             let grouped = |it: Source| Source { group: group.clone().or(it.group), ..it };
             scope.sources.extend(inner.sources.into_iter().map(grouped));
             scope.merged.extend(inner.merged);
@@ -413,6 +420,7 @@ impl Reader<'_> {
                 let merged = scope.merged.iter().rfind(|it| table.is_none() && it.is(&own.name));
                 let prefix = source.name.as_ref().filter(|_| merged.is_none());
                 let prefix = prefix.map_or(String::new(), |name| quote(name) + ".");
+                self.spend(BYTE_WORK * (prefix.len() + own.name.len()))?;
                 let value = self.mention(merged.unwrap_or(own), 0..0);
                 star.columns.push((value, own.name.clone(), prefix + &quote(&own.name)));
             }

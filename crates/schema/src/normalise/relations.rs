@@ -182,7 +182,9 @@ impl Scope {
 
     /// How many columns a search may look at.
     pub fn width(&self) -> usize {
-        self.aliases.len() + self.sources.iter().map(|it| it.all().len() + 1).sum::<usize>()
+        self.aliases.len()
+            + self.merged.len()
+            + self.sources.iter().map(|it| it.all().len() + 1).sum::<usize>()
     }
 
     pub fn find(&self, table: Option<&str>, name: &str) -> Option<&Column> {

@@ -336,3 +336,21 @@ fn a_file_differs_by_a_json_test_that_planning_would_not_add() {
         }
     }
 }
+
+/// Each would take minutes or gigabytes if every column that it stands for were followed.
+#[test]
+fn a_statement_that_multiplies_its_columns_is_refused() {
+    let (typed, long) = (certs(), "x".repeat(1 << 20));
+    let many = |item: &str, count| vec![item; count].join(", ");
+    let wide = format!("WITH w AS (SELECT {} FROM certs)", many("seen", 300));
+    for sql in [
+        format!("SELECT {} FROM (SELECT seen AS {long} FROM certs)", many("*", 1_000)),
+        format!("{wide} SELECT {}", many("EXISTS (SELECT * FROM w)", 50_000)),
+        format!("SELECT {} FROM certs {}", many("1", 100_000), "UNION SELECT 1 ".repeat(50_000)),
+    ] {
+        let mut statement = Statement::new(sql.clone(), []);
+        typed.normaliser.apply(&mut statement);
+        assert!(statement.sql == sql || statement.sql.contains("Split it"));
+        assert!(typed.run_as_it_is(&statement).is_err());
+    }
+}

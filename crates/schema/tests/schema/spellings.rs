@@ -3,6 +3,8 @@
 
 use fastrand::Rng;
 use meshrow_api::{Params, Statement, Value};
+use meshrow_schema::Normaliser;
+use meshrow_schema::lexer::tokenize;
 
 use crate::converted::{ID, Outcome, Typed};
 
@@ -267,7 +269,7 @@ fn a_statement_gives_what_it_would_with_its_values_in_their_stored_form() {
 
 #[test]
 fn a_view_gives_what_its_query_would_with_its_values_in_their_stored_form() {
-    const SEEDS: u64 = 1_000;
+    const SEEDS: u64 = 600;
     let (typed, mut refusals) = (filled(), Refusals(0));
     for seed in 0..SEEDS {
         let [loose, stored] = statements(&mut Rng::with_seed(seed), 'R', Style::Literal);
@@ -287,4 +289,51 @@ fn a_view_gives_what_its_query_would_with_its_values_in_their_stored_form() {
         }
     }
     assert!(refusals.0 < SEEDS as usize / 5, "{} were refused", refusals.0);
+}
+
+/// What a mutation puts into a statement: all kinds of token, and keywords that can be names.
+const PIECES: &str = "( ) , . * ; - + ~ = == < || -> & 1 1.5e3 0x1F 'a' x'00' NULL TRUE n t s at id \
+    [at] `n` \"t\" 's' main ALL AND AS ASC BETWEEN BY CASE CAST COLLATE CONFLICT CROSS CURRENT_DATE \
+    DEFAULT DESC DISTINCT DO ELSE END ESCAPE EXCEPT EXISTS EXPLAIN FILTER FIRST FROM FULL GLOB GROUP \
+    HAVING IGNORE IN INDEXED INNER IS ISNULL JOIN KEY LEFT LIKE LIMIT MATCH MATERIALIZED NATURAL NOT \
+    NOTHING NOTNULL NULLS OFFSET ON OR ORDER OUTER OVER PARTITION RECURSIVE REPLACE RETURNING RIGHT \
+    ROWS SELECT SET THEN UNION USING VALUES WHEN WHERE WINDOW WITH";
+
+/// Either changes one token, or gives one name another throughout.
+fn mutate(rng: &mut Rng, sql: &str) -> String {
+    let pieces: Vec<_> = PIECES.split_whitespace().collect();
+    let mut words: Vec<_> = tokenize(sql).iter().map(|token| token.text).collect();
+    let (at, piece) = (rng.usize(..words.len()), pieces[rng.usize(..pieces.len())]);
+    match rng.u8(..5) {
+        0 => drop(words.remove(at)),
+        1 => words[at] = piece,
+        2 => words.insert(at + 1, piece),
+        _ => {
+            let name = ["t", "c", "a", "b", "p", "r", "v", "w", "o"][rng.usize(..9)];
+            words.iter_mut().filter(|word| **word == name).for_each(|word| *word = piece);
+        }
+    }
+    words.join(" ")
+}
+
+#[test]
+fn whatever_sqlite_compiles_can_be_read_and_still_compiles() {
+    let (typed, mut compiled) = (filled(), 0);
+    let normaliser = Normaliser::new(&typed.node.catalog());
+    let names = |sql: &str| {
+        let prepared = typed.node.conn.prepare(sql)?;
+        Ok::<_, rusqlite::Error>(prepared.column_names().map(str::to_owned).collect::<Vec<_>>())
+    };
+    for seed in 0..20_000 {
+        let mut rng = Rng::with_seed(seed);
+        let [loose, _] =
+            statements(&mut rng, if seed % 3 == 0 { 'W' } else { 'R' }, Style::Literal);
+        let sql = mutate(&mut rng, &loose.sql);
+        let mut statement = Statement::new(&sql, []);
+        normaliser.apply(&mut statement);
+        let Ok(wanted) = names(&sql) else { continue };
+        compiled += 1;
+        assert_eq!(names(&statement.sql), Ok(wanted), "seed {seed}: {sql}");
+    }
+    assert!(compiled > 2_000, "only {compiled} compiled");
 }

@@ -11,6 +11,7 @@ mod migrations;
 mod options;
 mod programs;
 mod protocol;
+mod schema_changes;
 mod shortcuts;
 mod transactions;
 mod typed;

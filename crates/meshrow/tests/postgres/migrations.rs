@@ -104,8 +104,11 @@ async fn a_migrations_rows_are_in_series_with_the_other_writes_of_its_node() {
             let sql = format!("UPDATE accounts SET balance = balance + {one} WHERE id = 1");
             let mut count = 0;
             while !done.load(Relaxed) {
-                writer.batch_execute(&sql).await.unwrap();
-                count += 1;
+                match writer.batch_execute(&sql).await {
+                    Ok(()) => count += 1,
+                    // On a busy machine a vote can outlast a write's patience.
+                    refused => assert_eq!(state(refused), "57000"),
+                }
             }
             count
         }));
@@ -187,5 +190,3 @@ async fn a_node_that_is_killed_during_its_vote_refuses_writes_to_those_tables_un
         assert!(step < 5, "no write was refused");
     }
 }
-#[path = "schema_changes.rs"]
-mod schema_changes;

@@ -73,6 +73,16 @@ impl Gate {
         self.stopping
     }
 
+    /// Whether a storage error keeps the directory from being open.
+    pub fn has_failed(&self) -> bool {
+        self.engine.is_none() && self.failure.is_some()
+    }
+
+    /// Whether files that were set aside may hold writes that the ledger does not show.
+    pub fn is_rebuilding(&self) -> bool {
+        self.damage.is_some()
+    }
+
     pub fn admits_reads(&self) -> bool {
         self.caught_up && !self.stopping
     }

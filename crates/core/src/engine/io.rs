@@ -179,14 +179,19 @@ pub enum Event {
         decree: Decree,
         timeout: Micros,
     },
-    /// Like `Propose` for a retirement, but refused as stale if it might strand a strict write.
+    /// Like `Propose` for a retirement, but refused if the member answers any peer, and as stale if
+    /// it might strand a strict write. Calling for the member takes up to 8 s before `timeout` begins.
     Retire {
         request: u64,
         member: MemberId,
         timeout: Micros,
     },
-    /// The node is about to stop cleanly.
-    Stopping,
+    /// The node is stopping cleanly. The host says so several times a second, until
+    /// [`Engine::handed_over`](super::Engine::handed_over) is over.
+    Stopping {
+        /// False once every client's write has been refused, or reported as committed.
+        takes_writes: bool,
+    },
     /// Wait until this node holds every decree agreed so far; answered by [`Action::Decided`].
     Barrier {
         request: u64,

@@ -14,6 +14,7 @@ mod forecast;
 mod frames;
 pub(crate) mod freshness;
 mod gate;
+mod handover;
 mod heir;
 mod inbox;
 mod io;
@@ -26,7 +27,6 @@ pub(crate) mod reach;
 mod repair;
 mod seeds;
 mod serve;
-mod shared_writes;
 mod strain;
 mod strict;
 mod summaries;
@@ -41,6 +41,8 @@ use self::double::Double;
 pub use self::frames::{FOREIGN, FORKED};
 use self::freshness::Freshness;
 use self::gate::{Doubt, Gate};
+use self::handover::Handover;
+pub use self::handover::{HandedOver, owes_nothing};
 use self::inbox::{Inbox, Way};
 pub use self::io::{
     Action, Boot, Channel, Event, Found, Lane, MAX_DATAGRAM_FRAME, Now, Site, State, Status, Want,
@@ -53,10 +55,9 @@ pub use self::reach::{Goal, Reached};
 use self::repair::{Repair, Surroundings};
 use self::seeds::Seeds;
 use self::serve::Server;
-use self::shared_writes::Unshared;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
-use self::strict::{Strict, strands_none};
+use self::strict::Strict;
 pub(crate) use self::upkeep::Upkeep;
 pub use self::upkeep::{REPLACED_GRACE, report_period};
 use crate::control::{Candidate, Card, Control, Decree};
@@ -108,7 +109,7 @@ pub struct Engine {
     strict: Strict,
     reach: Reach,
     freshness: Freshness,
-    unshared: Unshared,
+    handover: Handover,
     council: Council,
     /// Council messages that overtook the news of their sender's joining, newest first.
     early: VecDeque<(MemberId, council::Message)>,
@@ -171,7 +172,7 @@ impl Engine {
             strict: Strict::default(),
             reach: Reach::default(),
             freshness: Freshness::default(),
-            unshared: Unshared::new(member, &ledger),
+            handover: Handover::default(),
             council: Council::new(member, vote, rng.u64(..), &ledger),
             early: VecDeque::new(),
             upkeep: Upkeep::new(member, replaced_grace, rng.fork()),
@@ -275,7 +276,7 @@ impl Engine {
                 self.await_reach(steady, request, goal, timeout)
             }
             Event::StopAwaiting(request) => self.forget_reach(request),
-            Event::Stopping => self.on_stopping(),
+            Event::Stopping { takes_writes } => self.on_stopping(steady, takes_writes),
             Event::VoteSaved => self.council.on_vote_saved(),
             Event::Confirm { request, txn, found, other_region, timeout } => {
                 let ticket = self.origin.0.wrapping_add(request);
@@ -300,7 +301,7 @@ impl Engine {
             }
             Event::Retire { request, member, timeout } => {
                 let decree = Decree::Retire { member, heir: self.member };
-                self.council.propose_if(steady, request, decree, timeout, strands_none);
+                self.propose_if_silent(steady, request, (decree, vec![member]), timeout);
             }
             Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
             Event::Force { request, decree, timeout } => {
@@ -445,8 +446,10 @@ impl Engine {
             }
             members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)))
                 || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
+            if txn.control().is_some() {
+                self.handover.on_control(txn, &self.durable, self.origin);
+            }
             if own {
-                self.unshared.on_own(txn);
                 self.backpressure.on_written(txn.id().version, txn.encoded_len());
             }
             if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.double.withholds_writes() {

@@ -65,6 +65,7 @@ struct Holder {
 struct Watch {
     txn: Option<TxnId>,
     found: Awaited,
+    is_handover: bool,
     expires: Micros,
 }
 
@@ -76,13 +77,17 @@ impl Watch {
 
 impl Engine {
     pub(super) fn on_hold(&mut self, now: Micros, from: SocketAddr, asker: MemberId, hold: Hold) {
+        let is_handover = hold.is_handover();
+        if is_handover && self.answers_as_stopping(now, from) {
+            return;
+        }
         if !self.is_ready() || self.durable.has_left(asker) {
             return;
         }
         let Hold { ticket, txn, found } = hold;
         let has_position = found.is_some();
         let found = Awaited::new(Token { write: None, found });
-        let mut watch = Watch { txn, found, expires: now + WATCH_LIFE };
+        let mut watch = Watch { txn, found, is_handover, expires: now + WATCH_LIFE };
         if watch.is_held_by(&self.durable) {
             return self.out.send(from, Message::Holding(ticket));
         }
@@ -104,8 +109,9 @@ impl Engine {
         let Some(record) = self.durable.member(member).filter(|_| counts) else {
             return;
         };
+        self.handover.on_holding(member, ticket);
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
-        waiting.hold.txn.into_iter().for_each(|id| self.unshared.on_held(id));
+        waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
         // A member that has moved, or a machine that has come back as a new member, is one copy.
         // A member that has been retired or replaced since it answered is none.
         waiting.holders.retain(|earlier| {
@@ -166,6 +172,11 @@ impl Strict {
             }
             !held && now < watch.expires
         });
+    }
+
+    /// This node is stopping, so it must not tell another that it will keep that one's writes.
+    pub fn forget_handovers(&mut self) {
+        self.watched.retain(|_, watch| !watch.is_handover);
     }
 
     pub fn is_watching(&self) -> bool {

@@ -54,7 +54,7 @@ impl Engine {
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return self.pull_from_retired(now.steady, (from, sender), summary);
         }
-        self.unshared.on_summary(&summary);
+        self.handover.on_summary(sender, &summary);
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
         if reply.is_some() && summary.standing != Standing::Outsider {

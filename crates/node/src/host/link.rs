@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::{Channel, Event, Goal, Lane, Reached};
+use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
@@ -120,8 +120,13 @@ impl Link {
         outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
 
-    pub fn announce_stop(&self) {
-        self.send(Input::Call(Box::new(|running| running.handle(Event::Stopping))));
+    /// Takes a stopping node's hand-over a step further.
+    pub async fn hand_over(&self, takes_writes: bool) -> Option<HandedOver> {
+        self.ask(move |running, reply| {
+            running.handle(Event::Stopping { takes_writes });
+            let _ = reply.send(running.engine.handed_over());
+        })
+        .await
     }
 
     /// Sends a message to a peer on the operator's channel, best effort.

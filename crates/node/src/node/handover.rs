@@ -2,22 +2,21 @@
 
 use std::time::{Duration, Instant};
 
-use meshrow_core::engine::State;
+use meshrow_core::engine::{HandedOver, owes_nothing};
 use meshrow_core::ledger::Ledger;
 
 use super::Node;
-use crate::host::Running;
 
 /// How long a stopping node waits for a peer to take writes that only it holds. It is within
 /// the time that the systemd unit allows.
 const STOP_TIME: Duration = Duration::from_secs(45);
-/// How long it waits for more copies, once some peer is known to have its writes.
+const STOP_STEP: Duration = Duration::from_millis(20);
+/// How long [`Node::spread`] waits for more copies, once some peer has one.
 const SPARE_COPY_TIME: Duration = Duration::from_secs(2);
 /// Peers that are alive are counted again after each round. Rounds double up to the second length.
 const ROUND: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 
-/// What a node says if it stops with writes that no peer is known to hold.
-pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it holds this node's last writes. They are safe in its \
+pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
      directory and will spread when it starts again: do not retire it or delete the directory first";
 
 impl Node {
@@ -36,29 +35,40 @@ impl Node {
             if confirmed {
                 return holders;
             }
-            if holders > 0 || self.0.engine.inspect(is_shared).await == Some(true) {
+            if holders > 0 {
                 deadline = deadline.min(Instant::now() + SPARE_COPY_TIME);
             }
             (round, most) = (ROUND.1.min(2 * round), most.max(holders));
         }
     }
 
-    /// The last step of a clean stop, once clients' writes have ended. It says whether this node's
-    /// writes are safe without it.
+    /// The last step of a clean stop. It says whether nothing would be lost with this node's directory.
     pub(crate) async fn hand_over(&self) -> bool {
-        let engine = &self.0.engine;
-        engine.announce_stop();
-        // The engine may not be running yet.
-        let is_alone = |ledger: &Ledger| ledger.members().nth(1).is_none();
-        if self.0.disk.with_ledger(|ledger| is_alone(ledger) || ledger.position().is_sealed()) {
-            return true;
+        let deadline = Instant::now() + STOP_TIME;
+        loop {
+            let progress = self.hand_over_step().await;
+            if progress.is_over || deadline <= Instant::now() {
+                return progress.is_safe;
+            }
+            tokio::time::sleep(STOP_STEP).await;
         }
-        let is_ready = engine.inspect(|running| running.engine.state() == State::Ready).await;
-        is_ready == Some(true) && self.spread(Instant::now() + STOP_TIME).await > 0
-            || engine.inspect(is_shared).await == Some(true)
     }
-}
 
-fn is_shared(running: &Running) -> bool {
-    running.engine.has_shared_its_writes()
+    async fn hand_over_step(&self) -> HandedOver {
+        let progress = self.0.engine.hand_over(false).await;
+        let gate = self.0.gate.borrow().clone();
+        match progress {
+            _ if gate.is_rebuilding() => HandedOver { is_safe: false, is_over: true },
+            Some(progress) => progress,
+            None if gate.has_failed() => {
+                // With its storage down, the node can give peers nothing more.
+                let needs_no_peer = |ledger: &Ledger| {
+                    !ledger.is_empty()
+                        && (ledger.members().nth(1).is_none() || owes_nothing(ledger))
+                };
+                HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), is_over: true }
+            }
+            None => HandedOver::default(),
+        }
+    }
 }

@@ -51,6 +51,9 @@ pub enum Fault {
     OldClone,
     Twin,
     Seating,
+    Stop,
+    BlindRetirement,
+    Departure,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -102,6 +105,13 @@ const OLD_DISKS: [Fault; 7] = [
 pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
 /// Seeds from here on stage trouble among the voters instead, which chance brings to one in 10,000.
 pub const VOTER_TROUBLE_FROM: u64 = 2_000_000_000;
+/// Seeds from here on stage stops, retirements without force and moves to other disks instead.
+pub const DEPARTURES_FROM: u64 = 3_000_000_000;
+const DEPARTURES: [(Fault, &str, usize); 3] = [
+    (Fault::Stop, "fault: clean stop", 3),
+    (Fault::BlindRetirement, "fault: retirement through a node that is cut off", 2),
+    (Fault::Departure, "fault: cut-off nodes are lost, retired or moved", 4),
+];
 const LATE_WRITE: [(Fault, &str, usize); 1] = [(Fault::LateWrite, "fault: late write", 8)];
 const VOTER_TROUBLE: [(Fault, &str, usize); 3] = [
     (Fault::OldClone, "fault: old clone of a voter", 3),
@@ -125,7 +135,8 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
     let staged: &[_] = match seed {
         ..LATE_WRITES_FROM => &[],
         LATE_WRITES_FROM..VOTER_TROUBLE_FROM => &LATE_WRITE,
-        VOTER_TROUBLE_FROM.. => &VOTER_TROUBLE,
+        VOTER_TROUBLE_FROM..DEPARTURES_FROM => &VOTER_TROUBLE,
+        DEPARTURES_FROM.. => &DEPARTURES,
     };
     on.chain(staged).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
@@ -262,6 +273,9 @@ impl Scenario {
             Fault::OldClone => return self.stage_old_clone(host),
             Fault::Twin => return self.stage_twin(),
             Fault::Seating => return self.stage_seating(host),
+            Fault::Stop => return self.stage_stop(host),
+            Fault::BlindRetirement => return Ok(self.stage_blind_retirement(host)),
+            Fault::Departure => return self.stage_departure(host),
             _ => return Ok(self.tamper(fault, host).is_some()),
         }
         Ok(true)

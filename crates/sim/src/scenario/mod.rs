@@ -3,6 +3,7 @@
 //! Each seed turns on only some kinds of fault. Runs with few kinds go deeper into each than a
 //! uniform mix would.
 
+mod departures;
 mod faults;
 mod late;
 mod voters;
@@ -12,8 +13,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
+pub use self::faults::{DEPARTURES_FROM, LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names};
 use self::faults::{Fault, Undo};
-pub use self::faults::{LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names};
 use crate::disk::Disk;
 use crate::network::Host;
 use crate::queue::Queue;

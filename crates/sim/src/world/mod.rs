@@ -9,6 +9,7 @@ mod host;
 mod images;
 mod install;
 pub(crate) mod spread;
+mod stopping;
 pub mod tokens;
 mod transfer;
 mod writer;

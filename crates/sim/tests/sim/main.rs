@@ -19,4 +19,5 @@ mod seeds;
 mod silence;
 mod spread;
 mod stage;
+mod stops;
 mod voters;

@@ -73,6 +73,15 @@ fn trouble_among_the_voters_breaks_no_promise() {
 }
 
 #[test]
+fn departures_break_no_promise() {
+    let sweep = Sweep::run(scenario::DEPARTURES_FROM..scenario::DEPARTURES_FROM + 40, None, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    for path in ["stop: spared", "stop: not spared", "reply: the member is running"] {
+        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

@@ -1,5 +1,8 @@
 //! Nobody is retired or unseated on the word of a node that is cut off from it.
 
+use std::collections::BTreeSet;
+
+use meshrow_core::council::Refusal;
 use meshrow_core::ids::{MemberId, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -87,5 +90,39 @@ fn pruning_goes_on_while_the_first_voter_reaches_only_the_second() {
         world.commit(voters[2], Upsert(1, 7))?;
         world.commit(voters[2], Delete(1, 7))?;
         world.prune(voters[2])
+    });
+}
+
+#[test]
+fn a_member_that_only_others_can_reach_is_not_retired_without_force() {
+    play(5, |world| {
+        let member = world.disk(4).member;
+        cut_links(world, 4, &[0, 1, 2]);
+        world.run(8 * SECOND)?;
+        let request = world.retire_with_care(0, member);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Running(member))));
+        world.destroy(4);
+        let request = world.retire_with_care(0, member);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_does_not_wait_out_the_partition_to_retire_a_running_member() {
+    play(5, |world| {
+        let member = world.disk(4).member;
+        let cut = world.isolate(&[0]);
+        world.run(8 * SECOND)?;
+        let request = world.retire_with_care(0, member);
+        let Some(Err(Refusal::NoMajority { silent, .. })) = world.reply_to(request)? else {
+            panic!("it has no majority")
+        };
+        assert_eq!(BTreeSet::from_iter(silent).len(), 4);
+        let request = world.retire_with_care(0, member);
+        world.run(4 * SECOND)?;
+        world.network.heal(cut);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Running(member))));
+        Ok(())
     });
 }

@@ -1,0 +1,236 @@
+//! Whether a node that is stopping can be spared: whether peers have shown that they hold all it does.
+//!
+//! One running peer's word is enough, since that peer must prove the same when it stops. A peer that
+//! is stopping too may be relying on this node, so it answers with its summary instead. Such copies
+//! count only if two members have one, or all do. A retirement of all three then takes force.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+
+use super::{Engine, STRICT_COPIES};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::ledger::Ledger;
+use crate::token::Position;
+use crate::txn::Txn;
+use crate::wire::{Hold, Message, Purpose, Standing, Summary};
+
+/// How many peers a stopping node tells what it holds, nearest first.
+const TOLD: usize = 32;
+/// How many peers it asks in each round: the nearest, and others at random.
+const ASKED: (usize, usize) = (6, 2);
+const ROUND: Micros = 200 * MILLI;
+/// It stays for this long, and for twice as long after another stopping node has asked it. So the
+/// nodes of a fleet that is stopped at once all get each other's last writes.
+const LINGER: Micros = 250 * MILLI;
+/// How long it waits for a second copy once it can be spared.
+const SPARE_COPY: Micros = 2 * SECOND;
+/// How long it waits for proof while no peer in reach has anything left to take.
+const HOPE: Micros = 3 * SECOND;
+/// How many peers' latest summaries are kept.
+const REMEMBERED: usize = 16;
+
+/// How far a node has got with giving its peers what it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HandedOver {
+    /// Nothing would be lost with its directory.
+    pub is_safe: bool,
+    /// There is nothing more to wait for.
+    pub is_over: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Handover {
+    /// For origins that have written only bookkeeping since: their last write's time and version.
+    last_writes: BTreeMap<OriginId, (Micros, u64)>,
+    /// The schema's number, and the version of this run after which its writes depend on that.
+    schema: (u64, u64),
+    /// What members are known to hold, the latest to say so first.
+    seen: VecDeque<(MemberId, Summary)>,
+    stop: Option<Stop>,
+}
+
+#[derive(Debug, Default)]
+struct Stop {
+    /// Fixed once the node takes no more writes. What comes later rests on others' copies.
+    owed: Option<Owed>,
+    ticket: u64,
+    /// The running members that have said that they hold what is owed.
+    takers: BTreeSet<MemberId>,
+    ask_at: Micros,
+    stay_until: Micros,
+    hope_until: Micros,
+    safe_since: Option<Micros>,
+    progress: HandedOver,
+}
+
+/// All that is not sealed.
+#[derive(Debug)]
+struct Owed {
+    versions: Vec<(OriginId, u64)>,
+    schema_number: u64,
+    position: Position,
+}
+
+/// Whether every member is known to hold all the rows and the schema that a ledger does.
+pub fn owes_nothing(ledger: &Ledger) -> bool {
+    let has_reported_schema =
+        ledger.members().all(|it| it.1.report().decree >= ledger.schema_number());
+    ledger.position().is_sealed()
+        && (has_reported_schema || ledger.schema_stamp().time <= ledger.prune_point())
+}
+
+impl Hold {
+    /// No transaction has version zero, so a `Hold` that names it says that its sender is stopping.
+    pub(super) fn is_handover(&self) -> bool {
+        self.txn.is_some_and(|id| id.version == 0)
+    }
+}
+
+impl Handover {
+    /// `ledger` has just applied a transaction of bookkeeping, which a peer may lack at no cost.
+    pub fn on_control(&mut self, txn: &Txn, ledger: &Ledger, own: OriginId) {
+        let TxnId { origin, version } = txn.id();
+        if let Some(held) = ledger.origins().get(&origin) {
+            let noted = self.last_writes.entry(origin).or_default();
+            if noted.0 != held.wrote.time {
+                *noted = (held.wrote.time, version - 1);
+            }
+        }
+        if self.last_writes.len() > 2 * ledger.origins().len() {
+            self.last_writes.retain(|origin, _| ledger.origins().contains_key(origin));
+        }
+        if self.schema.0 != ledger.schema_number() {
+            self.schema = (ledger.schema_number(), ledger.version(own));
+        }
+    }
+
+    pub fn on_summary(&mut self, member: MemberId, summary: &Summary) {
+        self.seen.retain(|(other, _)| *other != member);
+        if summary.standing != Standing::Outsider {
+            self.seen.truncate(REMEMBERED - 1);
+            self.seen.push_front((member, summary.clone()));
+        }
+    }
+
+    /// A member has confirmed a strict write of the run `own`.
+    pub fn on_held(&mut self, member: MemberId, id: TxnId, own: OriginId) {
+        let Some((_, known)) = self.seen.iter_mut().find(|it| it.0 == member) else { return };
+        match known.held.binary_search_by_key(&id.origin, |(origin, _)| *origin) {
+            Ok(at) => known.held[at].1 = known.held[at].1.max(id.version),
+            Err(at) => known.held.insert(at, (id.origin, id.version)),
+        }
+        if id.origin == own && id.version > self.schema.1 {
+            known.decree = known.decree.max(self.schema.0);
+        }
+    }
+
+    pub fn on_holding(&mut self, member: MemberId, ticket: u64) {
+        if let Some(stop) = self.stop.as_mut().filter(|it| it.owed.is_some() && it.ticket == ticket)
+        {
+            stop.takers.insert(member);
+        }
+    }
+
+    fn owed(&self, ledger: &Ledger) -> Owed {
+        let unsealed = ledger.origins().iter().filter(|it| it.1.wrote.time > ledger.prune_point());
+        let versions = unsealed.map(|(origin, held)| {
+            let noted = self.last_writes.get(origin).filter(|it| it.0 == held.wrote.time);
+            (*origin, noted.map_or(held.version, |it| it.1))
+        });
+        let (schema_number, position) = (ledger.schema_number(), ledger.position());
+        Owed { versions: versions.collect(), schema_number, position }
+    }
+
+    /// The members that have shown by their summaries that they hold what is owed.
+    fn holders<'a>(&'a self, owed: &'a Owed) -> impl Iterator<Item = MemberId> {
+        let holds = |known: &Summary| {
+            known.decree >= owed.schema_number
+                && owed.versions.iter().all(|(origin, version)| known.version(*origin) >= *version)
+        };
+        self.seen.iter().filter(move |(_, known)| holds(known)).map(|(member, _)| *member)
+    }
+}
+
+impl Engine {
+    /// As of the latest [`Event::Stopping`](super::Event::Stopping).
+    pub fn handed_over(&self) -> HandedOver {
+        self.handover.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
+    }
+
+    pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
+        self.refresh_nearest(now);
+        let mut stop = self.handover.stop.take().unwrap_or_else(|| {
+            self.strict.forget_handovers();
+            Stop { stay_until: now + LINGER, ticket: self.rng.u64(..), ..Stop::default() }
+        });
+        if !takes_writes && stop.owed.is_none() {
+            stop.owed = Some(self.handover.owed(&self.durable));
+            (stop.ticket, stop.ask_at, stop.hope_until) = (self.rng.u64(..), now, now + HOPE);
+            // Peers that stop later cannot ask this node what it holds, so it says so now.
+            for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
+                self.send_summary(peer, None, None);
+            }
+        }
+        let is_done = self.review_handover(now, &mut stop);
+        stop.progress.is_over = is_done && (self.circle.is_empty() || now >= stop.stay_until);
+        if !is_done && now >= stop.ask_at {
+            stop.ask_at = now + ROUND;
+            let found = stop.owed.as_ref().map(|owed| owed.position.clone());
+            let txn = Some(TxnId { origin: self.origin, version: 0 });
+            let (near, far) = self.circle.split_at(ASKED.0.min(self.circle.len()));
+            for (peer, _) in near.iter().chain(self.rng.choose_multiple(far, ASKED.1)) {
+                let hold = Hold { ticket: stop.ticket, txn, found: found.clone() };
+                self.out.send(*peer, Message::Hold(hold));
+            }
+        }
+        self.handover.stop = Some(stop);
+    }
+
+    /// Says whether the node has got all that it can from its peers.
+    fn review_handover(&self, now: Micros, stop: &mut Stop) -> bool {
+        let (ledger, Some(owed)) = (&self.durable, &stop.owed) else { return false };
+        let others: BTreeMap<_, _> = ledger.members().filter(|it| it.0 != self.member).collect();
+        let holders = self.handover.holders(owed).chain(stop.takers.iter().copied());
+        // Two members at one address are two directories of one node.
+        let places: BTreeSet<_> =
+            holders.filter_map(|id| Some(others.get(&id)?.card.address)).collect();
+        let is_spread = places.len() >= STRICT_COPIES.min(others.len()) || owes_nothing(ledger);
+        stop.progress.is_safe = is_spread || stop.takers.iter().any(|id| others.contains_key(id));
+        let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
+        if has_prospects {
+            stop.hope_until = now + HOPE;
+        }
+        if stop.progress.is_safe {
+            is_spread || !has_prospects || now >= *stop.safe_since.get_or_insert(now) + SPARE_COPY
+        } else {
+            now >= stop.hope_until
+        }
+    }
+
+    /// Takes a stopping peer's question, if this node is stopping too.
+    pub(super) fn answers_as_stopping(&mut self, now: Micros, peer: SocketAddr) -> bool {
+        let Some(stop) = &mut self.handover.stop else { return false };
+        stop.stay_until = now + 2 * LINGER;
+        self.send_summary(peer, Some(Purpose::Exchange), None);
+        true
+    }
+
+    /// How many other members seem to be running.
+    pub fn live_members(&self) -> usize {
+        let addresses: BTreeSet<_> =
+            self.durable.members().map(|(_, it)| it.card.address).collect();
+        addresses
+            .into_iter()
+            .filter(|it| *it != self.card.address && self.overlay.is_alive(*it))
+            .count()
+    }
+
+    /// Whether a member seems to be running. Of those at one address, only the last to start can be.
+    pub fn is_running(&self, id: MemberId) -> bool {
+        self.durable.member(id).is_some_and(|member| {
+            let address = member.card.address;
+            let mut sharing = self.durable.members().filter(|(_, it)| it.card.address == address);
+            self.overlay.is_alive(address) && sharing.all(|(_, it)| it.started <= member.started)
+        })
+    }
+}

@@ -1,0 +1,58 @@
+//! What a clean stop says of its disk.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Mode, World};
+
+use crate::stage::{Outcome, Stage, play};
+
+/// Stops nodes that have no clients, and gives those that can be spared.
+fn stop(world: &mut World, hosts: &[Host]) -> Outcome<Vec<Host>> {
+    world.stop(&Vec::from_iter(hosts.iter().map(|host| (*host, 0))), |_, _| {})
+}
+
+#[test]
+fn two_nodes_that_are_cut_off_do_not_both_rely_on_the_other() {
+    for is_at_once in [false, true] {
+        play(5, |world| {
+            world.isolate(&[3, 4]);
+            world.commit(3, Upsert(1, 7))?;
+            world.run(5 * SECOND)?;
+            if is_at_once {
+                assert_eq!(stop(world, &[3, 4])?, []);
+            } else {
+                assert_eq!([stop(world, &[3])?, stop(world, &[4])?].concat(), [3]);
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_whole_fleet_that_is_stopped_under_load_is_spared() {
+    for size in [2, 3, 5, 14] {
+        play(size, |world| {
+            let hosts = Vec::from_iter(world.hosts().map(|it| (it, it as u64 * 300 * MILLI)));
+            let write =
+                |world: &mut World, host| world.write(host, vec![Upsert(1, 7)], Mode::Local);
+            assert_eq!(world.stop(&hosts, write)?.len(), size);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_fleet_that_is_stopped_one_node_at_a_time_is_spared_though_the_rest_go_on_reporting() {
+    for size in [2, 3, 5, 14] {
+        play(size, |world| {
+            world.must_change_schema(0)?;
+            world.hosts().try_for_each(|host| world.commit(host, Upsert(1, 7)).map(drop))?;
+            for host in world.hosts() {
+                assert_eq!(stop(world, &[host])?, [host]);
+                world.run(4 * SECOND)?;
+            }
+            Ok(())
+        });
+    }
+}

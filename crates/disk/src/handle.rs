@@ -209,6 +209,14 @@ impl Disk {
         Stranded::open(&self.shared)?.map_or_else(|| Ok(T::default()), work)
     }
 
+    /// Takes no more clients' writes, and resolves once the engine has been sent the last of them.
+    pub async fn end_writes(&self) {
+        let ended = self.shared.queue.lock().end_writes();
+        self.shared.wake.notify_one();
+        // Nothing is ever sent on it.
+        let _ = ended.await;
+    }
+
     /// Refuses waiting writes, finishes the open batch, closes the files and unlocks them. After
     /// a failure nothing is lost, and the next start recovers as from a crash.
     pub fn stop(&self) -> Result<(), Error> {

@@ -121,6 +121,10 @@ pub struct Queue {
     pub tasks: VecDeque<Task>,
     /// What writes get while the writer waits for room on the disk.
     suspended: Option<ApiError>,
+    /// The node is stopping, so the writer serves only its engine.
+    has_ended_writes: bool,
+    /// Dropped when no client's write is waiting or running any more.
+    last_writes: Option<oneshot::Sender<()>>,
     pub schedule: Schedule<Write>,
     pub fences: Fences,
 }
@@ -148,7 +152,7 @@ impl Queue {
     }
 
     pub fn push_write(&mut self, write: Write) -> Result<(), ApiError> {
-        if !matches!(self.status, Status::Running(_)) {
+        if self.has_ended_writes || !matches!(self.status, Status::Running(_)) {
             return Err(self.refusal());
         }
         self.suspended.clone().map_or(Ok(()), Err)?;
@@ -162,8 +166,26 @@ impl Queue {
         std::mem::replace(&mut self.suspended, refusal).is_some() != self.suspended.is_some()
     }
 
+    /// Refuses new writes for good, and the waiting ones after the open batch. The receiver then closes.
+    pub fn end_writes(&mut self) -> oneshot::Receiver<()> {
+        let (sender, ended) = oneshot::channel();
+        self.has_ended_writes = true;
+        if matches!(self.status, Status::Running(_)) && self.suspended.is_none() {
+            self.last_writes = Some(sender);
+            self.tasks.push_front(Box::new(|writer| {
+                let mut queue = writer.shared.queue.lock();
+                let refusal = queue.refusal();
+                queue.refuse_all(&refusal);
+                Ok(())
+            }));
+        }
+        ended
+    }
+
+    /// No batch may be open, unless the disk is being stopped.
     fn refuse_all(&mut self, refusal: &ApiError) {
         self.schedule.take_writes().for_each(|write| drop(write.reply.send(Err(refusal.clone()))));
+        self.last_writes = None;
     }
 
     /// Stops taking work, and refuses all that is waiting.
@@ -180,6 +202,7 @@ impl Queue {
         let why = match &self.status {
             Status::Failed(reason) => format!("this node's disk takes no writes ({reason})"),
             Status::Stopping => "this node is stopping".to_owned(),
+            _ if self.has_ended_writes => "this node is stopping".to_owned(),
             Status::Opening | Status::Running(_) => "this node is starting".to_owned(),
         };
         ApiError::new(Code::NotReady, format!("{why}; nothing was written"))

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use meshrow_core::control::Card;
 use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
@@ -121,17 +121,15 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         interrupted.await;
         meshrow_store::allow_restart(false);
         node.change_gate(Gate::stop);
-        serving.await?;
-        if let Some(pg) = pg {
-            pg.await?;
+        for port in [Some(serving), pg].into_iter().flatten() {
+            node.announce_stop_during(port).await?;
         }
         // A second signal is for an operator who will not wait.
-        let is_handed_over = tokio::select! {
-            done = node.hand_over() => done,
-            () = interruption()? => false,
-        };
-        ensure!(is_handed_over, NOT_HANDED_OVER);
-        Ok(())
+        ensure!(node.hand_over(interruption()?).await, NOT_HANDED_OVER);
+        match node.left_behind() {
+            Some(what) => bail!("stopped, but do not delete the directory yet: {what}"),
+            None => Ok(()),
+        }
     };
     let outcome = tokio::select! {
         Err(error) = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
@@ -171,8 +169,11 @@ fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -
 
 /// Catches SIGTERM and SIGINT from now on, and resolves at the first.
 fn interruption() -> Result<impl Future<Output = ()>> {
-    // Once it is caught, a limit on file size fails a write as a full disk does, and kills nothing.
-    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    // Once they are caught, these kill nothing. A limit on file size then fails a write as a full disk
+    // does. The others come from a closed terminal, or ask for a reload, which a node does not do.
+    for ignored in [Signal::XFSZ, Signal::HUP, Signal::USR1, Signal::USR2] {
+        drop(signal(SignalKind::from_raw(ignored.as_raw()))?);
+    }
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {

@@ -106,7 +106,7 @@ fn a_write_made_after_a_token_is_never_seen_before_that_tokens_write() {
 
 /// A fleet on free ports, with one node for each list of arguments. It also gives the arguments
 /// with which a node joins.
-fn processes(dir: &std::path::Path, args: &[&[&str]]) -> (Vec<Process>, Vec<String>) {
+pub fn processes(dir: &std::path::Path, args: &[&[&str]]) -> (Vec<Process>, Vec<String>) {
     let secret = dir.join("secret");
     std::fs::write(&secret, "0123456789abcdef0123456789abcdef01234567").unwrap();
     let mut shared = vec![format!("--secret-file={}", secret.display())];

@@ -37,6 +37,7 @@ mod schema_files;
 mod shapes;
 mod space;
 mod spread;
+mod stopping;
 mod stranded;
 mod strict;
 mod threads;

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use meshrow_api::words::count;
 use meshrow_core::engine::{HandedOver, owes_nothing};
 use meshrow_core::ledger::Ledger;
+use tokio::time::timeout;
 
 use super::Node;
 
@@ -42,16 +44,48 @@ impl Node {
         }
     }
 
-    /// The last step of a clean stop. It says whether nothing would be lost with this node's directory.
-    pub(crate) async fn hand_over(&self) -> bool {
-        let deadline = Instant::now() + STOP_TIME;
+    /// Tells peers, while `work` goes on, that this node is stopping and may still write.
+    pub(crate) async fn announce_stop_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
         loop {
-            let progress = self.hand_over_step().await;
-            if progress.is_over || deadline <= Instant::now() {
-                return progress.is_safe;
+            self.0.engine.hand_over(true).await;
+            if let Ok(outcome) = timeout(STOP_STEP, &mut work).await {
+                return outcome;
             }
-            tokio::time::sleep(STOP_STEP).await;
         }
+    }
+
+    /// The last step of a clean stop, once clients have had their time. It says whether peers hold
+    /// all that this node does. `hurried` ends the wait.
+    pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> bool {
+        let mut progress = HandedOver::default();
+        let handing_over = async {
+            self.announce_stop_during(self.end_writes()).await;
+            while !progress.is_over {
+                progress = self.hand_over_step().await;
+                tokio::time::sleep(STOP_STEP).await;
+            }
+        };
+        tokio::select! {
+            _ = timeout(STOP_TIME, handing_over) => {}
+            () = hurried => {}
+        }
+        progress.is_safe
+    }
+
+    /// What else of value the directory has, that no peer will take.
+    pub(crate) fn left_behind(&self) -> Option<String> {
+        let stats = self.0.disk.stats();
+        let stranded = count(stats.stranded, "stranded transaction");
+        let stranded = format!("it keeps {stranded}, for `meshrow stranded` to replay or discard");
+        (stats.stranded > 0).then_some(stranded).or(stats.unsalvaged)
+    }
+
+    /// After this, no client is told of a write that the engine has not heard of.
+    async fn end_writes(&self) {
+        // A schema change that has begun may yet pass, and a later one finds the gate closed.
+        drop(self.0.proposing.lock().await);
+        self.0.disk.end_writes().await;
     }
 
     async fn hand_over_step(&self) -> HandedOver {

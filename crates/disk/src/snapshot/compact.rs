@@ -36,10 +36,12 @@ impl Run {
         let Moment { pages, ledger, position } = Moment::take(self)?;
         let file = StagedFile::create(&scratch)?;
         file.expect_pages_of(pages.page_bytes() as usize);
-        pack(&mut meshrow_store::fork(pages, &scratch)?, &scratch, file.path())?;
+        let mut original = meshrow_store::fork(pages, &scratch)?;
+        pack(&mut original, &scratch, file.path())?;
         // Its pages go through the WAL and the page journal.
         check_room(&scratch, 2 * file.path().metadata()?.len())?;
-        let db = Database::open_scratch(file.path())?;
+        let mut db = Database::open_scratch(file.path())?;
+        db.order_schema_like(&{ original })?;
         let mut staged = Staged { db, _file: Some(file), donor: ledger, position };
         staged.draw_level(&log)?;
         self.on_writer(move |writer| take_over(writer, staged, changes))??;

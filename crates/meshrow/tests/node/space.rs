@@ -305,6 +305,20 @@ fn compacting_gives_the_space_of_deleted_rows_back_while_writes_go_on() {
 }
 
 #[test]
+fn compacting_keeps_the_order_of_the_schemas_objects() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    node.migrate("CREATE VIEW every AS SELECT * FROM items").ok();
+    node.migrate("CREATE INDEX by_value ON items (value)").ok();
+    node.migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+    let compact = Command::new(BINARY).args(["compact", "--url", &node.url]).output().unwrap();
+    assert!(compact.status.success(), "{compact:?}");
+    let token = node.migrate("CREATE TABLE last (id INTEGER PRIMARY KEY)").token();
+    let objects = "SELECT rowid, type, name, sql FROM sqlite_schema";
+    assert_eq!(node.rows(objects), peer.rows_after(&token, objects));
+}
+
+#[test]
 fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     let dir = tempfile::tempdir().unwrap();
     let donor = start(&dir.path().join("a"), &[]);

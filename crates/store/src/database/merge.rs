@@ -115,6 +115,18 @@ impl Database {
         self.commit()
     }
 
+    /// Lists the schema's objects in the order of `original`, of which this is a packed copy.
+    pub fn order_schema_like(&mut self, original: &rusqlite::Connection) -> Result<()> {
+        let mut select = original.prepare("SELECT rowid, name FROM sqlite_schema")?;
+        let places = select.query_map([], |row| row.try_into())?;
+        let places: Vec<(i64, String)> = places.collect::<Result<_, _>>()?;
+        self.edit_schema(|conn| {
+            conn.execute("UPDATE sqlite_schema SET rowid = -rowid", [])?;
+            let mut put = conn.prepare("UPDATE sqlite_schema SET rowid = ? WHERE name = ?")?;
+            places.into_iter().try_for_each(|place| put.execute(place).map(drop))
+        })
+    }
+
     fn edit_schema(
         &mut self,
         edit: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,

@@ -75,10 +75,11 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     let interrupted = interruption()?;
     let directory = Directory::lock(&config.dir)?;
     meshrow_store::keep_temporary_files_in(&directory.scratch())?;
-    let founds = config.secret.is_none() && config.seeds.is_empty() && directory.is_empty()?;
-    if founds {
-        secret::provide(&config)?;
-    }
+    // Only a node that knows nothing of any fleet founds one.
+    let founding_secret = match secret::invent(&config)? {
+        Some(secret) if config.seeds.is_empty() && directory.is_empty()? => Some(secret),
+        _ => None,
+    };
     let links = config.links.as_ref().map(|path| Links::open(path, &config.name, &config.region));
     let links = links.transpose()?;
     let clock = Clock::new(links.clone());
@@ -87,7 +88,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         advertise: config.advertise,
         name: config.name.clone(),
         region: config.region.clone(),
-        secrets: secret::load(&config)?,
+        secrets: founding_secret.as_deref().map_or_else(|| secret::load(&config), secret::parse)?,
         key: secret::own_key(&config)?,
         links,
     })
@@ -100,7 +101,8 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     });
     let pg_listener = pg_listener.transpose()?;
     let card = card(&config, transport.advertised(), listener.local_addr()?);
-    if founds {
+    if let Some(secret) = founding_secret {
+        secret::keep(&config, &secret)?;
         found(&config, &directory, card.clone(), &clock)?;
     }
     let pg =

@@ -35,7 +35,7 @@ pub(crate) fn load(config: &Config) -> Result<Vec<Secret>> {
 }
 
 /// One secret on each line. A comment or a heading is none, since anybody could guess it.
-fn parse(text: &str) -> Result<Vec<Secret>> {
+pub(crate) fn parse(text: &str) -> Result<Vec<Secret>> {
     let lines = text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim);
     let lines = (1..).zip(lines.filter(|line| !line.is_empty() && !line.starts_with('#')));
     let mut secrets = Vec::new();
@@ -69,14 +69,21 @@ fn flaw(line: &str) -> Option<String> {
     }
 }
 
+/// A new secret, unless the node has one.
+pub(crate) fn invent(config: &Config) -> Result<Option<String>> {
+    let has_one = config.secret.is_some() || path(config).exists();
+    Ok((!has_one).then(Secret::generate_text).transpose()?)
+}
+
+/// Writes an invented secret to the directory.
+pub(crate) fn keep(config: &Config, secret: &str) -> Result<()> {
+    let (path, text) = (path(config), format!("{secret}\n"));
+    save(config, &path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Writes a new secret to the directory, unless the node has one.
 pub(crate) fn provide(config: &Config) -> Result<()> {
-    let path = path(config);
-    if config.secret.is_some() || path.exists() {
-        return Ok(());
-    }
-    let text = format!("{}\n", Secret::generate_text()?);
-    save(config, &path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    invent(config)?.map_or(Ok(()), |secret| keep(config, &secret))
 }
 
 /// The directory's key, which is made at the first start. A full disk does not stop a start.

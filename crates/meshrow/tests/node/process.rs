@@ -95,6 +95,24 @@ fn a_bare_node_founds_a_fleet_that_another_joins_by_name_with_its_secret() {
 }
 
 #[test]
+fn an_empty_directory_with_a_secret_in_it_founds_no_fleet() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("secret"), "0123456789abcdef").unwrap();
+    let node = Process::start(dir.path(), &[]);
+    eventually("it asks for a seed", || node.http.get("/v1/health").body.contains("seed"));
+    assert_eq!(node.http.migrate(ITEMS).status, 503);
+}
+
+#[test]
+fn a_first_start_that_fails_leaves_the_founding_to_the_next() {
+    let dir = tempfile::tempdir().unwrap();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let pg = format!("--pg={}", taken.local_addr().unwrap());
+    fails_with(meshrow("node", dir.path(), &[&pg]), "cannot listen");
+    Process::start(dir.path(), &[]).http.await_health();
+}
+
+#[test]
 fn a_directory_is_founded_once_and_run_by_one_process() {
     let dir = tempfile::tempdir().unwrap();
     assert!(meshrow("init", dir.path(), &[]).output().unwrap().status.success());

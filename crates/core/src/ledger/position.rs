@@ -94,7 +94,13 @@ impl Ledger {
     /// The schema that this decree made.
     pub fn position_of_schema(&self, schema_number: u64) -> Position {
         let (decree, lineage, check) = (schema_number, self.decreed.forced.1, self.fleet.0);
-        Position { schema_number, decree, lineage, check, ..Position::default() }
+        let schema_digest = self.short_digest(schema_number);
+        Position { schema_number, schema_digest, decree, lineage, check, ..Position::default() }
+    }
+
+    /// Zero unless that decree is one of the latest.
+    fn short_digest(&self, number: u64) -> u32 {
+        self.decree_digest(number).unwrap_or(0) as u32
     }
 
     fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
@@ -109,6 +115,7 @@ impl Ledger {
         Position {
             floor,
             schema_number: self.schema_number(),
+            schema_digest: if writes.is_empty() { self.short_digest(self.schema_number()) } else { 0 },
             decree: self.schema_number().max(self.decreed.seal_number),
             lineage: self.decreed.forced.1,
             check: writes.iter().fold(self.fleet.0, |check, (id, _)| check ^ id.0),
@@ -166,6 +173,11 @@ impl Ledger {
         let (forced_at, lineage) = self.decreed.forced;
         let is_of_this_side = position.lineage == lineage || position.decree < forced_at;
         if self.schema_number() < position.schema_number || !has_sealed_part || !is_of_this_side {
+            return None;
+        }
+        // A number is used again if every disk that had its decree is lost or rolled back.
+        let digests = [position.schema_digest, self.short_digest(position.schema_number)];
+        if digests[0] != digests[1] && !digests.contains(&0) {
             return None;
         }
         let (mut stamps, mut check) = (Vec::new(), self.fleet.0);

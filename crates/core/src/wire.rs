@@ -84,6 +84,12 @@ pub enum Message {
     AskBehind(TxnId),
     /// If it does, the last version of that origin which it holds.
     Behind(Option<u64>),
+    /// An operator on the sender's side of a fork retired `member` by force at this time of day.
+    /// It needs no format: it goes only to a retired member, and one that cannot read it drops it.
+    GiveWay {
+        member: MemberId,
+        at: Micros,
+    },
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

@@ -47,8 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn fault(node: &VerifiedNode) -> Option<String> {
     if node.digest.is_none() {
         let error = node.error.as_deref().unwrap_or("no reply");
-        let is_damaged = error.starts_with("it is damaged");
-        return Some(if is_damaged { error.into() } else { format!("did not answer: {error}") });
+        let is_known =
+            ["it is damaged", "it is on the other side"].iter().any(|it| error.starts_with(it));
+        return Some(if is_known { error.into() } else { format!("did not answer: {error}") });
     }
     (!node.differs.is_empty()).then(|| format!("differs in {}", node.differs.join(", ")))
 }

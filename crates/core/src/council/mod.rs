@@ -131,6 +131,11 @@ impl Council {
         self.voter.trust_all();
     }
 
+    /// Says that this node's disk may be an old image.
+    pub fn distrust_disk(&mut self) {
+        self.voter.may_be_old = true;
+    }
+
     /// Whether this node's vote would count.
     pub fn recovered(&self) -> bool {
         self.voter.recovered()

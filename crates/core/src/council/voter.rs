@@ -24,6 +24,8 @@ enum Trust {
 #[derive(Debug)]
 pub(super) struct Voter {
     pub vote: Vote,
+    /// Whether nothing shows that the disk is the member's latest.
+    pub may_be_old: bool,
     trust: Trust,
     recovery: Option<Canvass>,
     saves_asked: u64,
@@ -36,6 +38,7 @@ impl Voter {
     pub fn new(saved: Option<Vote>) -> Self {
         Self {
             vote: saved.unwrap_or_default(),
+            may_be_old: false,
             trust: Trust::None,
             recovery: None,
             saves_asked: 0,
@@ -121,15 +124,15 @@ impl Voter {
             self.recovery = None;
             return;
         }
-        // A sole voter has no other to ask, and any one member may be the only one to know a decree
-        // that it has lost.
+        // A sole voter has no other to ask, but any member may know a decree that it has lost. If its
+        // disk may be an old image, so may any one member's be.
         let mut others: BTreeSet<_> = match voters {
             [_] => ledger.members().map(|(id, _)| id).collect(),
             _ => voters.iter().copied().collect(),
         };
         others.remove(&out.me);
         let needed = match voters.len() {
-            1 => others.len(),
+            1 if self.may_be_old => others.len(),
             seats => (seats - majority(seats) + 1).min(others.len()),
         };
         let mut canvass = match self.recovery.take().filter(|it| !out.has_outgrown(it)) {

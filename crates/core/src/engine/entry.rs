@@ -89,6 +89,7 @@ impl Engine {
         };
         self.move_to(state);
         self.take_over_seat(now.steady);
+        self.watch_other_side(now.steady);
     }
 
     pub(super) fn move_to(&mut self, state: State) {

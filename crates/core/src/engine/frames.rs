@@ -14,7 +14,7 @@ use crate::{council, overlay};
 const MAX_EARLY: usize = 16;
 
 /// Why a peer on the other side of a fork is ignored.
-pub const FORKED: &str = "it has passed other decrees than this node, because force was used during a partition; on the side to keep, retire the other side's members";
+pub const FORKED: &str = "it has passed other decrees than this node, so the fleet has forked; on the side to keep, retire the other side's members with --force";
 
 /// Why a peer of another fleet is ignored.
 pub const FOREIGN: &str = "it belongs to another fleet; if `meshrow init` ran on both, start one again with an empty directory";
@@ -46,11 +46,17 @@ impl Engine {
                 self.out.act(Action::Rejected { from, reason: TOO_NEW });
             }
             Message::Summary { summary, ask, reply } => {
+                self.note_side(steady, (from, member), &summary);
                 self.on_summary(now, (from, member), summary, ask, reply);
             }
             Message::Disowned { member: disowned, retired } => {
-                if disowned == self.member && !self.durable.is_retired(member) {
-                    self.on_disowned(now, from, retired);
+                if disowned == self.member {
+                    self.on_rejection(now, (from, member), retired);
+                }
+            }
+            Message::GiveWay { member: overruled, at } => {
+                if overruled == self.member && self.durable.is_retired(member) {
+                    self.on_order_to_give_way(steady, from, at);
                 }
             }
             Message::Rival(rival) => self.on_rival(from, rival),

@@ -11,6 +11,7 @@ mod clock;
 mod double;
 mod entry;
 mod forecast;
+mod fork;
 mod frames;
 pub(crate) mod freshness;
 mod gate;
@@ -38,6 +39,7 @@ use std::net::SocketAddr;
 use self::admissions::Admissions;
 use self::backpressure::Backpressure;
 use self::double::Double;
+use self::fork::Fork;
 pub use self::frames::{FOREIGN, FORKED};
 use self::freshness::Freshness;
 use self::gate::{Doubt, Gate};
@@ -96,6 +98,7 @@ pub struct Engine {
     gate: Option<Gate>,
     obstacle: Option<Obstacle>,
     double: Double,
+    fork: Fork,
     admissions: Admissions,
     overlay: Overlay,
     pushes: u64,
@@ -158,6 +161,7 @@ impl Engine {
             former_member,
             obstacle: None,
             double: Double::new(member, origin, card.address, &ledger),
+            fork: Fork::default(),
             admissions: Admissions::default(),
             gate: Some(Gate::new(now.steady, me, &ledger, has_seeds, doubt)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),
@@ -188,6 +192,9 @@ impl Engine {
             card,
             rng,
         };
+        if !assurance.covers(&engine.durable) && engine.durable.has_started(member) {
+            engine.council.distrust_disk();
+        }
         engine.set_seeds(seeds);
         engine.on_members_changed();
         engine.read_clock(now);

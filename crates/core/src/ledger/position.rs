@@ -115,7 +115,11 @@ impl Ledger {
         Position {
             floor,
             schema_number: self.schema_number(),
-            schema_digest: if writes.is_empty() { self.short_digest(self.schema_number()) } else { 0 },
+            schema_digest: if writes.is_empty() {
+                self.short_digest(self.schema_number())
+            } else {
+                0
+            },
             decree: self.schema_number().max(self.decreed.seal_number),
             lineage: self.decreed.forced.1,
             check: writes.iter().fold(self.fleet.0, |check, (id, _)| check ^ id.0),

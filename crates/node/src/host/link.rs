@@ -129,6 +129,13 @@ impl Link {
         .await
     }
 
+    /// Tells a member that was retired by force to give way, if it is on the other side of a fork.
+    pub fn overrule(&self, member: MemberId, address: SocketAddr) {
+        self.send(Input::Call(Box::new(move |running| {
+            running.engine.overrule(running.clock.now(), member, address);
+        })));
+    }
+
     /// Sends a message to a peer on the operator's channel, best effort.
     pub fn carry(&self, to: SocketAddr, payload: Bytes) {
         let event = Event::Carry { to, lane: Lane::Live, channel: Channel::Operator, payload };

@@ -1,5 +1,7 @@
 //! Asking the voters for a decree, and retiring members.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Retired};
@@ -23,13 +25,19 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
+        if force && let Some(retired) = self.overrule_again(who).await? {
+            return Ok(retired);
+        }
         let (id, name) = self.0.disk.with_ledger(|ledger| find_member(ledger, who))?;
         if id == me {
             let message = "a node cannot retire itself: stop it, and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
         if force {
+            let home = self.0.disk.with_ledger(|it| it.member(id).map(|it| it.card.address));
             self.retire_by_force(id, me).await?;
+            let address = self.other_side().await.get(&id).copied().or(home);
+            address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
         } else {
             self.await_silence(id, &name).await?;
             self.retire_with_care(id, &name).await?;
@@ -37,6 +45,33 @@ impl Node {
         tracing::info!(member = %id, name, force, "retired a member");
         let token = self.0.disk.with_ledger(Ledger::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
+    }
+
+    /// The members that are known to run on the other side of a fork, with their addresses.
+    pub(super) async fn other_side(&self) -> BTreeMap<MemberId, SocketAddr> {
+        let look = |running: &Running| running.engine.other_side().collect();
+        self.0.engine.inspect(look).await.unwrap_or_default()
+    }
+
+    /// If `who` is the id of a node on the other side of a fork that is no member here, tells it to
+    /// give way.
+    async fn overrule_again(&self, who: &str) -> Result<Option<Retired>, ApiError> {
+        let named = self.other_side().await.into_iter().find(|(id, _)| id.to_string() == who);
+        let Some((id, address)) = named else { return Ok(None) };
+        let (is_member, is_retired, stamp) = (self.0.disk)
+            .with_ledger(|it| (it.member(id).is_some(), it.is_retired(id), it.decree_stamp()));
+        if is_member {
+            return Ok(None);
+        }
+        if !is_retired {
+            let message = format!(
+                "nothing changed: {id} joined the other side after the fork. Stop the node at {address}, \
+                 and start it with an empty directory"
+            );
+            return Err(ApiError::new(Code::Conflict, message));
+        }
+        self.0.engine.overrule(id, address);
+        Ok(Some(Retired { id: who.into(), name: who.into(), token: stamp.to_string() }))
     }
 
     /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.

@@ -91,7 +91,9 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
 
 fn fleet_status(running: &Running, region: String) -> Status {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
-    let warnings = [running.clock_warnings(), member_warnings(ledger, &status)].concat();
+    let warnings =
+        [running.clock_warnings(), member_warnings(ledger, &status), fork_warning(running)]
+            .concat();
     let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
     let peers = status.peers.into_iter().map(|peer| Peer {
         name: members.get(&peer.addr).map(|m| m.card.name.clone()).unwrap_or_default(),
@@ -130,6 +132,16 @@ fn fleet_status(running: &Running, region: String) -> Status {
         },
         ..Status::default()
     }
+}
+
+/// Names the other side's members by their ids, since they may have been retired here already.
+fn fork_warning(running: &Running) -> Vec<String> {
+    let ids: Vec<_> = running.engine.other_side().map(|(id, _)| id.to_string()).collect();
+    let warning = format!(
+        "the fleet has forked; to keep this node's side, run `meshrow member retire {} --force` here, and to keep the other, follow the warning there",
+        ids.join(" ")
+    );
+    Vec::from_iter((!ids.is_empty()).then_some(warning))
 }
 
 fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {

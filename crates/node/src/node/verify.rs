@@ -69,8 +69,9 @@ impl Node {
         let members: Vec<_> = self.0.disk.with_ledger(|ledger| {
             ledger.members().map(|(id, member)| (id, member.card.clone())).collect()
         });
+        let other_side = self.other_side().await;
         let mut answers = JoinSet::new();
-        for (id, card) in members {
+        for (id, card) in members.iter().filter(|(id, _)| !other_side.contains_key(id)).cloned() {
             let node = self.clone();
             answers.spawn(async move {
                 let digest = timeout_at(deadline, node.digest_of(id, card.address)).await;
@@ -79,7 +80,15 @@ impl Node {
                 VerifiedNode { name: card.name, digest: digest.ok(), error, differs: Vec::new() }
             });
         }
-        Ok(compare(answers.join_all().await))
+        let forked = other_side.iter().map(|(id, address)| {
+            let card = members.iter().find(|(member, _)| member == id).map(|(_, card)| card);
+            VerifiedNode {
+                name: card.map_or_else(|| id.to_string(), |card| card.name.clone()),
+                error: Some(format!("it is on the other side of a fork, at {address}")),
+                ..VerifiedNode::default()
+            }
+        });
+        Ok(compare(answers.join_all().await.into_iter().chain(forked).collect()))
     }
 
     async fn digest_of(&self, member: MemberId, address: SocketAddr) -> Result<Digest, String> {

@@ -372,6 +372,9 @@ impl Scenario {
                 if how == Restore::Undetected && !self.may_return(&disk) {
                     return None;
                 }
+                if how == Restore::Undetected && disk.ledger.voters() == [disk.member] {
+                    self.world.count("fault: a sole voter is rolled back");
+                }
                 let original = self.world.restore(host, disk, how);
                 if self.rng.u8(..4) == 0 {
                     // Long enough for a disk that looks intact to start alone.
@@ -390,8 +393,8 @@ impl Scenario {
         Some(())
     }
 
-    /// Whether the disk may come back unseen without forking the decrees. The manual names the
-    /// two cases in which it can: it was a sole voter, or force has overruled what it knows.
+    /// Whether the disk may come back unseen without forking the decrees. It can if force has
+    /// overruled what it knows, or if it was a sole voter and no member that it knows has seen more.
     pub(super) fn may_return(&self, disk: &Disk) -> bool {
         let (history, sole) = (&self.world.history, [disk.member]);
         let mut later = vec![disk.ledger.latest_digest()];
@@ -407,7 +410,10 @@ impl Scenario {
         let anchor = &self.world.disk(self.anchor).ledger;
         let forked =
             anchor.decree_digest(disk.ledger.decree_number()) != Some(disk.ledger.latest_digest());
-        !was_sole && (history.forks.is_empty() || !forked)
+        let is_witnessed = !self.world.settings.trusts_images
+            && disk.ledger.has_started(self.world.disk(self.anchor).member)
+            && history.decrees.values().all(|it| it.number <= anchor.decree_number());
+        (!was_sole || is_witnessed) && (history.forks.is_empty() || !forked)
     }
 
     /// Destroys most voters, then has the operator find the way out while all else is well.

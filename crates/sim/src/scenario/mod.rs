@@ -95,7 +95,8 @@ impl Scenario {
         settings.waits_for_voters =
             seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
         settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
-        settings.trusts_images = (seed / 12).is_multiple_of(4);
+        // In a small fleet a trusted clone may become the only voter, and that is as good as force.
+        settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3);
         let anchor = rng.usize(..size);
         if trace > 0 {
             println!("{size} nodes, anchor n{anchor}, {settings:?}");

@@ -125,7 +125,9 @@ impl World {
         };
         let recovers = |id: &MemberId| {
             let others = asked.iter().filter(|other| *other != id && is_present(other));
-            others.filter(|other| is_recovered(id) || is_recovered(other)).count() >= overlap
+            // A sole voter whose disk was in doubt hears from all.
+            let needs_all = voters.len() == 1 && !is_recovered(id) && self.was_in_doubt(*id);
+            !needs_all && others.filter(|other| is_recovered(id) || is_recovered(other)).count() >= overlap
                 || asked.iter().all(is_present)
                 // A voter that has moved may be a clone, so it relies on no vacancy.
                 || is_complete && !ledger.has_moved(*id)

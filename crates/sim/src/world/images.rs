@@ -94,6 +94,13 @@ impl World {
             && self.is_in_doubt(host)
     }
 
+    /// Whether a member's run began with no assurance.
+    pub(super) fn was_in_doubt(&self, member: MemberId) -> bool {
+        let hosts = self.living().into_iter().filter(|host| self.disk(*host).member == member);
+        let mut runs = hosts.filter_map(|host| self.machines[host].run.as_ref());
+        runs.any(|run| run.startup.returning && !run.startup.is_assured)
+    }
+
     /// Whether the node has yet to answer, and began with no assurance.
     fn is_in_doubt(&self, host: Host) -> bool {
         match &self.machines[host].run {
@@ -114,12 +121,14 @@ impl World {
             // It joins anew if anyone is left to admit it, if need be by force.
             return living.iter().all(|it| self.is_misplaced(*it) || !self.disk(*it).past.served);
         }
+        let is_at = |host: &Host, id: &MemberId| {
+            self.disk(*host).member == *id && self.state(*host) != Some(State::Outcast)
+        };
         let is_gone = |(id, member): &(MemberId, &Member)| {
-            let is_here = |it: &Host| self.disk(*it).member == *id;
-            !living.iter().any(|it| is_here(it) || address(*it) == member.card.address)
+            !living.iter().any(|it| is_at(it, id) || address(*it) == member.card.address)
         };
         let is_there = |(id, _): &(MemberId, &Member)| {
-            living.iter().any(|it| self.disk(*it).member == *id && self.disk(*it).past.served)
+            living.iter().any(|it| is_at(it, id) && self.disk(*it).past.served)
         };
         let others = || ledger.members().filter(|(id, _)| id != me);
         let count = |group: Vec<(MemberId, &Member)>| {

@@ -4,13 +4,14 @@ use meshrow_sim::scenario;
 use meshrow_sim::sweep::Sweep;
 use meshrow_sim::verdict::{Bug, Check};
 
-const RARE_PATHS: [&str; 30] = [
+const RARE_PATHS: [&str; 31] = [
     "clock: corrected",
     "crash: between a sync and its news",
     "crash: dropped unsynced work",
     "crash: kept unacknowledged work",
     "decree: forced",
     "decree: seal that closes origins",
+    "fault: a sole voter is rolled back",
     "frame: duplicated",
     "frame: lost",
     "frame: reordered",

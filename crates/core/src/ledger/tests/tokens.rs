@@ -70,7 +70,8 @@ fn the_token_of_a_forgotten_schema_change_does_not_pass_for_another_of_its_numbe
         node.decree(Decree::Schema { base: 0, change: change.into() });
         node.ledger
     });
-    for position in [forgotten.position(), forgotten.position_of_schema(forgotten.schema_number())] {
+    for position in [forgotten.position(), forgotten.position_of_schema(forgotten.schema_number())]
+    {
         let token = Token::from(position).to_string().parse().unwrap();
         assert!(forgotten.covers(&token) && !kept.covers(&token));
     }

@@ -1,0 +1,19 @@
+# A fork went unreported, and the manual's remedy did nothing
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** A cut-off node retired the two others by force. After the heal, the operator retired it from the other side. It went on serving its own schema, with no warning, and `verify` passed on both sides.
+
+**Cause.** A node believes no member that it has retired, and did not report one. Once each side had retired the other, neither heard the other's word.
+
+**Fix.** A node now remembers the peers that are on another side, retired or not, and keeps asking them. A rejection from a member that it has retired itself proves a fork, however many decrees apart the two are.
+Status names those peers, and `verify` fails on them. A retirement by force sends its member an order to give way, and can be repeated for a member that is retired already.
+A node that has retired the sender obeys, unless an operator gave such an order on that node later. It then takes the usual way of a retired disk.
+
+We looked for a rule that needs no order. The side that used force may be the one to keep, and both may have used it. The later retirement should win, but ledgers do not record when that was.
+
+**Cost.** One new message, which an earlier version drops. So the side that is to give way must run this version.
+
+**What is left.** Sides that have retired each other meet only if one has a seed on the other. A node that joined the losing side after the fork needs an empty directory.
+
+**Test.** `images::a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks_one`, on real processes.

@@ -350,3 +350,32 @@ fn an_insert_of_the_first_format_is_not_taken_to_have_known_of_deletes() {
     let (replayed, reasons) = replay(&node, false);
     assert!(replayed == 0 && reasons.contains("deleted a row"), "{reasons}");
 }
+
+#[test]
+fn the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let again =
+        format!("/v1/members/{}/retire?force=true", node.status()["member"].as_str().unwrap());
+    for name in ["n0", "n1"] {
+        let retire = format!("/v1/members/{name}/retire?force=true");
+        eventually("n2 has used force", || node.post(&retire, "").status == 200);
+    }
+    node.write("INSERT INTO items VALUES (11, 'only on this side')").ok();
+    node.write("DELETE FROM items WHERE id = 1").ok();
+    eventually("n2 has pruned", || node.status()["markers"] == 0);
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("it has the fleet's tables", || {
+        peer.post(&again, "");
+        node.query("", "SELECT 1 FROM items WHERE id = 1").body.contains("\"row\"")
+    });
+    assert!(node.status()["warnings"].to_string().contains("set-aside"));
+    let kept = fleet.node("n2").unwrap().dir.join("set-aside/0001/data.db");
+    let value = rusqlite::Connection::open(kept).unwrap().query_row(
+        "SELECT value FROM items WHERE id = 11",
+        [],
+        |row| row.get::<_, String>(0),
+    );
+    assert_eq!(value.unwrap(), "only on this side");
+}

@@ -10,6 +10,8 @@
 
 **Test.** `ddl_is_refused_only_where_sqlite_would_read_it_otherwise` in `crates/meshrow/tests/postgres/meanings.rs`.
 
+80,000 random statements were then made into views on both servers, by `a_view_gives_the_rows_of_postgresql_or_is_refused`. That found four more kinds, such as `||` on `bytea`, which are refused too.
+
 **Cost.** Some definitions that happen to work, such as `CHECK (n > '0')`, now need SQLite's dialect.
 
-**Limit.** Where PostgreSQL raises an error, as for an overflow or a division by zero, a view still gives SQLite's value.
+**Limit.** Where PostgreSQL raises an error, as for an overflow or a division by zero, a view still gives SQLite's value. Its fractions are floats.

@@ -117,7 +117,7 @@ impl Prepared {
             }
             Command::Ddl(_) => {
                 if reading.dialect == Dialect::Postgres {
-                    sql::check_ddl(tokens, &schema.catalog)?;
+                    sql::check_ddl(request)?;
                 }
                 prepared.sql = sql::plain(source, tokens);
             }
@@ -126,6 +126,9 @@ impl Prepared {
                 prepared.fields = other.column().map(field).into_iter().collect();
                 prepared.set_parameters(declared, &vec![Some(Type::Text); other.parameter_count()]);
             }
+        }
+        if !reading.sees_public && !prepared.is_translated {
+            sql::check_qualified(&prepared.command, tokens, &schema.catalog)?;
         }
         Ok(prepared)
     }

@@ -22,8 +22,10 @@ use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage as Request};
 use pgwire::tokio::TlsAcceptor;
 use pgwire::tokio::server::negotiate_tls;
 use pgwire::tokio::tokio_rustls::rustls::ServerConfig;
+use pgwire::tokio::tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use x509_cert::{Certificate, der::Decode};
 
 use crate::error::{Error, state};
 use crate::settings::Settings;
@@ -229,13 +231,24 @@ fn random() -> std::io::Result<[u8; 16]> {
 
 fn scram(access: &Access) -> anyhow::Result<ScramAuth> {
     let mut scram = ScramAuth::new(Arc::new(Passwords { access: access.clone(), salt: random()? }));
-    // Some certificates, such as Ed25519 ones, have no hash to bind a password to.
     if access.tls().is_some()
-        && let Err(error) = scram.configure_certificate(access.chain().as_bytes())
+        && let Err(error) = bind_to(access.chain().as_bytes(), &mut scram)
     {
         tracing::info!(%error, "PostgreSQL clients cannot use channel binding");
     }
     Ok(scram)
+}
+
+/// libpq takes channel binding whenever it is offered, and fails if the certificate's signature has no hash.
+fn bind_to(chain: &[u8], scram: &mut ScramAuth) -> anyhow::Result<()> {
+    const ED25519_AND_ED448: [&str; 2] = ["1.3.101.112", "1.3.101.113"];
+    let certificate = Certificate::from_der(&CertificateDer::from_pem_slice(chain)?)?;
+    let algorithm = certificate.signature_algorithm().oid.to_string();
+    anyhow::ensure!(
+        !ED25519_AND_ED448.contains(&&*algorithm),
+        "the certificate is signed without a hash"
+    );
+    Ok(scram.configure_certificate(chain)?)
 }
 
 fn acceptor(config: Arc<ServerConfig>) -> TlsAcceptor {

@@ -163,7 +163,7 @@ impl<'a> Runner<'a> {
                 if is_contained { Ok(()) } else { Err(Error::Client(error)) }
             }
             // The client has rolled this statement back, so its failure would make no sense to it.
-            Err(Error::Client(error)) if error.code == Code::Constraint && undone => {
+            Err(Error::Client(error)) if undone && Seen::of_failure(&error).is_some() => {
                 Err(Error::Client(conflict()))
             }
             Ok(_) => Err(Error::Client(conflict())),

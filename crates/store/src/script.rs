@@ -159,9 +159,10 @@ impl Seen {
         Self(self.0.wrapping_add(touched.hash))
     }
 
-    /// A broken constraint tells a client about the rows too.
+    /// A broken constraint, or a value that a function refuses, tells a client about the rows too.
     pub fn of_failure(error: &ApiError) -> Option<Self> {
-        (error.code == Code::Constraint).then(|| Self(xxh3_128(error.error.as_bytes())))
+        matches!(error.code, Code::Constraint | Code::BadSql)
+            .then(|| Self(xxh3_128(error.error.as_bytes())))
     }
 }
 

@@ -26,6 +26,7 @@ fn cases() -> Vec<(String, &'static str)> {
     vec![
         ("SELECT host FROM seen WHERE latest < '2027-01-05T08:00:00.000Z'".into(), "dead"),
         ("SELECT name FROM again WHERE t < '2027-01-05 17:00+09'".into(), "dead"),
+        ("SELECT host FROM seen WHERE NOT known AND host NOT LIKE 'D%'".into(), "dead"),
         ("SELECT latest, known FROM seen WHERE host = 'live'".into(), "2027-01-05 12:00:00+00|t"),
         ("SELECT host FROM ids WHERE id = '9598828724364587856451E415501559'".into(), "live"),
         (
@@ -176,6 +177,8 @@ const DIFFERENT: &[&str] = &[
     r"CREATE VIEW v AS SELECT id FROM t WHERE raw = '\x01'",
     "CREATE VIEW v AS SELECT x.id FROM t x, t y RIGHT JOIN t z ON z.id = y.id",
     "CREATE VIEW v AS SELECT x.id FROM t x, t y JOIN t z USING (id)",
+    "CREATE VIEW v AS SELECT raw || raw AS twice FROM t",
+    "CREATE VIEW v AS SELECT ok = id BETWEEN 1 AND 2 AS odd FROM t",
     "CREATE VIEW v AS SELECT 'is ' || ok AS words FROM t",
     "CREATE VIEW v AS SELECT host FROM seen WHERE latest > '2027-01-05T08:00Z'",
     "CREATE VIEW v AS SELECT format('%s %L', host, host) FROM beats",

@@ -83,8 +83,21 @@ fn lone_node(dir: &Path, flags: &[&str]) -> (KilledOnDrop, String) {
 #[test]
 #[ignore = "needs psql"]
 fn psql_connects_with_tls_and_a_password_bound_to_it() {
+    connects_with_tls(&rcgen::PKCS_ECDSA_P256_SHA256, "require");
+}
+
+#[test]
+#[ignore = "needs psql"]
+fn psql_connects_with_a_certificate_that_no_password_can_be_bound_to() {
+    connects_with_tls(&rcgen::PKCS_ED25519, "prefer");
+}
+
+fn connects_with_tls(algorithm: &'static rcgen::SignatureAlgorithm, binding: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let signing_key = rcgen::KeyPair::generate_for(algorithm).unwrap();
+    let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let identity =
+        rcgen::CertifiedKey { cert: names.self_signed(&signing_key).unwrap(), signing_key };
     let file = |name: &str, contents: &str| {
         std::fs::write(dir.path().join(name), contents).unwrap();
         dir.path().join(name).to_str().unwrap().to_owned()
@@ -102,7 +115,7 @@ fn psql_connects_with_tls_and_a_password_bound_to_it() {
             &[&format!("postgresql://meshrow@{address}/db?{options}"), "-XAtwc", "SELECT 1"],
         )
     };
-    let verified = format!("sslmode=verify-full&sslrootcert={cert}&channel_binding=require");
+    let verified = format!("sslmode=verify-full&sslrootcert={cert}&channel_binding={binding}");
     assert_eq!(psql(&format!("{verified}&password=0123456789abcdef")), Ok("1\n".into()));
     assert!(
         psql(&format!("{verified}&password=no")).unwrap_err().contains("authentication failed")

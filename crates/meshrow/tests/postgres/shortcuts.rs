@@ -152,10 +152,38 @@ async fn access_modes_follow_savepoints_and_cannot_be_loosened_late() {
         ("BEGIN READ ONLY; SAVEPOINT a", "SET TRANSACTION READ WRITE", "25001"),
         ("BEGIN READ ONLY; SELECT 1", "SET TRANSACTION READ WRITE", "25001"),
         ("BEGIN; SELECT * FROM teams", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "25001"),
+        ("BEGIN", "DISCARD ALL", "25001"),
         ("BEGIN READ ONLY", LOCK, "25006"),
     ] {
         send(&client, before).await;
         assert_eq!(state(client.batch_execute(refused).await), code, "{before}");
         send(&client, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn what_an_error_showed_in_a_savepoint_is_checked() {
+    let (_cluster, client, other) = start().await;
+    let (read, write) = ("SELECT 1 / touched FROM teams", "UPDATE teams SET touched = 1 / touched");
+    let serializable = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    let after_write = format!("{serializable}; DELETE FROM routes");
+    for begin in [serializable, &after_write, &format!("BEGIN; {LOCK}")] {
+        for (failing, is_disturbed) in [(read, false), (read, true), (write, false), (write, true)]
+        {
+            send(&other, "UPDATE teams SET touched = 0").await;
+            send(&client, &format!("{begin}; SAVEPOINT a")).await;
+            assert_eq!(state(client.batch_execute(failing).await), "22012");
+            send(&client, "ROLLBACK TO a; DELETE FROM seats").await;
+            if is_disturbed {
+                send(&other, TOUCH).await;
+                assert_eq!(
+                    state(client.batch_execute("COMMIT").await),
+                    "40001",
+                    "{begin}; {failing}"
+                );
+            } else {
+                send(&client, "COMMIT").await;
+            }
+        }
     }
 }

@@ -110,6 +110,9 @@ impl Session {
             }
             Command::ResetAll => self.reset_settings().map(|()| "RESET")?,
             Command::DiscardAll => {
+                if self.block().is_ok() {
+                    fail!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+                }
                 self.extended.deallocate(None)?;
                 self.token.clear();
                 self.reading = self.server.node.begin_reading();

@@ -12,8 +12,7 @@ use crate::parameter::Parameter;
 use crate::prepared::{Prepared, Request};
 use crate::rows::Layout;
 use crate::schema::{QUICK_SQL_BYTES, Schema};
-use crate::settings::Dialect;
-use crate::sql::{Command, Lifted, check_ddl_types, check_qualified, lift_constants};
+use crate::sql::{Command, Lifted, lift_constants};
 
 /// Drivers that use no named statements send the same texts again and again.
 const RECENT_TEXTS: usize = 64;
@@ -54,7 +53,7 @@ impl Session {
             }
             let command = Command::parse(tokens, &schema.catalog)?;
             self.check_not_failed(&command)?;
-            prepare_checked(
+            Prepared::new(
                 command,
                 Request { source: text, tokens, declared: types, schema, reading },
             )
@@ -86,7 +85,7 @@ impl Session {
         }
         let request =
             Request { source, tokens, declared: &[], schema, reading: &self.settings.reading };
-        Ok((Arc::new(unhurried(source, || prepare_checked(command, request))?), Vec::new()))
+        Ok((Arc::new(unhurried(source, || Prepared::new(command, request))?), Vec::new()))
     }
 
     fn prepare_lifted(
@@ -106,18 +105,6 @@ impl Session {
             lifted.values.iter().zip(&prepared.parameters).map(value).collect::<Result<_>>()?;
         Ok((prepared, values))
     }
-}
-
-/// Prepares a statement, and refuses one that SQLite would run in another sense than the session means.
-fn prepare_checked(command: Command, request: Request) -> Result<Prepared> {
-    let prepared = Prepared::new(command, request)?;
-    if !request.reading.sees_public && !prepared.is_translated {
-        check_qualified(&prepared.command, request.tokens, &request.schema.catalog)?;
-    }
-    if matches!(prepared.command, Command::Ddl(_)) && request.reading.dialect == Dialect::Postgres {
-        check_ddl_types(request)?;
-    }
-    Ok(prepared)
 }
 
 impl Layout {

@@ -67,7 +67,10 @@ impl Session {
         check: Option<Check>,
     ) -> Result<Outcome> {
         let line = Arc::new(self.line(prepared, values));
-        let (result, seen) = self.rehearse(Some(&line)).await??;
+        let (result, seen) = match self.rehearse(Some(&line)).await? {
+            Ok(outcome) => outcome,
+            Err(error) => return self.fail_with(line, error),
+        };
         if let Some(check) = check {
             self.begin().remember_read(line, seen, check)?;
         }
@@ -93,16 +96,36 @@ impl Session {
                 let mut moment = kept.map_or_else(|| readers.moment(), Ok)?;
                 let mut writer = RowWriter::new(layout, readers.spool());
                 moment.confirm(&earlier.unwrap_or_default(), deadline, &cancel)?;
-                let seen = moment.query(&line, deadline, &cancel, Some(&mut writer))?;
+                let (seen, writer) = match moment.query(&line, deadline, &cancel, Some(&mut writer))
+                {
+                    Ok(seen) => (Ok(seen), Ok(writer)),
+                    // The rows may only have been unfit to send, which the commit would not find.
+                    Err(error) if Seen::of_failure(&error).is_some() => {
+                        (moment.query(&line, deadline, &cancel, None), Err(error))
+                    }
+                    Err(error) => return Err(error),
+                };
                 Ok((moment, line, seen, writer))
             });
         let (moment, line, seen, writer) = self.link.attend(read).await?;
+        let seen = match seen {
+            Ok(seen) => seen,
+            Err(error) => return self.fail_with(line, error),
+        };
         self.begin().remember_read(line, seen, check)?;
         if shares {
             let ends = ends.unwrap_or_else(|| Instant::now() + SNAPSHOT_LIFE);
             self.begin().moment = Some(Lease::new(moment, ends));
         }
-        Ok(Outcome { rows: writer.finish()?, tag: Tag::Select })
+        Ok(Outcome { rows: writer?.finish()?, tag: Tag::Select })
+    }
+
+    /// The client may go on from a savepoint with what a failure has told it about the rows.
+    fn fail_with<T>(&mut self, line: Arc<Line>, error: ApiError) -> Result<T> {
+        if let Some(seen) = Seen::of_failure(&error) {
+            self.begin().remember_failure(line, seen)?;
+        }
+        Err(error.into())
     }
 
     pub(super) async fn write(
@@ -146,12 +169,8 @@ impl Session {
                 self.begin().note_write(prepared);
                 self.begin().remember(line, seen).map(|()| result)
             }
-            Err(error) => {
-                if let Some(seen) = Seen::of_failure(&error).filter(|_| !prepared.rolls_back) {
-                    self.begin().remember_failure(line, seen)?;
-                }
-                Err(error.into())
-            }
+            Err(error) if prepared.rolls_back => Err(error.into()),
+            Err(error) => self.fail_with(line, error),
         }
     }
 

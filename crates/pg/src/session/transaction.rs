@@ -212,8 +212,11 @@ impl Transaction {
         Ok(())
     }
 
-    /// A write that broke a constraint has read rows too, and the client may go on from a savepoint.
+    /// A statement that failed is checked as one that was rolled back.
     pub fn remember_failure(&mut self, line: Arc<Line>, seen: Seen) -> Result<()> {
+        if self.savepoints.is_empty() {
+            return Ok(());
+        }
         let place = self.place();
         let outcome = self.remember(line, seen);
         self.undo(place, self.locks.held);

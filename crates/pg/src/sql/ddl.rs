@@ -49,13 +49,9 @@ const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
 
-fn is_only_sqlites(tokens: &[Token]) -> bool {
-    (1..tokens.len()).any(|at| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at))
-}
-
-/// Refuses what its words give away.
-pub(crate) fn check_ddl(tokens: &[Token], catalog: &Catalog) -> Result<()> {
-    if is_only_sqlites(tokens) {
+pub(crate) fn check_ddl(request: Request) -> Result<()> {
+    let (tokens, catalog) = (request.tokens, &request.schema.catalog);
+    if (1..tokens.len()).any(|at| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at)) {
         return Ok(());
     }
     let typed = typed_columns(tokens, catalog);
@@ -67,16 +63,7 @@ pub(crate) fn check_ddl(tokens: &[Token], catalog: &Catalog) -> Result<()> {
     let by_words = expressions(tokens).into_iter().find_map(|expression| {
         (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
     });
-    refuse(by_words)
-}
-
-/// Refuses what only the translator can find, since it depends on types or on the statement's structure.
-pub(crate) fn check_ddl_types(request: Request) -> Result<()> {
-    if is_only_sqlites(request.tokens) { Ok(()) } else { refuse(difference_by_types(request)) }
-}
-
-fn refuse(difference: Option<String>) -> Result<()> {
-    if let Some(what) = difference {
+    if let Some(what) = by_words.or_else(|| difference_by_types(request)) {
         fail!(
             NOT_SUPPORTED,
             "{what} is not supported in a view, check, default or generated column, which \
@@ -87,6 +74,7 @@ fn refuse(difference: Option<String>) -> Result<()> {
     Ok(())
 }
 
+/// What only the translator can find, since it depends on types or on the statement's structure.
 fn difference_by_types(request: Request) -> Option<String> {
     let Request { source, tokens, schema, reading, .. } = request;
     let after =
@@ -196,6 +184,14 @@ fn difference(
     let is_constant = || before.last().is_some_and(|it| it.kind == Kind::String);
     if token.is_any(OPERATORS) || token.is_any(FUNCTIONS) && next_is(&["("]) {
         return Some(token.text.to_owned());
+    }
+    if token.is("U")
+        && next_is(&["&"])
+        && rest
+            .get(1)
+            .is_some_and(|it| it.offset == token.end() + 1 && it.text.starts_with(['\'', '"']))
+    {
+        return Some("U&".into());
     }
     if token.is("::") && !(is_constant() && next_is(&["text", "varchar", "character"])) {
         return Some("a cast".into());

@@ -13,7 +13,7 @@ mod search_path;
 pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
-pub(crate) use ddl::{check_ddl, check_ddl_types};
+pub(crate) use ddl::check_ddl;
 pub(crate) use dialect::{Rewrite, locking_clauses, mixed, parameter_number, plain};
 pub(crate) use infer::{Typer, result_list};
 pub(crate) use lexer::tokenize;

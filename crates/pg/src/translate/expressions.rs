@@ -7,7 +7,7 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, cast_target};
-use super::operators::{check_grouping, symbol};
+use super::operators::{chains_tests, check_grouping, symbol};
 use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, folded, rejected, unqualified, unsupported};
 use crate::error::state;
@@ -43,6 +43,9 @@ pub(super) fn written_number(expr: &Expr) -> Option<String> {
 
 impl Translator<'_> {
     pub(super) fn term(&mut self, expr: &Expr) -> Result<Term> {
+        if self.audit.is_some() && chains_tests(expr) {
+            self.differs(|| format!("without more parentheses, {:.80}", expr.to_string()));
+        }
         let depth = self.scopes.len();
         let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
         let term = term.or_else(|stop| self.pass_over(expr, stop, depth))?;

@@ -97,6 +97,13 @@ pub(super) fn check_grouping(expr: &Expr) -> Result<()> {
     }
 }
 
+/// Whether one test is an operand of another without parentheses. SQLite groups those otherwise.
+pub(super) fn chains_tests(expr: &Expr) -> bool {
+    let test = |expr| shape(expr).filter(|it| (Binding::Is..=Binding::Like).contains(&it.0));
+    test(expr)
+        .is_some_and(|(_, left, right)| left.into_iter().chain(right).any(|it| test(it).is_some()))
+}
+
 pub(super) fn no_operator<T>(left: &Term, sign: &str, right: &Term) -> Result<T> {
     let (left, right) = (left.kind.name(), right.kind.name());
     rejected("42883", format!("operator does not exist: {left} {sign} {right}"))
@@ -243,6 +250,9 @@ impl Translator<'_> {
         }
         let left = self.convert(left, kind, Context::Explicit)?.sql;
         let right = self.convert(right, kind, Context::Explicit)?.sql;
+        if kind == Type::Bytes {
+            self.differs(|| "|| on bytea".into());
+        }
         let sql = format!("({left} || {right})");
         Ok(Term::new(if kind == Type::Bytes { format!("CAST({sql} AS BLOB)") } else { sql }, kind))
     }

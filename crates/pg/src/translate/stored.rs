@@ -14,7 +14,7 @@ use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
 use super::sources::{Column, Scope, column_type, stored};
 use super::term::{Kind, Term};
-use super::{Result, Stop, Translator, parser, unsupported};
+use super::{Result, Stop, Translator, parser, refuse_any, unsupported};
 use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
@@ -78,7 +78,8 @@ pub(crate) fn difference_in_query(
 ) -> Option<String> {
     let reading = Reading { sees_public: true, ..reading.clone() };
     let mut translator = Translator::auditor(source, schema, &reading);
-    let outcome = translator.kinds_of(query).map(drop);
+    let has_bits = |kinds: Vec<Kind>| refuse_any(&[(kinds.contains(&Kind::Bits), "a bit string")]);
+    let outcome = translator.kinds_of(query).and_then(has_bits);
     translator.verdict(outcome)
 }
 

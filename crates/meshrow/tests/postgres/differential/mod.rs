@@ -48,6 +48,11 @@ fn send(client: &mut Client, statement: &Statement, binary: bool) -> Outcome {
     outcome
 }
 
+fn count_and_seed() -> (u64, u64) {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    (setting("MESHROW_STATEMENTS", 4000), setting("MESHROW_SEED", 1))
+}
+
 fn has_state(outcome: &Outcome, state: &str) -> bool {
     outcome.as_ref().is_err_and(|failure| failure.state.starts_with(state))
 }
@@ -130,8 +135,7 @@ impl Tally {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let (count, seed) = (setting("MESHROW_STATEMENTS", 4000), setting("MESHROW_SEED", 1));
+    let (count, seed) = count_and_seed();
     let (postgres, cluster) = (Postgres::start(), Cluster::empty(1, &[]));
     let node = || Client::of_node(&cluster.url("n0"));
     let mut pairs =
@@ -184,4 +188,45 @@ fn a_statement_gets_the_answer_of_postgresql_or_a_refusal() {
     assert!(tally.faults.is_empty(), "{}", tally.faults.join("\n"));
     assert!(tally.counts["listed, the same"] > count as usize / 2);
     assert!(tally.counts["not listed, refused"] > count as usize / 50);
+}
+
+/// A view is SQLite's to run, so one that is accepted must be one that both read alike.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_view_gives_the_rows_of_postgresql_or_is_refused() {
+    let (count, seed) = count_and_seed();
+    let (postgres, cluster) = (Postgres::start(), Cluster::empty(1, &[]));
+    let mut pair =
+        Pair { real: postgres.connect(), node: cluster.raw("n0"), in_transaction: false };
+    pair.both(SCHEMA);
+    let (mut rng, mut faults, mut accepted) = (Rng::with_seed(seed), Vec::new(), 0);
+    for step in 0..count {
+        let statement = statements::statement(&mut rng, 0, step < 40);
+        if step < 40 {
+            drop(pair.run(&statement, false));
+        } else if !statement.writes && statement.parameters.is_none() {
+            let sql = format!("BEGIN; CREATE VIEW w AS {}; SELECT * FROM w", statement.sql);
+            let rows = |client: &mut Client| {
+                let mut rows = client.simple(&sql).map(|answer| answer.rows);
+                client.simple("ROLLBACK").unwrap();
+                // A view's fractions are floats, where PostgreSQL may have `numeric`.
+                for cell in rows.iter_mut().flatten().flatten().flatten() {
+                    if let Ok(number) = cell.parse::<f64>() {
+                        *cell = format!("{:.12e}", number + 0.0);
+                    }
+                }
+                rows.iter_mut().for_each(|rows| rows.sort());
+                rows
+            };
+            if let (Ok(real), Ok(node)) = (rows(&mut pair.real), rows(&mut pair.node)) {
+                accepted += 1;
+                let pairs = real.iter().zip(&node).find(|(real, node)| real != node);
+                if real != node {
+                    faults.push(format!("{}\n  {pairs:?}", statement.sql));
+                }
+            }
+        }
+    }
+    assert!(faults.is_empty(), "of {accepted}:\n{}", faults.join("\n"));
+    assert!(accepted > count / 100);
 }

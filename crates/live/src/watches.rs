@@ -168,8 +168,10 @@ fn probe(
         }
         return Ok(());
     }
-    let names = columns.iter().filter_map(|id| table.column_by_id(*id)).map(|it| quote(&it.name));
-    let sql = select_by_key(table, &names.collect::<Vec<_>>().join(", "));
+    let names = columns.iter().map(|id| Some(quote(&table.column_by_id(*id)?.name)));
+    // A subscription whose column has been dropped is planned again anyway.
+    let Some(names) = names.collect::<Option<Vec<_>>>() else { return Ok(()) };
+    let sql = select_by_key(table, &names.join(", "));
     for key in keys.values() {
         view.rows(&sql, key, 1)?.iter().for_each(|values| found(value_mark(table.id, values)));
     }

@@ -142,6 +142,22 @@ async fn a_schema_change_ends_only_the_streams_whose_columns_it_changes() {
 }
 
 #[tokio::test]
+async fn dropping_a_column_that_one_stream_filters_on_ends_no_other() {
+    let mut node = node();
+    node.migrate("ALTER TABLE services ADD zone; CREATE INDEX by_zone ON services (zone)");
+    let mut doomed = node.subscribe("SELECT id FROM services WHERE zone = 'x'").await;
+    let mut other = node.subscribe("SELECT app FROM services WHERE id = 1").await;
+    let ddl = ["DROP INDEX by_zone", "ALTER TABLE services DROP zone"];
+    let change = meshrow_schema::plan(node.db.catalog(), &ddl).unwrap();
+    node.db.begin().unwrap();
+    assert!(node.db.apply_schema(&change.encode()).unwrap());
+    node.run(&["INSERT INTO services VALUES (1, 'a')".into()]).unwrap();
+    node.db.commit().unwrap();
+    assert!(doomed.step().await.unwrap_err().contains("no such column"));
+    assert_eq!(other.changes().await, [r#"Insert ["a"]"#]);
+}
+
+#[tokio::test]
 async fn a_stream_goes_on_exactly_through_a_snapshot_install() {
     let (mut node, mut donor) = (node(), node());
     node.write("INSERT INTO services VALUES (1, 'a'), (2, 'b')");

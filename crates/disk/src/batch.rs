@@ -16,12 +16,13 @@ use meshrow_core::writer::{
     Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
 };
 use meshrow_store::budget::free_disk;
-use meshrow_store::{Limits, PreparedRows};
+use meshrow_store::{Database, Limits, Local, PreparedRows};
 
 use crate::aside::{self, Aside};
 use crate::queue::{self, Reply, Terms, Work, Write};
-use crate::replica::Replica;
+use crate::replica::{Replica, carry_out};
 use crate::replies;
+use crate::room::Room;
 use crate::shared::Shared;
 use crate::{Error, Written, fence};
 
@@ -41,6 +42,9 @@ pub struct Batch<'a> {
     origin: OriginId,
     replica: &'a mut Replica,
     author: &'a mut Author,
+    room: &'a mut Room,
+    /// Whether a peer's transaction has found no room in it. Each further try would do it all again.
+    is_full: bool,
     rows: u64,
     /// The row changes of each transaction that was last applied together.
     together: Vec<u64>,
@@ -74,7 +78,7 @@ impl Storage for Batch<'_> {
     }
 
     fn apply(&mut self, txn: &Txn) -> Result<bool, Error> {
-        match self.replica.carry_out(txn) {
+        match self.carry_out(txn) {
             Err(meshrow_store::Error::Unappliable(why)) => {
                 self.shared.committed.lock().note_unappliable(txn.stamp(), &why);
                 return Ok(false);
@@ -86,9 +90,13 @@ impl Storage for Batch<'_> {
 
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Error> {
         let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
-        match self.replica.db.apply_together(&rows) {
-            Err(meshrow_store::Error::Unappliable(_)) => return Ok(false),
-            counts => self.together = counts?,
+        if self.is_full || rows.iter().any(|(stamp, _)| self.room.postpones(*stamp)) {
+            return Ok(false);
+        }
+        match self.room.fit(&mut self.replica.db, |db| db.apply_together(&rows)) {
+            Ok(Some(counts)) => self.together = counts,
+            Ok(None) | Err(meshrow_store::Error::Unappliable(_)) => return Ok(false),
+            Err(error) => return Err(error.into()),
         }
         self.rows += self.together.iter().sum::<u64>();
         Ok(true)
@@ -191,12 +199,15 @@ impl<'a> Batch<'a> {
         origin: OriginId,
         replica: &'a mut Replica,
         author: &'a mut Author,
+        room: &'a mut Room,
     ) -> Self {
         Self {
             shared,
             origin,
             replica,
             author,
+            room,
+            is_full: false,
             rows: 0,
             together: Vec::new(),
             found: None,
@@ -208,6 +219,21 @@ impl<'a> Batch<'a> {
     /// Does waiting jobs. After an error the replica must be dropped.
     pub fn run(mut self) -> Result<(), Error> {
         run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
+    }
+
+    fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
+        if txn.id().origin == self.origin {
+            return self.replica.carry_out(txn);
+        }
+        let Replica { db, ledger, .. } = &mut *self.replica;
+        if !self.is_full && !self.room.postpones(txn.stamp()) {
+            if let Some(rows) = self.room.fit(db, |db| carry_out(db, ledger, txn))? {
+                return Ok(rows);
+            }
+            self.room.postpone(txn.stamp(), db);
+            self.is_full = true;
+        }
+        Err(meshrow_store::Error::Unappliable(self.room.shortage()))
     }
 
     /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a fence.
@@ -246,7 +272,8 @@ impl<'a> Batch<'a> {
                 let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
                 let deadline = Instant::now() + run_time;
                 let rows = if is_trial { limits.rows.min(TRIAL_ROWS) } else { limits.rows };
-                match db.run_request(&request, stamp, &Limits { run_time, turn, rows, ..limits }) {
+                let limits = Limits { run_time, turn, rows, ..limits };
+                match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
                     Err(meshrow_store::Error::Client(error))
                         if is_trial && error.code == Code::TooLarge =>
                     {
@@ -267,7 +294,7 @@ impl<'a> Batch<'a> {
             }
             Work::Aside(aside) => {
                 let local = aside.finish().map_err(meshrow_store::Error::Client);
-                local.and_then(|local| db.adopt_local(local, stamp))
+                local.and_then(|local| run_own(self.room, db, |db| db.adopt_local(local, stamp)))
             }
             Work::Replay(replay) => replay.run(db, stamp)?,
         };
@@ -327,6 +354,18 @@ impl<'a> Batch<'a> {
             let _ = reply.send(outcome);
         }
     }
+}
+
+/// Refuses a client's write whose pages the disk has no room for.
+fn run_own(
+    room: &Room,
+    db: &mut Database,
+    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
+) -> meshrow_store::Result<Local> {
+    room.fit(db, work)?.ok_or_else(|| {
+        let error = format!("the transaction was refused, since {}: split it up", room.shortage());
+        meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))
+    })
 }
 
 /// Answers the clients of a batch that failed.

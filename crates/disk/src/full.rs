@@ -1,9 +1,10 @@
 //! Opening the directory on a full disk. The node first gives back what it can of its own files.
-//! Recovery has to write, so until it can, the node answers reads from the file as it was found.
+//! Recovery has to write. Until it can, a fleet's only member answers reads from the file as it was found.
 
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
+use meshrow_core::replica::mark::Assurance;
 use meshrow_log::Log;
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Readers, consolidate, read_meta};
@@ -11,6 +12,7 @@ use meshrow_store::{Readers, consolidate, read_meta};
 use crate::identity::Identity;
 use crate::replica::Bookmarks;
 use crate::shared::Shared;
+use crate::shown::mark;
 use crate::{Directory, Error, Notice, supervisor};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -98,7 +100,7 @@ fn probe(dir: &Directory, bytes: u64) -> io::Result<()> {
     (0..bytes >> 20).try_for_each(|_| file.write_all(&block))
 }
 
-/// Readers of the file, if it is an intact member's and holds all that the member ever showed.
+/// Readers of the file, if it is an intact member's, and no write of the fleet can be missing from it.
 fn as_found(dir: &Directory) -> Result<Readers, Error> {
     let refuse = |why| Error::Storage(format!("reads must wait too, since {why}"));
     let no_member = || refuse("this directory has yet to join the fleet");
@@ -110,6 +112,13 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     saved.ledger.member(identity.member).and_then(|me| me.started).ok_or_else(no_member)?;
     if let Some(why) = identity.mismatch(dir.path(), log_id, &saved.ledger)? {
         return Err(refuse(why));
+    }
+    if saved.ledger.members().nth(1).is_some() {
+        return Err(refuse("this node must first catch up with its peers"));
+    }
+    if matches!(mark::peek(identity.member), Assurance::Mark(it) if !it.has_members_of(&saved.ledger))
+    {
+        return Err(refuse("this disk is from before other members joined"));
     }
     if (saved.log_id, applied) != (log_id, log_end) {
         return Err(refuse("the log has writes that data.db lacks"));

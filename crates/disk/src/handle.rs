@@ -1,11 +1,13 @@
 //! How other threads reach the disk. Nothing here waits on IO, unless it says so.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
+use meshrow_core::ids::OriginId;
 use meshrow_core::ids::Stamp;
 use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::token::Token;
@@ -184,6 +186,12 @@ impl Disk {
             mended: undo::warning(&undo::path(&self.shared.db_path)),
             ..stats
         }
+    }
+
+    /// Lets the log give up each origin's transactions up to a version that some peer holds. Call it
+    /// as often as is convenient.
+    pub fn note_on_peers(&self, find: impl FnOnce() -> BTreeMap<OriginId, u64>) {
+        self.shared.on_peers.lock().note(find);
     }
 
     /// The oldest stranded transactions. This blocks.

@@ -102,7 +102,7 @@ pub enum Notice {
     Opened(Box<Opened>),
     /// Storage failed. Drop the engine: reads may go on, and `Opened` comes once the disk works.
     Failed(String),
-    /// The disk is too full to start, and these read all that this member ever showed.
+    /// The disk is too full to start, and these read all that the fleet's only member holds.
     AsFound(Readers),
     /// For the engine of the latest `Opened`.
     Event(Event),

@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 use crate::identity::Identity;
 use crate::replica::{Bookmarks, Replica};
 use crate::shown::mark;
-use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside};
+use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside, stranded};
 
 pub const IF_ALONE: &str =
     "(if no other member is left, stop it and run `meshrow init --from-existing`)";
@@ -74,6 +74,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     let is_blank = replica.ledger.is_empty() && rebuilding.is_none();
     replica.db.set_hidden(!is_latest && !is_blank)?;
     replica.db.admit_readers()?;
+    stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;
 
     let doubt =
@@ -98,9 +99,6 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
     replies::create_table(&mut db)?;
     let bookmarks = Bookmarks::read(&db)?;
     let (log, findings) = Log::open(&dir.log_path(), options.clone())?.unzip();
-    if findings.as_ref().is_some_and(|findings| findings.torn) {
-        tracing::info!("cut a half-written batch, never acknowledged, from the end of the log");
-    }
     let is_new = Identity::load(dir)?.is_some_and(|identity| !identity.has_fleet());
     let extent = log.as_ref().map(|log| LogExtent {
         id: log.id(),

@@ -109,23 +109,16 @@ impl Replica {
     }
 
     pub fn begin(&mut self) -> Result<(), Error> {
+        // The only member has no peer to rebuild its file from.
+        let mut members = self.ledger.members();
+        self.db.sync_commits(members.next().is_some() && members.next().is_none())?;
         self.db.assume_pruned(self.ledger.prune_point())?;
         Ok(self.db.begin()?)
     }
 
     /// Does to the tables what a ready transaction asks, and returns its count of row changes.
     pub fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
-        match txn.control() {
-            None => self.db.apply_rows(txn.stamp(), txn.rows()),
-            Some(Control::Decree { number, decree }) if *number > self.ledger.decree_number() => {
-                if matches!(decree.schema_change(), Some((_, Some(_)))) {
-                    // Their stamp is from before the vote, and their locks do not travel with them.
-                    self.db.note_all_locked(txn.stamp().time.max(self.ledger.clock() + 1));
-                }
-                carry_out_decree(&mut self.db, decree)
-            }
-            Some(_) => Ok(0),
-        }
+        carry_out(&mut self.db, &self.ledger, txn)
     }
 
     /// Adds a transaction that was carried out to the log's batch and to the ledger.
@@ -264,6 +257,25 @@ impl Replica {
     pub fn settle(&mut self) -> Result<(), Error> {
         self.save_ledger()?;
         Ok(self.db.make_durable()?)
+    }
+}
+
+/// See [`Replica::carry_out`].
+pub fn carry_out(
+    db: &mut Database,
+    ledger: &Ledger,
+    txn: &Txn,
+) -> Result<u64, meshrow_store::Error> {
+    match txn.control() {
+        None => db.apply_rows(txn.stamp(), txn.rows()),
+        Some(Control::Decree { number, decree }) if *number > ledger.decree_number() => {
+            if matches!(decree.schema_change(), Some((_, Some(_)))) {
+                // Their stamp is from before the vote, and their locks do not travel with them.
+                db.note_all_locked(txn.stamp().time.max(ledger.clock() + 1));
+            }
+            carry_out_decree(db, decree)
+        }
+        Some(_) => Ok(0),
     }
 }
 

@@ -3,6 +3,8 @@
 //! A reply is the note of its transaction's log record, so the two are saved or lost together.
 //! It is looked up in a table that is local to the node, and which replay refills.
 
+pub mod spare;
+
 use std::io;
 
 use meshrow_api::{ApiError, Code};
@@ -101,6 +103,14 @@ impl Key {
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         let Some(bytes) = found else { return Ok(None) };
+        if bytes.is_empty() {
+            let error = format!(
+                "a write with the Idempotency-Key {:?} has been committed already, and its reply \
+                 was lost when this node's files were damaged",
+                self.text
+            );
+            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+        }
         let (Note { key, txn, token, results }, Coverage { changed, found }) = decode(&bytes)?;
         if key.fingerprint != self.fingerprint && Some(key.fingerprint) != self.converted {
             let error = format!(
@@ -196,19 +206,25 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
 }
 
+/// A large note without its position, and without its results if they are large.
+fn shortened(note: Vec<u8>) -> Vec<u8> {
+    let cut = |(whole, Coverage { changed, found }): (Note<Key>, _)| {
+        let found = if matches!(found, Found::Nothing) { found } else { Found::Cut };
+        // In a large fleet it is often just the position that makes a note large.
+        let results = Some(whole.results).filter(|it| it.len() <= SMALL_BYTES).unwrap_or_default();
+        postcard::to_stdvec(&(Note { results, ..whole }, Coverage { changed, found })).ok()
+    };
+    (note.len() > SMALL_BYTES).then(|| decode(&note).ok().and_then(cut)).flatten().unwrap_or(note)
+}
+
 /// Lists the newest note as large, under the total size of all such notes so far, and cuts down
 /// those that it pushes out.
 fn make_room_for(db: &mut Database, note: &[u8]) -> Result<(), Error> {
-    let (whole, Coverage { changed, found }) = decode(note)?;
-    let found = if matches!(found, Found::Nothing) { found } else { Found::Cut };
-    // In a large fleet it is often just the position that makes a note large.
-    let results = Some(whole.results).filter(|it| it.len() <= SMALL_BYTES).unwrap_or_default();
-    let cut = (Note { results, ..whole }, Coverage { changed, found });
     db.execute(
         "INSERT INTO _meshrow_large_replies
          VALUES (coalesce((SELECT max(total) FROM _meshrow_large_replies), 0) + ?,
                  (SELECT max(number) FROM _meshrow_replies), ?)",
-        vec![(note.len() as i64).into(), Value::Blob(postcard::to_stdvec(&cut)?)],
+        vec![(note.len() as i64).into(), Value::Blob(shortened(note.to_vec()))],
     )?;
     for sql in [
         "REPLACE INTO _meshrow_replies

@@ -1,11 +1,15 @@
 //! Keeps the node's own files from filling its disk.
 //!
 //! The log, the WAL and the page journal each get a share of the room. Only another program's read
-//! can push the WAL past its share, and then the writer stops until that read ends.
+//! can push the WAL past its share, and then the writer stops until that read ends. A peer's
+//! transaction whose pages do not fit is undone and waits, while other origins go on.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
+use meshrow_core::ids::Stamp;
+use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 
 use crate::Error;
@@ -21,8 +25,16 @@ const SHARE_DIVISOR: u64 = 6;
 const LEAST_SHARE: u64 = 2 << 20;
 /// A shorter wait is for a read that was about to end, and nobody is told of it.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
+/// A batch may always take this much. If it cannot, the disk is full for all work alike.
+const LEAST_BATCH: u64 = 8 << 20;
+/// A transaction that did not fit is tried again after this long, or once there is a quarter more room.
+const TRY_AGAIN: Duration = Duration::from_secs(30);
 
 pub struct Room {
+    /// The most that a batch's pages may take.
+    for_batch: u64,
+    /// That room at the last try of each transaction that waits for more, and the time.
+    postponed: HashMap<Stamp, (u64, Instant)>,
     /// The most that the log may keep.
     pub share: u64,
     next_look: Instant,
@@ -31,7 +43,39 @@ pub struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { share: u64::MAX, next_look: Instant::now(), waiting_since: None }
+        let (share, for_batch, postponed) = (u64::MAX, u64::MAX, HashMap::new());
+        Self { for_batch, postponed, share, next_look: Instant::now(), waiting_since: None }
+    }
+}
+
+impl Room {
+    /// Does `work` in the open batch, or gives `None`, having done nothing, if the disk lacks the room.
+    pub fn fit<T>(
+        &self,
+        db: &mut Database,
+        work: impl FnOnce(&mut Database) -> meshrow_store::Result<T>,
+    ) -> meshrow_store::Result<Option<T>> {
+        db.within_room(self.for_batch, work)
+    }
+
+    /// Whether the transaction is known not to fit.
+    pub fn postpones(&self, stamp: Stamp) -> bool {
+        self.postponed.contains_key(&stamp)
+    }
+
+    /// The transaction did not fit into the batch, which is now as it was before.
+    pub fn postpone(&mut self, stamp: Stamp, db: &Database) {
+        // Otherwise it may fit into the next.
+        if db.batch_bytes() < self.for_batch / 4 {
+            self.postponed.insert(stamp, (self.for_batch, Instant::now()));
+        }
+    }
+
+    pub fn shortage(&self) -> String {
+        format!(
+            "its pages need more of the disk than the {} MiB that is free",
+            self.for_batch >> 20
+        )
     }
 }
 
@@ -48,6 +92,11 @@ impl Writer<'_> {
         let share =
             (left.saturating_add(usage.wal_file + log_bytes) / SHARE_DIVISOR).max(LEAST_SHARE);
         self.room.share = share;
+        let for_batch = left.saturating_add(usage.wal_file.saturating_sub(usage.wal));
+        self.room.for_batch = for_batch.max(LEAST_BATCH);
+        self.room
+            .postponed
+            .retain(|_, (room, at)| for_batch < *room / 4 * 5 && now < *at + TRY_AGAIN);
         self.room.next_look = now + LOOK_EVERY * if share < AMPLE_SHARE { 1 } else { 8 };
         self.replica.db.limit_files(share);
         let is_held = usage.wal_file > 2 * share && !self.replica.db.cut_wal()?;

@@ -17,6 +17,7 @@ use rusqlite::Connection;
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
 use crate::identity::{self, Identity};
 use crate::replica::{Bookmarks, Replica};
+use crate::replies::spare::{self, Old};
 use crate::stranded::Basis;
 use crate::{Directory, Error, Rebuilding, replies, stranded};
 
@@ -120,11 +121,22 @@ pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>
             Ok(None) | Err(meshrow_log::Error::Damaged(_)) => None,
             Err(error) => return Err(error.into()),
         };
+        restore_replies(&folder, replica)?;
         former = former.or(member_of(&folder, whole_log, &replica.ledger)?);
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
     }
     Ok(former)
+}
+
+fn restore_replies(folder: &Path, replica: &mut Replica) -> Result<(), Error> {
+    let path = folder.join(DB);
+    let is_sound = meshrow_store::repair(&path).is_ok();
+    let conn = meshrow_store::open_to_read(&path);
+    let old = conn.as_ref().map_or(Old::Gone, if is_sound { Old::Sound } else { Old::Damaged });
+    replica.begin()?;
+    spare::restore(&mut replica.db, replica.ledger.fleet(), old)?;
+    replica.commit()
 }
 
 /// The member whose files these were, if it is one still, and held no more than `ledger`. The only
@@ -165,10 +177,9 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
                 }
             }
         }
-        match replica.ledger.contains(record.id) {
-            true => replies::save(&mut replica.db, &record.note)?,
-            false => holds_all = false,
-        }
+        // The retry of one that will be stranded must not run either.
+        replies::save(&mut replica.db, &record.note)?;
+        holds_all &= replica.ledger.contains(record.id);
         if bytes > BATCH_BYTES {
             replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;
             bytes = 0;
@@ -204,7 +215,8 @@ pub fn salvage(dir: &Directory, fleet: &Ledger) {
 fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool, Error> {
     let live = Catalog::load(&meshrow_store::open_to_read(&dir.db_path())?);
     let mut live = Basis::new(live.map_err(meshrow_store::Error::from)?, fleet);
-    if let Some(identity) = Identity::load_from(folder)?.filter(Identity::has_fleet) {
+    let identity = Identity::load_from(folder)?.filter(Identity::has_fleet);
+    if let Some(identity) = &identity {
         live.fleet = identity.fleet;
     }
     let old = OldTables::open(&folder.join(DB));
@@ -214,10 +226,24 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool
     let is_log_whole =
         stranded::keep_from_log(dir, &folder.join(LOG), newer.unwrap_or(&live), fleet);
     let is_file_whole = old.and_then(|old| old.map_or(Ok(true), |old| old.strand(dir, fleet)));
+    let lacks_nothing = identity.is_some_and(|it| it.is_covered_by(fleet));
+    if matches!(is_file_whole, Err(Error::Damaged(_)))
+        && !(lacks_nothing && matches!(is_log_whole, Ok(true)))
+    {
+        strand_unproven(dir, &folder.join(DB), live, fleet)?;
+    }
     match (is_log_whole, is_file_whole) {
         (Err(error @ Error::Storage(_)), _) | (_, Err(error @ Error::Storage(_))) => Err(error),
         (log, file) => Ok(log? && file?),
     }
+}
+
+/// Strands what can still be read of a damaged file.
+fn strand_unproven(dir: &Directory, path: &Path, live: Basis, fleet: &Ledger) -> Result<(), Error> {
+    let Ok(conn) = meshrow_store::open_to_read(path) else { return Ok(()) };
+    let Ok(catalog) = Catalog::load(&conn) else { return Ok(()) };
+    let basis = Basis { catalog, decree: None, is_unproven: true, ..live };
+    stranded::keep_from_file(dir, &conn, &basis, fleet)
 }
 
 /// Whether the rows whose versions a file has forgotten are surely in `fleet`.

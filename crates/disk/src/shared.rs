@@ -16,6 +16,7 @@ use crate::directory::scratch_in;
 use crate::fence::Undecided;
 use crate::queue::{self, Queue, Status, Terms, Work, Write};
 use crate::shown::Shown;
+use crate::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
 
 pub struct Shared {
@@ -39,6 +40,7 @@ pub struct Shared {
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
     pub trimming: RwLock<()>,
+    pub on_peers: Mutex<OnPeers>,
     host: Mutex<Host>,
 }
 
@@ -74,6 +76,7 @@ impl Shared {
             is_ready: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
+            on_peers: Mutex::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }
     }

@@ -1,12 +1,37 @@
 //! Cuts the log back to its bound. The file must first be able to do without the part that goes.
+//!
+//! A damaged file can be rebuilt only from peers and from the log. So while the disk has room, the log
+//! keeps every transaction that no peer is known to hold.
 
+use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
+use meshrow_core::ids::OriginId;
 use meshrow_log::Position;
 
 use crate::Error;
 use crate::identity::Identity;
+use crate::replies::spare;
 use crate::writer::Writer;
+
+/// For each origin, the latest version that some peer is known to hold.
+#[derive(Default)]
+pub struct OnPeers {
+    versions: BTreeMap<OriginId, u64>,
+    noted_at: Option<Instant>,
+}
+
+impl OnPeers {
+    /// Finding them takes time in proportion to the fleet, so it is done only this often.
+    const GAP: Duration = Duration::from_secs(1);
+
+    pub fn note(&mut self, find: impl FnOnce() -> BTreeMap<OriginId, u64>) {
+        if self.noted_at.is_none_or(|at| at.elapsed() > Self::GAP) {
+            *self = Self { versions: find(), noted_at: Some(Instant::now()) };
+        }
+    }
+}
 
 /// A cut on a thread of its own. Dropping this waits for it.
 #[derive(Default)]
@@ -27,7 +52,23 @@ impl Writer<'_> {
     /// Where to cut, once the log is a quarter over its bound, since each cut costs a sync of the WAL.
     fn log_excess(&self) -> Option<Position> {
         let (log, bound) = (&self.replica.log, self.log_bound());
-        log.excess(bound + bound / 4).and(log.excess(bound))
+        let wanted = log.excess(bound + bound / 4).and(log.excess(bound))?;
+        let allowed = self.first_unshared().unwrap_or(wanted).min(wanted);
+        let share = self.room.share;
+        let forced = log.excess(share.saturating_add(share / 4)).and(log.excess(share));
+        forced.max(Some(allowed)).filter(|position| *position > log.reader().start())
+    }
+
+    /// Where the first segment begins that may have the only copy of a write.
+    fn first_unshared(&self) -> Option<Position> {
+        let (ledger, on_peers) = (&self.replica.ledger, self.shared.on_peers.lock());
+        ledger.members().nth(1)?;
+        self.replica.log.reader().first_beyond(|origin| match ledger.origins().get(&origin) {
+            Some(held) if held.wrote.time > ledger.prune_point() => {
+                on_peers.versions.get(&origin).copied().unwrap_or(0)
+            }
+            _ => u64::MAX,
+        })
     }
 
     /// Cuts without making any write wait. Call it just after saving the ledger.
@@ -38,7 +79,9 @@ impl Writer<'_> {
         let (db, log) = (&self.replica.db, &self.replica.log);
         let (make_durable, trim) = (db.make_durable_later()?, log.trim_later(position));
         let (shared, origin, log) = (self.shared.clone(), self.origin, log.reader().clone());
+        let fleet = self.replica.ledger.fleet();
         let work = move || {
+            spare::refresh(&shared.db_path, fleet);
             let outcome = make_durable()
                 .map_err(Error::from)
                 .and_then(|()| Ok(shared.trimming.try_write().map_or(Ok(()), |_alone| trim())?));
@@ -63,6 +106,7 @@ impl Writer<'_> {
         };
         let Some(position) = position else { return Ok(()) };
         Identity::save(self.dir, self.member, &mut self.replica)?;
+        spare::refresh(&self.shared.db_path, self.replica.ledger.fleet());
         self.replica.trim(position)
     }
 }

@@ -80,10 +80,11 @@ impl<'a> Writer<'a> {
             }
             self.do_chores()?;
             *self.shared.busy_since.lock() = None;
-            let has_jobs = self.wait()?;
+            let has_jobs = self.wait()? && self.keep_room()?;
             *self.shared.busy_since.lock() = Some(Instant::now());
             if has_jobs {
-                Batch::new(self.shared, self.origin, &mut self.replica, &mut self.author).run()?;
+                let Self { shared, origin, replica, author, room, .. } = self;
+                Batch::new(shared, *origin, replica, author, room).run()?;
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
                 self.count_markers();
             }

@@ -283,15 +283,20 @@ impl Lane {
 
     /// Opens a snapshot, and completes `changes` up to exactly that moment.
     fn snapshot(&mut self, changes: &mut Changes) -> Result<View> {
-        let mut kept = self.view.take().filter(|_| !changes.anything);
+        let mut kept =
+            self.view.take().filter(|it| !changes.anything && !it.readers.is_withdrawn());
         loop {
             let fresh = kept.is_none();
-            let mut view = kept.take().map_or_else(|| View::open(&self.shared.readers), Ok)?;
+            let open = || View::open(&{ self.shared.readers.lock().clone() });
+            let mut view = kept.take().map_or_else(open, Ok)?;
             let is_brief =
                 !self.is_own() || self.subscriptions.values().all(Subscription::will_follow);
             view.take_lease(if is_brief { ReadKind::Brief } else { ReadKind::Repeatable });
             let members = view.members.clone();
             let commits = self.follower.between_commits(|| view.snapshot())?;
+            if view.readers.is_withdrawn() {
+                return Err(start_over("this node is opening its data directory again").into());
+            }
             if fresh || changes.schema || commits.iter().any(|commit| commit.schema) {
                 view.load_catalog()?;
             }

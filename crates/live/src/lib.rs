@@ -59,7 +59,7 @@ const MAX_STATEMENT_BYTES: usize = 256 << 10;
 pub struct Live(Arc<Shared>);
 
 struct Shared {
-    readers: Readers,
+    readers: Mutex<Readers>,
     feed: Feed,
     lanes: Lanes,
     streams: Mutex<Streams>,
@@ -76,7 +76,13 @@ struct Streams {
 impl Live {
     /// Follows the database that `readers` read. Its writer must report every commit to `feed`.
     pub fn new(readers: Readers, feed: Feed) -> Self {
+        let readers = Mutex::new(readers);
         Self(Arc::new(Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() }))
+    }
+
+    /// Goes on with other readers. Subscriptions end if the ones that they follow are withdrawn.
+    pub fn use_readers(&self, readers: Readers) {
+        *self.0.readers.lock() = readers;
     }
 
     /// Listens to a query, and starts following it if nobody does yet.

@@ -69,6 +69,10 @@ impl Part {
         offsets
     }
 
+    pub fn last_versions(&self) -> impl Iterator<Item = (OriginId, u64)> {
+        self.runs.keys().filter_map(|origin| Some((*origin, self.last_version(*origin)?)))
+    }
+
     pub fn last_version(&self, origin: OriginId) -> Option<u64> {
         self.runs.get(&origin)?.iter().map(Run::last).max()
     }

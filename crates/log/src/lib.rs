@@ -4,6 +4,7 @@
 //! [`Log::sync`] once. Any thread may serve peers from a [`Reader`], which sees only what has been
 //! synced. `docs/formats.md` gives the bytes.
 
+mod cut;
 mod faults;
 mod files;
 mod format;
@@ -20,6 +21,7 @@ use std::io;
 use bytes::Bytes;
 use meshrow_core::ids::TxnId;
 
+pub use cut::Cut;
 pub use faults::Faults;
 pub use files::{map, move_log, replace_file, sync_dir};
 pub use format::MAX_RECORD;

@@ -61,6 +61,13 @@ impl Reader {
         self.parts().iter().rev().find_map(|part| part.last_version(origin))
     }
 
+    /// Where the oldest segment begins that has a version of some origin later than `held` gives.
+    pub fn first_beyond(&self, held: impl Fn(OriginId) -> u64) -> Option<Position> {
+        let parts = self.parts();
+        let is_beyond = |part: &&Part| part.last_versions().any(|(it, last)| last > held(it));
+        parts.iter().find(is_beyond).map(|part| part.segment.start)
+    }
+
     /// Reads wanted records until their payloads reach `budget` bytes.
     ///
     /// Returns `None` if any wanted version is gone: trimmed, never logged here, or damaged.

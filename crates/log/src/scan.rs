@@ -19,7 +19,7 @@ const SECTOR: u64 = 512;
 /// What opening the log found wrong with it.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Findings {
-    /// Whether a batch that was never synced, and so never acknowledged, was cut from the end.
+    /// Whether a batch with holes, which nothing shows to have been synced, became a [`Cut`](crate::Cut).
     pub torn: bool,
     /// Places where synced records no longer read back. Those records count as gone.
     pub damage: Vec<Position>,
@@ -30,6 +30,8 @@ pub struct Scanned {
     pub findings: Findings,
     /// The offset of the last batch in the last segment. Its sync may never have finished.
     pub last_batch: u64,
+    /// Where the last segment's bytes end, torn ones included.
+    pub written_to: u64,
 }
 
 /// Scans the segments in `dir`, or returns `None` if there are none.
@@ -65,9 +67,9 @@ pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
     if marked > u32::MAX.into() {
         return Err(Error::Damaged(newest));
     }
-    let (part, last_batch) = scan_newest(open(newest)?, marked, &mut findings)?;
+    let (part, last_batch, written_to) = scan_newest(open(newest)?, marked, &mut findings)?;
     parts.push(part);
-    Ok(Some(Scanned { parts, findings, last_batch }))
+    Ok(Some(Scanned { parts, findings, last_batch, written_to }))
 }
 
 /// A sealed segment was synced up to where the next begins, so any gap in it is damage. Bodies
@@ -90,7 +92,11 @@ fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Resul
 /// The disk may have saved any subset of the last batch's blocks. So a gap is a torn write unless
 /// the parity fills it, a later record or the mark says that the file had been synced past it, or one
 /// bit explains it.
-fn scan_newest(segment: Segment, marked: u64, findings: &mut Findings) -> io::Result<(Part, u64)> {
+fn scan_newest(
+    segment: Segment,
+    marked: u64,
+    findings: &mut Findings,
+) -> io::Result<(Part, u64, u64)> {
     let (parity, segment) = (Parity::mend(&segment)?, Arc::new(segment));
     let mut walk = Walk::new(&segment, true)?;
     if let Some(parity) = &parity {
@@ -117,7 +123,13 @@ fn scan_newest(segment: Segment, marked: u64, findings: &mut Findings) -> io::Re
         part.len = synced;
     }
     findings.torn = walk.written_to > part.len;
-    Ok((part, last_batch))
+    Ok((part, last_batch, walk.written_to))
+}
+
+/// The offset of each record that matches its checksums.
+pub fn whole_records(segment: &Segment) -> io::Result<Vec<u64>> {
+    let mut walk = Walk::new(segment, true)?;
+    std::iter::from_fn(|| walk.next().transpose()).map(|record| Ok(record?.0)).collect()
 }
 
 fn admit(part: &mut Part, offset: u64, header: &RecordHeader, findings: &mut Findings) {

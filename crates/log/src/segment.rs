@@ -45,7 +45,10 @@ impl Segment {
     }
 
     pub fn open(dir: &Path, start: Position) -> Result<Self, Error> {
-        let file = OpenOptions::new().read(true).write(true).open(path(dir, start))?;
+        Self::of(OpenOptions::new().read(true).write(true).open(path(dir, start))?, start)
+    }
+
+    pub fn of(file: File, start: Position) -> Result<Self, Error> {
         let mut header = [0; SEGMENT_HEADER as usize];
         let got = read_up_to(&file, &mut header, 0)?;
         let log_id = format::decode_segment_header(&header[..got], start)?;

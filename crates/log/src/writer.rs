@@ -13,7 +13,7 @@ use crate::mark::Mark;
 use crate::parity::Parity;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
-use crate::{Error, Faults, Position, Reader, files};
+use crate::{Cut, Error, Faults, Position, Reader, files};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
@@ -74,6 +74,9 @@ impl Log {
     pub fn open(dir: &Path, options: Options) -> Result<Option<(Self, Findings)>, Error> {
         let Some(scanned) = scan::scan(dir)? else { return Ok(None) };
         let log = Self::resume(dir, options, scanned.parts)?;
+        if scanned.findings.torn {
+            Cut::save(dir, &log.active, log.synced..scanned.written_to)?;
+        }
         log.active.file.set_len(log.synced)?;
         log.write_again(scanned.last_batch)?;
         log.sync_file()?;

@@ -104,6 +104,10 @@ pub(crate) struct Checksums {
     damaged: AtomicBool,
     /// Whether seals keep other programs from reading.
     pub is_hidden: AtomicBool,
+    /// The open transaction may write only this many frames, unless it is zero.
+    pub frame_limit: AtomicU32,
+    /// Whether that has failed a write.
+    pub has_met_limit: AtomicBool,
     /// Held while the file is written or cut.
     pub writing: Mutex<()>,
 }
@@ -162,6 +166,16 @@ impl Checksums {
         u64::from(self.commits.lock().len) * self.page_size.load(Relaxed) as u64
     }
 
+    /// What the open transaction has written to the log, or else the last that was rolled back.
+    pub fn uncommitted_bytes(&self) -> u64 {
+        (self.commits.lock().uncommitted.len() * self.page_size.load(Relaxed)) as u64
+    }
+
+    /// The open transaction has been rolled back.
+    pub fn on_rollback(&self) {
+        self.commits.lock().uncommitted.clear();
+    }
+
     pub fn staged_page_size(&self) -> Option<usize> {
         Some(self.staged_page_size.load(Relaxed)).filter(|size| *size > 0)
     }
@@ -194,20 +208,25 @@ impl Checksums {
     /// Checks a page of the file itself, which is `None` if the file ends before it. `began` is the
     /// [`last_shown`](Self::last_shown) of the read that wants it, if there is one.
     pub fn check_page(&self, page: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
+        self.judge(self.is_page_sound(page, bytes, began))
+    }
+
+    /// The same, but a mismatch raises no alarm.
+    pub fn is_page_sound(&self, page: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         // A staged file has no commits, and only one version of each page.
         let (found, began) = (bytes.map(checksum), began.filter(|_| self.page_size().is_some()));
         let is_older = || {
             let expected = self.in_file.get(page);
             (expected == 0 || found == Some(expected)) && self.may_be_older(page, began)
         };
-        self.judge(found == Some(self.latest.get(page)) || is_older())
+        found == Some(self.latest.get(page)) || is_older()
     }
 
-    pub fn check_frame(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
+    pub fn is_frame_sound(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
         let is_current = page == 0 || expected == self.latest.get(page);
         let is_intact = bytes.map(checksum) == Some(expected);
-        self.judge(is_intact && (is_current || self.may_be_older(page, began)))
+        is_intact && (is_current || self.may_be_older(page, began))
     }
 
     /// Otherwise it is damage to the log's index that has led the read to an older version.
@@ -221,7 +240,8 @@ impl Checksums {
         later.contains(&self.changed_in.get(page).wrapping_sub(since))
     }
 
-    fn judge(&self, is_sound: bool) -> bool {
+    /// Unless what was read is sound, the file counts as damaged until it is opened again.
+    pub fn judge(&self, is_sound: bool) -> bool {
         if !is_sound {
             self.damaged.store(true, Relaxed);
             crate::alarm::raise();
@@ -269,6 +289,10 @@ impl Checksums {
     pub fn on_frame_header(&self, frame: u32, page: u32, len: u32) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let Some(at) = frame.checked_sub(commits.frames) else { return Ok(()) };
+        if (1..=at).contains(&self.frame_limit.load(Relaxed)) {
+            self.has_met_limit.store(true, Relaxed);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         // `len` is more than the seal covers if the file was found longer than its database.
         let ends_commit = len > 0;
         if commits.in_doubt != ends_commit || (page == 1) != ends_commit {

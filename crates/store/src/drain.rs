@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -53,6 +53,8 @@ pub(crate) struct Drain {
     /// All the bytes that have been added to the log.
     written: AtomicU64,
     limit: AtomicU64,
+    /// How often a repair has taken the file back to before a commit that it had shown.
+    setbacks: AtomicU64,
 }
 
 #[derive(Default)]
@@ -94,6 +96,15 @@ impl Drain {
             open.insert(path.to_owned(), Arc::downgrade(&drain));
             drain
         })
+    }
+
+    /// Call it before any read can see the earlier commit.
+    pub fn note_setback(&self) {
+        self.setbacks.fetch_add(1, SeqCst);
+    }
+
+    pub fn setbacks(&self) -> u64 {
+        self.setbacks.load(SeqCst)
     }
 
     /// Waits for any gap to be over. Call it before the read begins, and never on the writer's thread.

@@ -57,6 +57,11 @@ impl Error {
         }
     }
 
+    /// Whether SQLite found no room on the disk, as it may for a sort.
+    pub(crate) fn is_full_disk(&self) -> bool {
+        matches!(self, Self::Storage(message) if message.ends_with("database or disk is full"))
+    }
+
     /// Names the client's statement that failed.
     pub(crate) fn in_statement(mut self, index: usize) -> Self {
         if let Self::Client(error) = &mut self {

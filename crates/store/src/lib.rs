@@ -56,7 +56,7 @@ mod workspace;
 
 pub use alarm::Alarm;
 pub use cells::{bound, owned};
-pub use changes::{Judge, Verdicts, for_each_remembered, write_changes};
+pub use changes::{Judge, Verdicts, for_each_readable, for_each_remembered, write_changes};
 pub use copy::WriteBehind;
 pub use database::{Database, Local, Merge, PreparedRows};
 pub use describe::{Describer, Description};

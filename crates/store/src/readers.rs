@@ -88,6 +88,8 @@ struct Pool {
     connect: fn(&Path) -> Result<Connection>,
     drain: Arc<Drain>,
     withdrawn: Arc<AtomicBool>,
+    /// The file's, when the pool was made. Another one withdraws it.
+    setbacks: u64,
     idle: Mutex<Vec<Reader>>,
     /// The last schema that a reader took up, with SQLite's number for it.
     schema: Mutex<Option<(i64, Arc<Schema>)>>,
@@ -128,11 +130,13 @@ impl Readers {
         withdrawn: Arc<AtomicBool>,
     ) -> Self {
         let (dir, idle) = (path.parent().unwrap_or(Path::new(".")).into(), Mutex::default());
+        let drain = Drain::of(path);
         Self(Arc::new(Pool {
             path: path.to_owned(),
             dir,
             connect,
-            drain: Drain::of(path),
+            setbacks: drain.setbacks(),
+            drain,
             withdrawn,
             idle,
             schema: Mutex::default(),
@@ -147,7 +151,7 @@ impl Readers {
     }
 
     pub fn is_withdrawn(&self) -> bool {
-        self.0.withdrawn.load(Ordering::SeqCst)
+        self.0.withdrawn.load(Ordering::SeqCst) || self.0.drain.setbacks() != self.0.setbacks
     }
 
     /// Call it after the read that gave `result`.

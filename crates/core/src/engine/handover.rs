@@ -157,6 +157,13 @@ impl Engine {
         self.handover.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
     }
 
+    /// For each origin, the latest version that a peer has lately said that it holds.
+    pub fn held_by_peers(&self) -> BTreeMap<OriginId, u64> {
+        let seen = &self.handover.seen;
+        let latest = |origin| seen.iter().map(|(_, known)| known.version(origin)).max();
+        self.durable.origins().keys().filter_map(|it| Some((*it, latest(*it)?))).collect()
+    }
+
     pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
         self.refresh_nearest(now);
         let mut stop = self.handover.stop.take().unwrap_or_else(|| {

@@ -67,6 +67,7 @@ impl Incoming {
     /// Shelves the next chunk, and says whether it is the last. Gives `None` if it fails its check.
     pub fn take(&mut self, index: u64, chunk: &[u8], shelf: &Shelf) -> io::Result<Option<bool>> {
         let Some(plain) = self.unpacker.unpack(self.id, index, chunk) else { return Ok(None) };
+        shelf.check_growth()?;
         shelf.push(chunk)?;
         // A merge that has failed says so itself.
         let _ = self.arrived.send(());

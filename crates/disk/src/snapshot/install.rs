@@ -16,6 +16,7 @@ use meshrow_core::replica::install::{self, Direction, Draft, Failure, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
+use meshrow_store::budget::free_disk;
 use meshrow_store::{Database, StagedFile};
 
 use super::changes::{self, ChunkReader};
@@ -234,7 +235,13 @@ impl Handover for Files<'_, '_> {
     }
 
     fn label(&mut self, ledger: &Ledger) -> Result<(), Error> {
-        self.writer.replica.prepare(&mut self.staged.db, ledger)
+        let (replica, scratch) = (&self.writer.replica, self.writer.dir.scratch());
+        replica.prepare(&mut self.staged.db, ledger)?;
+        // This is the last step whose failure costs only the snapshot. The page journal will get the
+        // draft's room.
+        let enough = free_disk(&scratch).saturating_sub(shelf::RESERVE);
+        let needed = replica.db.room_to_replace_with(&self.staged.db, enough)?;
+        Ok(shelf::check_room(&scratch, needed)?)
     }
 
     fn become_new_member(&mut self) -> Result<(), Error> {

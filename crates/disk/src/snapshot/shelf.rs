@@ -13,6 +13,8 @@ use zstd::bulk::{Compressor, Decompressor};
 
 /// The fastest of zstd's ordinary levels. It keeps pace with a gigabit link on one core.
 const LEVEL: i32 = 1;
+/// The room that a snapshot leaves for the node's own writes.
+pub const RESERVE: u64 = 32 << 20;
 
 pub struct Shelf {
     file: File,
@@ -99,7 +101,6 @@ impl Unpacker {
 
 /// Fails if using `bytes` more would leave the node's own writes short of room.
 pub fn check_room(dir: &Path, bytes: u64) -> io::Result<()> {
-    const RESERVE: u64 = 32 << 20;
     let disk = rustix::fs::statvfs(dir)?;
     let (free, needed) =
         (disk.f_bavail.saturating_mul(disk.f_frsize), bytes.saturating_add(RESERVE));

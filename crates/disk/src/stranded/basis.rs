@@ -13,6 +13,7 @@ use super::describe;
 
 const OTHER_FLEET: &str =
     "it was written in an earlier fleet, and this node does not know what has changed since";
+const UNPROVEN: &str = "it was read from a damaged file, so a value in it may be wrong";
 const UNKNOWN: &str = "this node cannot tell which table or columns it changed";
 
 /// The fleet and the schema under which effects were written.
@@ -22,13 +23,16 @@ pub struct Basis {
     /// The number and digest of a decree that left this schema, if one is known.
     pub decree: Option<(u64, u64)>,
     pub catalog: Catalog,
+    /// The effects were read from a damaged file, so any value may be wrong.
+    #[serde(default)]
+    pub is_unproven: bool,
 }
 
 impl Basis {
     /// For a `catalog` that the decrees of `ledger` have made.
     pub fn new(catalog: Catalog, ledger: &Ledger) -> Self {
         let decree = Some((ledger.decree_number(), ledger.latest_digest()));
-        Self { fleet: ledger.fleet(), decree, catalog }
+        Self { fleet: ledger.fleet(), decree, catalog, is_unproven: false }
     }
 }
 
@@ -63,6 +67,7 @@ impl Fitter<'_> {
         }
         let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
         match source {
+            Source::Known(basis) if basis.is_unproven && !self.force => Err(UNPROVEN.into()),
             Source::Known(basis) if is_of_this_fleet && basis.decree.is_some_and(is_agreed) => {
                 Ok(Some(effect.clone()))
             }

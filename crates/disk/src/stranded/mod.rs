@@ -5,6 +5,7 @@
 //! versions give the changes that nothing has overwritten since.
 
 mod basis;
+pub mod cuts;
 pub mod describe;
 mod replay;
 mod rivals;
@@ -18,7 +19,7 @@ use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
-use meshrow_log::{Log, Reader};
+use meshrow_log::{Cut, Log, Reader, Record};
 use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
@@ -161,7 +162,7 @@ pub fn keep_from_replica(
     let basis = Basis::new(Catalog::load(file).map_err(meshrow_store::Error::from)?, own);
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
-    keep_logged(dir, &basis, log, is_stranded)?;
+    keep_logged(dir, &basis, log.intact(), is_stranded)?;
     keep_from_file(dir, file, &basis, fleet)?;
     set_aside::keep_if_pruned_apart(dir, (file, own), fleet)
 }
@@ -176,34 +177,42 @@ pub fn keep_from_file(
         let add = |stamp, effect: &Effect| {
             add(stamp, effect).map_err(|error| meshrow_store::Error::Storage(error.to_string()))
         };
-        Ok(meshrow_store::for_each_remembered(file, |stamp| !fleet.has_record_of(stamp), add)?)
+        let is_stranded = |stamp| !fleet.has_record_of(stamp);
+        Ok(match basis.is_unproven {
+            true => meshrow_store::for_each_readable(file, is_stranded, add),
+            false => meshrow_store::for_each_remembered(file, is_stranded, add),
+        }?)
     })
 }
 
 /// Gives false if the log is damaged, having kept what could be read.
 pub fn keep_from_log(
     dir: &Directory,
-    log: &Path,
+    path: &Path,
     basis: &Basis,
     fleet: &Ledger,
 ) -> Result<bool, Error> {
-    let Some((log, findings)) = Log::open(log, meshrow_log::Options::default())? else {
+    let Some((log, findings)) = Log::open(path, meshrow_log::Options::default())? else {
         return Ok(true);
     };
+    let cuts = Cut::list(path);
+    let cut_off = cuts.iter().filter(|cut| cut.is_new()).flat_map(Cut::records).flatten();
+    let records = log.reader().intact().chain(cut_off.map(Ok));
     let is_stranded = |txn: &Txn| !fleet.has_record_of(txn.stamp());
-    Ok(keep_logged(dir, basis, log.reader(), is_stranded)? && findings.damage.is_empty())
+    let is_read = keep_logged(dir, basis, records, is_stranded)?;
+    Ok(is_read && findings.damage.is_empty() && cuts.is_empty())
 }
 
 /// Says whether every record could be read.
 fn keep_logged(
     dir: &Directory,
     basis: &Basis,
-    log: &Reader,
+    records: impl Iterator<Item = Result<Record, meshrow_log::Error>>,
     is_stranded: impl Fn(&Txn) -> bool,
 ) -> Result<bool, Error> {
     let mut whole = true;
     keep(dir, basis, true, |add| {
-        for record in log.intact() {
+        for record in records {
             let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
             whole &= txn.is_some();
             let Some(txn) = txn.filter(&is_stranded) else { continue };
@@ -247,9 +256,10 @@ pub fn count(dir: &Directory, shared: &Shared) {
     let mut stats = shared.stats.lock();
     stats.unsalvaged = match counted {
         Err(error) => Some(format!("the stranded transactions cannot be counted: {error}")),
-        Ok(()) => {
-            set_aside.then(|| "the files in set-aside/ may hold writes that the fleet lacks".into())
+        Ok(()) if set_aside => {
+            Some("the files in set-aside/ may hold writes that the fleet lacks".into())
         }
+        Ok(()) => cuts::warning(dir),
     };
     if stats.stranded > 0 {
         tracing::warn!("{} transactions are stranded: see `meshrow stranded list`", stats.stranded);

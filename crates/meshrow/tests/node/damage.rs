@@ -1,13 +1,17 @@
 //! Damage is found, stays on its node, and is repaired with no operator.
 
+mod salvage;
+
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually, numbers};
+use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::{Process, meshrow};
 
 fn dir_of(fleet: &TestFleet, name: &str) -> PathBuf {
@@ -435,4 +439,34 @@ fn a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table() {
     fleet.set_links(link(1000.0)).unwrap();
     node.await_health();
     assert_eq!(node.rows_after(&token, "SELECT value FROM items"), json!([["backend=10.0.0.1"]]));
+}
+
+#[test]
+fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), &AtomicBool::new(false));
+    let node = Process::start(dir.path(), &[]);
+    node.http.await_health();
+    let http = &node.http;
+    http.migrate(ITEMS).ok();
+    http.migrate("CREATE TABLE old (id INTEGER PRIMARY KEY, value)").ok();
+    let append = "INSERT INTO items SELECT coalesce(max(id), 0) + 1, randomblob(400) FROM items";
+    let read = format!("{} SELECT count(*) FROM n, (SELECT max(id) FROM items)", numbers(300_000));
+    let repeat = |work: &dyn Fn()| {
+        while !stop.load(Relaxed) {
+            work();
+        }
+    };
+    thread::scope(|scope| {
+        let _stopper = StopOnDrop(stop);
+        scope
+            .spawn(|| repeat(&|| drop(http.post("/v1/transactions", json!(vec![append; 8])).ok())));
+        (0..2).for_each(|_| drop(scope.spawn(|| repeat(&|| drop(http.rows(&read))))));
+        for _ in 0..8 {
+            let fill =
+                format!("{} INSERT INTO old SELECT i, randomblob(300) FROM n", numbers(10_000));
+            http.write(&fill).ok();
+            http.post("/v1/transactions", json!(["DELETE FROM old", "DELETE FROM items"])).ok();
+            http.post("/v1/compact", "").ok();
+        }
+    });
 }

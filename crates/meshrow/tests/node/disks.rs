@@ -1,5 +1,7 @@
 //! Disks that are full, unreadable or damaged.
 
+mod shortages;
+
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -53,6 +55,20 @@ fn a_node_that_starts_on_a_full_disk_answers_reads_and_takes_writes_once_there_i
         http.write("INSERT INTO items VALUES (0, 0)").ok();
         assert_eq!(http.count(), ROWS + 1);
     }
+}
+
+#[test]
+fn a_member_with_peers_that_starts_on_a_full_disk_answers_nothing() {
+    let fleet = TestFleet::up(2, 1);
+    let token = fleet.n(0).write("INSERT INTO items VALUES (1, 'revoked')").token();
+    fleet.n(1).rows_after(&token, "SELECT 1");
+    fleet.stop("n1").unwrap();
+    fleet.n(0).write("DELETE FROM items").ok();
+    let dir = fleet.node("n1").unwrap().dir;
+    fs::copy(fleet.dir().join("secret"), dir.join("secret")).unwrap();
+    let node = start_on_a_full_disk(&dir);
+    eventually("it says why", || node.http.get("/v1/health").body.contains("does not take"));
+    node.http.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
 }
 
 #[test]

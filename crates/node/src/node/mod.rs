@@ -168,14 +168,15 @@ impl Node {
             }
         });
         let admits_reads = self.0.gate.borrow().admits_reads();
-        if !admits_reads {
+        if !admits_reads || self.0.readers.read().is_withdrawn() {
             self.0.live.end_all(&self.not_ready().error);
         }
     }
 
-    /// Takes the engine's word on whether it has heard no peer, and who is falling behind.
+    /// Takes the engine's word on whether it has heard no peer, what peers hold, and who is falling behind.
     pub(crate) fn set_conditions(&self, engine: &meshrow_core::engine::Engine) {
         self.0.writes.throttle.set(engine.is_overloaded() || engine.is_outrunning());
+        self.0.disk.note_on_peers(|| engine.held_by_peers());
         let alone = engine.is_alone();
         if self.0.gate.borrow().is_alone() != alone {
             self.change_gate(|gate| gate.set_alone(alone));
@@ -198,6 +199,7 @@ impl Node {
             self.change_gate(Gate::start_over);
         }
         *self.0.rehearsals.write() = self.0.disk.rehearsals();
+        self.0.live.use_readers(readers.clone());
         *self.0.readers.write() = readers;
     }
 

@@ -178,6 +178,10 @@ impl ScratchFile {
         self.sums.write((bytes, at), read, || self.file.write_all_at(bytes, at))
     }
 
+    pub(crate) fn check_growth(&self) -> io::Result<()> {
+        check_growth(&self.file)
+    }
+
     pub fn read_exact_at(&self, out: &mut [u8], at: u64) -> io::Result<()> {
         self.sums.read(out, at, |out: &mut [u8], at| self.file.read_exact_at(out, at))
     }

@@ -41,7 +41,7 @@ pub fn write_changes(
     out: &mut impl Write,
 ) -> Result<()> {
     let mut part = PartWriter::default();
-    for_each_changed(conn, wanted, |key, mut effects, displaced| {
+    for_each_changed(conn, wanted, Err, |key, mut effects, displaced| {
         if displaced > 0 {
             let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
             effects.push((Stamp { time: displaced, ..Stamp::default() }, mark));
@@ -58,9 +58,28 @@ pub fn for_each_remembered(
     wanted: impl FnMut(Stamp) -> bool,
     mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_changed(conn, wanted, |_, effects, _| {
+    for_each_changed(conn, wanted, Err, |_, effects, _| {
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
+}
+
+/// The same for a damaged file. It passes over what cannot be read, and fails only if `visit` does.
+pub fn for_each_readable(
+    conn: &Connection,
+    wanted: impl FnMut(Stamp) -> bool,
+    mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+) -> Result<()> {
+    let mut visited = Ok(());
+    let _ = for_each_changed(
+        conn,
+        wanted,
+        |_| Ok(()),
+        |_, effects, _| {
+            visited = effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect));
+            visited.clone()
+        },
+    );
+    visited
 }
 
 /// Gives each key that may have `wanted` changes, in order, with effects that stand for those and
@@ -68,19 +87,24 @@ pub fn for_each_remembered(
 fn for_each_changed(
     conn: &Connection,
     mut wanted: impl FnMut(Stamp) -> bool,
+    on_bad_key: fn(Error) -> Result<()>,
     mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>, Micros) -> Result<()>,
 ) -> Result<()> {
     let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
     let pruned = versions::read_pruned(conn)?.unwrap_or(0);
     while let Some((key, versions)) = scan.next()? {
-        let versions = versions::decode(versions)?;
-        let mut changes = Vec::new();
-        if versions.stamps().any(&mut wanted) {
-            changes = effects(&mut tables, conn, key, &versions, pruned)?;
-            changes.retain(|(stamp, _)| wanted(*stamp));
-        }
-        if !changes.is_empty() || versions.life.displaced > 0 {
-            visit(key, changes, versions.life.displaced)?;
+        let read = versions::decode(versions).and_then(|versions| {
+            let mut changes = Vec::new();
+            if versions.stamps().any(&mut wanted) {
+                changes = effects(&mut tables, conn, key, &versions, pruned)?;
+                changes.retain(|(stamp, _)| wanted(*stamp));
+            }
+            Ok((changes, versions.life.displaced))
+        });
+        match read {
+            Ok((changes, 0)) if changes.is_empty() => {}
+            Ok((changes, displaced)) => visit(key, changes, displaced)?,
+            Err(error) => on_bad_key(error)?,
         }
     }
     Ok(())

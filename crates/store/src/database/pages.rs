@@ -45,13 +45,27 @@ impl Database {
     /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
     /// and the new only once it is durable.
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
-        let new: Arc<dyn Pages> = match (&other.fork, &other.checkpointer) {
-            (Some(fork), _) => fork.clone(),
-            (_, Some(live)) => live.stills.take(&other.conn, &other.path, &other.dir)?.finish()?,
-            _ => Still::of_scratch(&other.conn, &other.path, &other.dir)?,
-        };
+        let new = other.pages()?;
         self.lost_inserts += other.lost_inserts;
         self.change_pages(|db| durable::replace(&db.conn, &db.path, &*new))
+    }
+
+    /// What [`replace_with`](Self::replace_with) would take of the disk. It compares every page,
+    /// unless it can give a bound that is within `enough`.
+    pub fn room_to_replace_with(&self, other: &Self, enough: u64) -> Result<u64> {
+        let new = other.pages()?;
+        match 3 * new.bytes() {
+            bound if bound <= enough => Ok(bound),
+            _ => durable::room_to_replace(&self.conn, &self.path, &*new),
+        }
+    }
+
+    fn pages(&self) -> Result<Arc<dyn Pages>> {
+        Ok(match (&self.fork, &self.checkpointer) {
+            (Some(fork), _) => fork.clone(),
+            (_, Some(live)) => live.stills.take(&self.conn, &self.path, &self.dir)?.finish()?,
+            _ => Still::of_scratch(&self.conn, &self.path, &self.dir)?,
+        })
     }
 
     fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {

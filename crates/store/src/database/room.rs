@@ -1,10 +1,13 @@
-//! What the file takes of the disk. Call all of these between batches.
+//! What the file takes of the disk. Call these between batches, unless they say otherwise.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use rusqlite::ffi;
 
 use super::Database;
 use crate::durable::Checkpointer;
-use crate::{Result, Usage};
+use crate::{Error, Result, Usage};
 
 impl Database {
     /// How long a read that is held open on the file has made the write-ahead log grow.
@@ -26,6 +29,58 @@ impl Database {
     /// Gives work for another thread, which does what [`make_durable`](Self::make_durable) would now.
     pub fn make_durable_later(&self) -> Result<impl FnOnce() -> Result<()> + use<>> {
         Ok(self.live()?.make_durable_later())
+    }
+
+    /// Makes each commit durable before it is shown, or no longer. Only then can the file be mended
+    /// after a crash, a checkpoint by another program that syncs nothing, and a power cut.
+    pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.sync_commits(&self.conn, syncs))
+    }
+
+    /// Does `work` in the open batch. Gives `None`, with all trace of it removed, if the batch would
+    /// then take more than `room` of the disk: in the write-ahead log, the page journal and the file.
+    pub fn within_room<T>(
+        &mut self,
+        room: u64,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let (steps, checksums) = (self.batch.len(), self.live()?.checksums());
+        let frames = room / 2 / checksums.page_size().unwrap_or(1) as u64;
+        checksums.frame_limit.store(frames.clamp(1, u32::MAX.into()) as u32, Relaxed);
+        let outcome = work(self).and_then(|done| Ok(self.fits_in(room)?.then_some(done)));
+        let checksums = self.live()?.checksums();
+        checksums.frame_limit.store(0, Relaxed);
+        let is_short = outcome.as_ref().map_or_else(Error::is_full_disk, Option::is_none);
+        if !checksums.has_met_limit.swap(false, Relaxed) && !is_short {
+            return outcome;
+        }
+        checksums.on_rollback();
+        self.batch.truncate(steps);
+        self.redo().map(|()| None).map_err(Error::blame_storage)
+    }
+
+    /// At least the bytes of the pages that the open batch has changed.
+    #[allow(unsafe_code)]
+    pub fn batch_bytes(&self) -> u64 {
+        let (mut cached, mut peak, kind) = (0, 0, ffi::SQLITE_DBSTATUS_CACHE_USED);
+        // SAFETY: the connection is open, and the call stores two integers.
+        unsafe {
+            ffi::sqlite3_db_status(self.conn.handle(), kind, &raw mut cached, &raw mut peak, 0)
+        };
+        let written = self.checkpointer.as_ref().map(|it| it.checksums().uncommitted_bytes());
+        u64::from(cached.cast_unsigned()) + written.unwrap_or(0)
+    }
+
+    fn fits_in(&self, room: u64) -> Result<bool> {
+        if self.batch_bytes() <= room / 3 {
+            return Ok(true);
+        }
+        self.conn.cache_flush()?;
+        let checksums = self.live()?.checksums();
+        let pages: u32 = self.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
+        let len = u64::from(pages) * checksums.page_size().unwrap_or(0) as u64;
+        let growth = len.saturating_sub(checksums.committed_bytes());
+        Ok(2 * checksums.uncommitted_bytes() + growth <= room)
     }
 
     pub fn usage(&self) -> Result<Usage> {

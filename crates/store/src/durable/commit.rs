@@ -16,6 +16,7 @@ use super::index::Index;
 use super::still::Still;
 use super::wal::Wal;
 use crate::copy::WriteBehind;
+use crate::mapped::Mapped;
 use crate::{Error, Result, file, seal};
 
 const LOT_BYTES: usize = 256 << 10;
@@ -146,11 +147,34 @@ impl Pages for Still {
 /// has. Call it on the writer's thread, between transactions.
 pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Result<u32> {
     let hold = Hold::begin(writer, path)?;
-    let (size, mut in_wal) = (hold.page_size, HashMap::default());
-    let mut first = vec![0; size];
+    let mut first = vec![0; hold.page_size];
     new.read(0, &mut first)?;
     check_fit(&hold, &first)?;
     let mut commit = RawCommit::begin(&hold, path)?;
+    let len = for_each_difference(&hold, new, |page, bytes| commit.add(page, bytes))?;
+    commit.finish(&first, len)
+}
+
+/// What [`replace`] would take of the disk, for the log and for the file's growth.
+pub(crate) fn room_to_replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Result<u64> {
+    let (hold, mut frames) = (Hold::begin(writer, path)?, 1);
+    for_each_difference(&hold, new, |_, _| {
+        frames += 1;
+        Ok(())
+    })?;
+    let wal_end = hold.wal()?.offset(hold.frames + frames) as u64;
+    let beyond =
+        |end: u64, file: &Mapped| file.file().metadata().map(|it| end.saturating_sub(it.len()));
+    Ok(beyond(wal_end, &hold.file)? + beyond(new.bytes(), &hold.main)?)
+}
+
+/// Visits the pages after the first in which `new` differs from the file, and gives its length in pages.
+fn for_each_difference(
+    hold: &Hold,
+    new: &dyn Pages,
+    mut visit: impl FnMut(u32, &[u8]) -> Result<()>,
+) -> Result<u32> {
+    let (size, mut in_wal) = (hold.page_size, HashMap::default());
     for frame in hold.latest()? {
         frame.map(|frame| _ = in_wal.entry(frame.page).or_insert(frame.bytes))?;
     }
@@ -163,11 +187,11 @@ pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Resu
             let in_file = || hold.main.bytes((page as usize - 1) * size, size);
             let old = || in_wal.get(&page).map_or_else(in_file, |old| Ok(Some(*old)));
             if page > hold.pages || !(new.is_free(page) || old()? == Some(bytes)) {
-                commit.add(page, bytes)?;
+                visit(page, bytes)?;
             }
         }
     }
-    commit.finish(&first, page)
+    Ok(page)
 }
 
 /// Like [`replace`], for a fork of the file's commit number `began` that has the same schema. It looks

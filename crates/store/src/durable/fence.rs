@@ -17,17 +17,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use super::index;
-use super::journal::if_there;
+use super::journal::{if_there, sync_parent};
 use super::wal::beside;
 use crate::checksums::LOCK_BYTE;
 use crate::file::BUSY_WAIT;
 use crate::mapped::Mapped;
 use crate::{Error, Result};
 
-/// The bytes that stand for SQLite's locks, as a start and a length. The last is in the log's index.
+/// The bytes that stand for SQLite's locks, as a start and a length. The last two are in the log's index.
 const RESERVED: (usize, usize) = (LOCK_BYTE + 1, 1);
 const SHARED: (usize, usize) = (LOCK_BYTE + 2, 510);
 const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
+const IN_USE: (usize, usize) = (128, 1);
 
 /// While it lives, no other program writes to the file, checkpoints it or deletes its log.
 pub(crate) struct Fence {
@@ -66,7 +67,7 @@ impl Fence {
             if_there(fs::remove_file(&self.dir))?;
             fs::create_dir(&self.dir)?;
         }
-        self.sync_parent()
+        sync_parent(&self.dir)
     }
 
     /// Lets new connections in, for as long as this lives.
@@ -82,12 +83,30 @@ impl Fence {
             return Ok(());
         }
         if_there(fs::remove_dir_all(&self.dir))?;
-        self.sync_parent()
+        sync_parent(&self.dir)
     }
 
     /// Makes connections build the log's index again, from the log as it now is.
     pub fn forget_index(&self) -> io::Result<()> {
         self.index.iter().try_for_each(|file| overwrite_header(file, [0; index::HEADER_BYTES]))
+    }
+
+    /// How many of the log's frames its index has shown to readers.
+    pub fn frames_shown(&self) -> u32 {
+        let mut header = [0; index::HEADER_BYTES];
+        let read = self.index.as_ref().and_then(|file| file.read_exact_at(&mut header, 0).ok());
+        read.map_or(0, |()| index::frames_shown(&header))
+    }
+
+    /// Makes reads fail until [`forget_index`](Self::forget_index), if any connection has the file
+    /// open. Says whether one has.
+    pub fn stop_readers(&self) -> io::Result<bool> {
+        let Some(index) = &self.index else { return Ok(false) };
+        let found = lock_call(index, libc::F_OFD_GETLK, libc::F_WRLCK, IN_USE)?;
+        if i32::from(found.l_type) == libc::F_UNLCK {
+            return Ok(false);
+        }
+        spoil_index(index).map(|()| true)
     }
 
     /// Whether the file was removed, moved or replaced while it was open.
@@ -101,11 +120,6 @@ impl Fence {
             Some(index) if has_lost_name(index, &beside(&self.path, "-shm")) => spoil_index(index),
             _ => disconnect_readers(&self.path),
         }
-    }
-
-    fn sync_parent(&self) -> io::Result<()> {
-        let parent = self.dir.parent().filter(|dir| *dir != Path::new(""));
-        File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
     }
 }
 
@@ -169,13 +183,22 @@ fn wait_for(file: &File, kind: impl Into<i32> + Copy, bytes: (usize, usize)) -> 
     }
 }
 
+fn set_lock(file: &File, kind: impl Into<i32>, bytes: (usize, usize)) -> io::Result<()> {
+    lock_call(file, libc::F_OFD_SETLK, kind, bytes).map(drop)
+}
+
 #[allow(unsafe_code)]
-fn set_lock(file: &File, kind: impl Into<i32>, (start, len): (usize, usize)) -> io::Result<()> {
-    // SAFETY: zeros are a valid `flock`, the call reads that one struct, and the descriptor is open.
-    let code = unsafe {
+fn lock_call(
+    file: &File,
+    command: i32,
+    kind: impl Into<i32>,
+    (start, len): (usize, usize),
+) -> io::Result<libc::flock> {
+    // SAFETY: zeros are a valid `flock`, the call uses that one struct, and the descriptor is open.
+    let (code, lock) = unsafe {
         let (l_type, l_start, l_len) = (kind.into() as _, start as _, len as _);
-        let lock = libc::flock { l_type, l_start, l_len, ..std::mem::zeroed() };
-        libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock)
+        let mut lock = libc::flock { l_type, l_start, l_len, ..std::mem::zeroed() };
+        (libc::fcntl(file.as_raw_fd(), command, &raw mut lock), lock)
     };
-    if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    if code == 0 { Ok(lock) } else { Err(io::Error::last_os_error()) }
 }

@@ -103,6 +103,12 @@ pub(super) fn unusable_header() -> [u8; HEADER_BYTES] {
     std::array::from_fn(|at| header[at / 4 % HEADER_WORDS].to_ne_bytes()[at % 4])
 }
 
+/// How many frames an index with this header shows. An unusable one may have shown any number.
+pub(super) fn frames_shown(header: &[u8; HEADER_BYTES]) -> u32 {
+    let frames = u32::from_ne_bytes(header.as_chunks().0[FRAMES]);
+    if *header == unusable_header() { u32::MAX } else { frames }
+}
+
 fn sum_up(header: &mut [u32; HEADER_WORDS]) {
     let own = checksum([0, 0], header[..OWN_SUM].as_chunks().0.iter().copied());
     header[OWN_SUM..].copy_from_slice(&own);

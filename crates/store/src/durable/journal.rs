@@ -41,7 +41,8 @@ impl Folder {
         Self(beside(database, "-patches"))
     }
 
-    /// Where the first release kept a second name for the write-ahead log.
+    /// A second name for the write-ahead log. After a crash another program may checkpoint that log
+    /// with no sync and delete it, and only the log can then mend what a power cut leaves.
     pub fn wal_link(&self) -> PathBuf {
         self.0.join("wal")
     }
@@ -61,10 +62,11 @@ impl Folder {
         Ok(numbers)
     }
 
-    pub fn create(&self) -> io::Result<()> {
+    pub fn create(&self, wal: &Path) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
         if_there(fs::remove_file(self.wal_link()))?;
-        self.0.parent().filter(|dir| *dir != Path::new("")).map_or(Ok(()), sync_dir)
+        fs::hard_link(wal, self.wal_link())?;
+        sync_parent(&self.0)
     }
 
     /// Oldest first, each for good before the next: an old one alone would undo the others' work.
@@ -87,6 +89,11 @@ pub(crate) fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
+}
+
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|dir| *dir != Path::new(""));
+    sync_dir(parent.unwrap_or(Path::new(".")))
 }
 
 fn sync_dir(dir: &Path) -> io::Result<()> {

@@ -73,7 +73,7 @@ impl Keeper {
             // Patches may come to build on what an unfinished graft left there.
             main.sync()?;
         }
-        folder.create()?;
+        folder.create(&beside(path, "-wal"))?;
         let mut keeper = Self {
             journal: Journal::create(&folder)?,
             mark: Mark { page_size: page_size as usize, pages, ..Mark::default() },

@@ -40,7 +40,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-pub(crate) use self::commit::{Pages, patch, replace};
+pub(crate) use self::commit::{Pages, patch, replace, room_to_replace};
 pub use self::companions::Companions;
 pub(crate) use self::fence::Fence;
 pub use self::fence::{disconnect_readers, has_lost_name};
@@ -57,6 +57,7 @@ pub use self::repair::{consolidate, repair, unseal};
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, Still};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
+use crate::checksums::Checksums;
 use crate::drain::Drain;
 use crate::mapped::Mapped;
 use crate::{Error, Result};
@@ -103,6 +104,7 @@ pub(crate) struct Checkpointer {
     running: bool,
     held_since: Option<Instant>,
     reported: bool,
+    syncs_commits: bool,
     requests: Option<Sender<()>>,
     copied: Receiver<Result<u32>>,
     thread: Option<JoinHandle<()>>,
@@ -148,6 +150,7 @@ impl Checkpointer {
             running: false,
             held_since: None,
             reported: false,
+            syncs_commits: false,
             requests: Some(requests),
             copied,
             thread: Some(thread),
@@ -178,6 +181,19 @@ impl Checkpointer {
     pub fn make_durable_later(&self) -> impl FnOnce() -> Result<()> + use<> {
         let wal = self.wal.clone();
         move || Ok(wal.sync_gently()?)
+    }
+
+    pub fn sync_commits(&mut self, writer: &Connection, syncs: bool) -> Result<()> {
+        if self.syncs_commits != syncs {
+            writer.pragma_update(None, "synchronous", if syncs { "FULL" } else { "OFF" })?;
+            self.make_durable()?;
+            self.syncs_commits = syncs;
+        }
+        Ok(())
+    }
+
+    pub fn checksums(&self) -> &Checksums {
+        self.main.checksums()
     }
 
     pub fn set_hidden(&self, writer: &Connection, is_hidden: bool) -> Result<()> {

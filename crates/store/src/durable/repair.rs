@@ -3,6 +3,7 @@
 //! It does not ask whether the power failed, or who has touched the file since. The file could be
 //! taken as it is or mended from the journals, and with its write-ahead log or without. Of those
 //! four states it takes the newest that its seal proves whole. If none is, it changes nothing.
+//! If readers have been shown a later one, it hides the file from them first.
 
 use std::fs::{self, File};
 use std::io;
@@ -18,6 +19,7 @@ use super::patch;
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use crate::checksums::{self, Found, checksum};
+use crate::drain::Drain;
 use crate::mapped::Mapped;
 use crate::{Error, Result, file, seal};
 
@@ -161,6 +163,16 @@ fn bring_back(
         .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed))
         .ok_or_else(broken)?;
     let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });
+    let first = latest.first.as_deref().ok_or_else(broken)?;
+    if fence.frames_shown() as usize > kept && seal::is_sealed(first) {
+        Drain::of(path).note_setback();
+        if fence.stop_readers()? {
+            commit_hidden(path, wal.as_ref().zip(frames[..kept].last()), kept, first, &latest)?;
+            fence.forget_index()?;
+            return bring_back(path, main, fence, size, purpose);
+        }
+        fence.forget_index()?;
+    }
 
     let mut in_frames = vec![false; hashes.len()];
     for frame in &frames[..kept] {
@@ -179,7 +191,6 @@ fn bring_back(
         tracing::info!(pages = wrong.len(), "mended data.db, whose last writes were lost");
     }
 
-    let first = latest.first.as_deref().ok_or_else(broken)?;
     main.checksums().start(&Found {
         page_size,
         in_file: &found.checksums,
@@ -213,6 +224,32 @@ fn bring_back(
     write_again(main, 1..found.checksums.len() as u32)?;
     settle(&folder, main, wal_file.as_ref())?;
     Ok(Vec::new())
+}
+
+/// Ends the log, after the `kept` frames that lead to `state`, with a commit that only hides the
+/// file. `last` is the last of those frames.
+fn commit_hidden(
+    path: &Path,
+    last: Option<(&Wal<'_>, &Frame<'_>)>,
+    kept: usize,
+    first: &[u8],
+    state: &State,
+) -> io::Result<()> {
+    let (path, pages, mut page) = (beside(path, "-wal"), seal::pages(first), first.to_vec());
+    let total = checksums::total(&state.checksums, pages, first.len());
+    seal::put(&mut page, total, seal::commits(first).wrapping_add(1), true);
+    File::options().create(true).append(true).open(&path)?;
+    let (file, mut frame) = (Mapped::open(&path)?, Vec::new());
+    let mut fresh = None;
+    let (wal, sum) = match last {
+        Some((wal, last)) => (wal, last.sum()),
+        None => {
+            let wal = &*fresh.insert(Wal::start(&file, first.len())?);
+            (wal, wal.first_sum())
+        }
+    };
+    wal.encode(sum, 1, pages, &page, &mut frame);
+    file.file().write_all_at(&frame, wal.offset(kept as u32) as u64)
 }
 
 fn newest_whole(verdict: impl Fn(Choice) -> Verdict) -> Option<Choice> {
@@ -249,12 +286,14 @@ fn unsealed_choice(
     Some(Choice { mended: true, with_wal: !is_behind })
 }
 
-/// The first release kept a second name for the log, in case another program deleted it.
+/// Takes the log back from its second name, if another program has deleted it.
 fn open_wal(path: &Path, folder: &Folder) -> io::Result<Option<Mapped>> {
     let (wal, link) = (beside(path, "-wal"), folder.wal_link());
     let len = |path: &Path| if_there(path.metadata()).map(|it| it.map_or(0, |it| it.len()));
     if len(&wal)? == 0 && len(&link)? > 0 {
         fs::copy(&link, &wal)?;
+        File::open(&wal)?.sync_all()?;
+        journal::sync_parent(&wal)?;
     }
     if_there(Mapped::open(&wal))
 }

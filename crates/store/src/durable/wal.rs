@@ -1,6 +1,8 @@
 //! Reads SQLite's write-ahead log, whose format is described at <https://sqlite.org/fileformat.html>.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::mapped::Mapped;
@@ -8,6 +10,7 @@ use crate::mapped::Mapped;
 pub(crate) const WAL_HEADER: usize = 32;
 pub(crate) const FRAME_HEADER: usize = 24;
 const MAGIC: u32 = 0x377f_0682;
+const VERSION: u32 = 3_007_000;
 
 /// The salts that tell one pass through the log from the next. Zero for an empty log.
 pub(super) type Generation = u64;
@@ -47,9 +50,25 @@ impl<'a> Wal<'a> {
         let wal = Self { file, header, page_size: 0 };
         let wal = Self { page_size: word(&wal.header, 8) as usize, ..wal };
         let sum = wal.checksum([0, 0], &wal.header[..24]);
-        let valid =
-            word(&wal.header, 0) & !1 == MAGIC && sum == [24, 28].map(|at| word(&wal.header, at));
+        let valid = word(&wal.header, 0) & !1 == MAGIC && sum == wal.first_sum();
         Ok(valid.then_some(wal))
+    }
+
+    /// Gives the file the header of a new generation, which has no frames.
+    pub fn start(file: &'a Mapped, page_size: usize) -> io::Result<Self> {
+        let salts = RandomState::new().hash_one(());
+        let words = [MAGIC, VERSION, page_size as u32, 0, (salts >> 32) as u32, salts as u32];
+        let mut wal = Self { file, header: [0; WAL_HEADER], page_size };
+        wal.header[..24].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+        let sum = wal.checksum([0, 0], &wal.header[..24]);
+        wal.header[24..].copy_from_slice(sum.map(u32::to_be_bytes).as_flattened());
+        file.file().write_all_at(&wal.header, 0)?;
+        Ok(wal)
+    }
+
+    /// The checksum that the first frame follows.
+    pub fn first_sum(&self) -> [u32; 2] {
+        [24, 28].map(|at| word(&self.header, at))
     }
 
     pub fn generation(&self) -> Generation {
@@ -68,7 +87,7 @@ impl<'a> Wal<'a> {
 
     /// The frames that SQLite would recover.
     pub fn recoverable(&self) -> io::Result<Vec<Frame<'a>>> {
-        let mut sum = [24, 28].map(|at| word(&self.header, at));
+        let mut sum = self.first_sum();
         let (mut frames, mut committed) = (Vec::new(), 0);
         while let Some(frame) = self.frame(frames.len() as u32)? {
             sum = self.checksum(self.checksum(sum, &frame.header[..8]), frame.bytes);

@@ -14,6 +14,7 @@ use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
+use crate::budget::free_disk;
 use crate::prepared::Prepared;
 use crate::{Result, Spool};
 
@@ -22,6 +23,8 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
 
 /// The index grows one shard at a time, so that no commit waits for all of it to be rehashed.
 const SHARDS: usize = 64;
+/// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
+const ROOM_TO_SPOOL: u64 = 256 << 20;
 
 /// Entries that were written together.
 pub(super) struct Chunk {
@@ -232,7 +235,8 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
     let mut run = select.run([])?;
     // A snapshot's merge has three files open, so what is already there stays off the heap.
     let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
-    let (mut spool, mut found, mut first_id) = (Spool::new(dir), Vec::new(), 0);
+    let mut spool = (free_disk(dir) >= ROOM_TO_SPOOL).then(|| Spool::new(dir));
+    let (mut heap, mut found, mut first_id) = (Vec::new(), Vec::new(), 0);
     while run.step()? {
         let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
         if found.is_empty() {
@@ -240,9 +244,13 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
         } else if first_id + found.len() as i64 != id.1.cast_signed() {
             return Err(damaged());
         }
-        spool.write_all(entries.2)?;
+        match &mut spool {
+            Some(spool) => spool.write_all(entries.2)?,
+            None => heap.push(Chunk::new(newest.1, entries.2)),
+        }
         found.push((newest.1, entries.2.len()));
     }
+    let Some(spool) = spool else { return Ok((first_id, heap)) };
     let mut bytes = spool.finish()?;
     let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len) };
     Ok((first_id, found.into_iter().map(chunk).collect()))

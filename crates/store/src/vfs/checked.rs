@@ -24,7 +24,7 @@ fn frame_at(at: usize, page_size: usize) -> Option<(u32, usize)> {
 
 impl State {
     /// The bytes, if they lie within one page or frame that has a checksum. All of that is checked.
-    fn checked(&self, at: usize, len: usize) -> Result<Option<&[u8]>, c_int> {
+    fn compared(&self, at: usize, len: usize) -> Result<Option<&[u8]>, c_int> {
         let checksums = self.main.checksums();
         // Until it has opened the log a connection holds no read lock, and keeps nothing it reads.
         let live = checksums.page_size().filter(|_| !self.twin.is_null());
@@ -47,10 +47,17 @@ impl State {
         }
         page.inspect(|page| prefetch(page));
         let is_sound = match self.is_wal {
-            true => checksums.check_frame(number, page, self.began),
-            false => checksums.check_page(number, page, self.began),
+            true => checksums.is_frame_sound(number, page, self.began),
+            false => checksums.is_page_sound(number, page, self.began),
         };
         if is_sound { Ok(page.map(|page| &page[skip..skip + len])) } else { Err(SQLITE_CORRUPT) }
+    }
+
+    /// The same for bytes that SQLite is sure to use, so that a mismatch is damage.
+    fn checked(&self, at: usize, len: usize) -> Result<Option<&[u8]>, c_int> {
+        let outcome = self.compared(at, len);
+        self.main.checksums().judge(outcome != Err(SQLITE_CORRUPT));
+        outcome
     }
 
     /// Whether a read at this place begins a page.
@@ -107,7 +114,9 @@ pub(super) unsafe extern "C" fn fetch(
         let (state, at, len) = (&*state(file), at as usize, len as usize);
         let bytes =
             state.mapped.bytes(at, len + OVERREAD).ok().flatten().filter(|_| !IS_WIDE.get());
-        let bytes = bytes.filter(|bytes| match state.checked(at, len) {
+        // SQLite asks before it looks in its cache. So this may be a page that the open transaction
+        // has just added, of which the file has what was there before the database shrank.
+        let bytes = bytes.filter(|bytes| match state.compared(at, len) {
             Ok(None) => (prefetch(&bytes[..len]), true).1,
             checked => checked.is_ok(),
         });

@@ -145,11 +145,16 @@ impl Overlay {
             self.memory[place as usize..end].copy_from_slice(bytes);
             return Ok(());
         }
-        match &mut self.spill {
+        let spill = match &mut self.spill {
             Some(spill) => spill,
             None => self.spill.insert(ScratchFile::for_sql(&self.dir)?),
+        };
+        // A fork is the node's own, so no client's budget bounds it.
+        let is_new = place == self.places.len() as u64 * bytes.len() as u64;
+        if self.still.is_some() && is_new && place.is_multiple_of(MEMORY_BYTES as u64) {
+            spill.check_growth()?;
         }
-        .write_all_at(bytes, place)
+        spill.write_all_at(bytes, place)
     }
 
     fn block_bytes(&self) -> u64 {

@@ -5,6 +5,7 @@ mod identity;
 mod random;
 mod rebuilds;
 mod removals;
+mod setbacks;
 mod trims;
 mod volume;
 mod wipes;

@@ -82,9 +82,14 @@ impl Drop for Volume {
 
 /// Writes none, some or all of a file's changed pages to the disk, as the kernel might have.
 pub fn write_back_some(file: &Path, rng: &mut Rng) {
+    if file.exists() {
+        write_back(file, [0.0, 0.1, 0.5, 0.99, 1.0][rng.usize(..5)], rng);
+    }
+}
+
+pub fn write_back(file: &Path, share: f64, rng: &mut Rng) {
     const STEP: u64 = 16 << 10;
     let Ok(file) = File::open(file) else { return };
-    let share = [0.0, 0.1, 0.5, 0.99, 1.0][rng.usize(..5)];
     let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     for at in (0..file.metadata().unwrap().len()).step_by(STEP as usize) {
         if rng.f64() < share {

@@ -1,0 +1,106 @@
+//! What only one node holds outlives damage to its file: unsent writes, and idempotency keys.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use super::{dir_of, fleet_with_rows, flip_in, write_until_the_log_is_cut};
+use crate::harness::{Http, TestFleet, eventually};
+
+const UNSENT: &str = "SELECT value FROM items WHERE id = -1";
+
+/// The writer saves the identity anew whenever it looks whether to cut the log.
+fn await_two_looks_at_the_log(node: &Http, dir: &Path) {
+    for _ in 0..2 {
+        let before = fs::read(dir.join("identity")).unwrap();
+        node.write("UPDATE items SET value = random() WHERE id = 0").ok();
+        eventually("it looks", || fs::read(dir.join("identity")).unwrap() != before);
+    }
+}
+
+/// Stops `n2`, whose first unsent write is then further back than its log's usual bound, and flips a
+/// bit of another row.
+fn fleet_with_a_damaged_backlog() -> TestFleet {
+    let fleet = fleet_with_rows();
+    let node = fleet.n(2);
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (-1, 'unsent')").ok();
+    for _ in 0..11 {
+        node.write("REPLACE INTO items VALUES (0, randomblob(9000000))").ok();
+    }
+    await_two_looks_at_the_log(&node, &dir_of(&fleet, "n2"));
+    fleet.stop("n2").ok();
+    flip_in(&dir_of(&fleet, "n2").join("data.db"), b"value-1234.", 0, 1);
+    fleet
+}
+
+fn come_back(fleet: &TestFleet) {
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).await_health();
+}
+
+#[test]
+fn the_log_keeps_unsent_writes_past_its_bound_and_lets_them_go_once_a_peer_has_them() {
+    let fleet = fleet_with_a_damaged_backlog();
+    come_back(&fleet);
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows(UNSENT), json!([["unsent"]]));
+    assert_eq!(fleet.n(2).status()["stranded"], 0);
+
+    // With a member away nothing is sealed.
+    fleet.stop("n1").unwrap();
+    for _ in 0..11 {
+        fleet.n(2).write("REPLACE INTO items VALUES (0, randomblob(9000000))").ok();
+    }
+    eventually("the log is cut", || {
+        fleet.n(2).write("UPDATE items SET value = random() WHERE id = 0").ok();
+        !dir_of(&fleet, "n2").join("log/0000000000000000.log").exists()
+    });
+}
+
+#[test]
+fn unsent_writes_that_only_a_damaged_file_has_are_stranded_and_replayed_only_by_force() {
+    let fleet = fleet_with_a_damaged_backlog();
+    // As on a disk that had no room for it.
+    fs::remove_file(dir_of(&fleet, "n2").join("log/0000000000000000.log")).ok();
+    come_back(&fleet);
+    let node = fleet.n(2);
+    eventually("it is listed", || node.get("/v1/stranded").body.contains("unsent"));
+    let outcome = node.post("/v1/stranded/replay", "").ok();
+    assert!(outcome.to_string().contains("read from a damaged file"), "{outcome}");
+    assert_eq!(node.rows(UNSENT), json!([]));
+    node.post("/v1/stranded/replay?force=true", "").ok();
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows(UNSENT), json!([["unsent"]]));
+    assert_eq!(
+        fleet.n(0).rows("SELECT value FROM items WHERE id = 1234"),
+        json!([["value-1234."]])
+    );
+}
+
+#[test]
+fn a_retry_does_not_run_again_after_a_rebuild_though_its_write_had_left_the_log() {
+    const DEPOSIT: &str = "UPDATE items SET value = value + 100 WHERE id = 1";
+    for has_spare in [true, false] {
+        let fleet = TestFleet::up(3, 1);
+        let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+        node.write("INSERT INTO items VALUES (1, 0)").ok();
+        let token = node.write_keyed("the deposit", "", DEPOSIT).token();
+        write_until_the_log_is_cut(&node, &dir);
+        fleet.stop("n2").unwrap();
+        if has_spare {
+            fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+        } else {
+            // An earlier release kept none.
+            fs::remove_file(dir.join("replies.db")).ok();
+            flip_in(&dir.join("data.db"), b"rows_affected", 0, 1);
+        }
+        come_back(&fleet);
+        match node.write_keyed("the deposit", "", DEPOSIT) {
+            reply if has_spare => assert_eq!(reply.token(), token),
+            reply => _ = reply.refused(409, "conflict", "committed already"),
+        }
+        assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([[100]]));
+    }
+}

@@ -1,0 +1,107 @@
+//! Work that needs more room than the disk has waits, and the node goes on.
+
+use std::path::Path;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use crate::confined::SmallDisk;
+use crate::harness::{ITEMS, eventually, numbers};
+use crate::process::{Process, meshrow};
+
+const SECRET: &str = "--secret=0123456789abcdef";
+
+fn found(dir: &Path) -> Process {
+    assert!(meshrow("init", dir, &[SECRET]).status().unwrap().success());
+    let node = Process::start(dir, &[SECRET]);
+    node.http.await_health();
+    node.http.migrate(&ITEMS.replace("value", "value, pad")).ok();
+    node
+}
+
+/// Adds 4 MB of rows, and gives the token.
+fn add_rows(node: &Process, lot: u32) -> String {
+    let rows = format!("SELECT {lot} * 10000 + i, 0, randomblob(400) FROM n");
+    node.http.write(&format!("{} INSERT INTO items {rows}", numbers(10_000))).token()
+}
+
+fn assert_storage_never_failed(mut node: Process) {
+    node.child.kill().unwrap();
+    assert!(!node.log.take().unwrap().join().unwrap().contains("storage failed"));
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(400));
+    let origin = found(dir.path());
+    (0..10).for_each(|lot| drop(add_rows(&origin, lot)));
+    let args = ["--name=small", "--seed", &origin.peer, SECRET];
+    disk.start(&args).terminate();
+    let node = disk.start(&args);
+    let (http, wide) = (&node.http, "UPDATE items SET value = 1 WHERE id > 0");
+    for (round, change) in [(1, wide), (2, "CREATE INDEX by_pad ON items (pad)")] {
+        disk.leave(30);
+        if change == wide {
+            http.write(wide).refused(413, "too_large", "disk");
+        }
+        let reply =
+            if round == 1 { origin.http.write(change) } else { origin.http.migrate(change) };
+        eventually("health says why", || http.get("/v1/health").body.contains("more of the disk"));
+        http.write(&format!("INSERT INTO items VALUES (-{round}, 0, 0)")).ok();
+        disk.clear();
+        let total = http.rows_after(&reply.token(), "SELECT sum(value) FROM items");
+        assert_eq!(total, json!([[100_000]]));
+        http.await_health();
+        if change == wide {
+            // The WAL's file keeps its length, which would be room enough.
+            http.post("/v1/compact", "").ok();
+        }
+    }
+    assert_storage_never_failed(node);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_snapshot_of_changes_that_does_not_fit_is_declined_and_comes_once_there_is_room() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(900));
+    let mut origin = found(dir.path());
+    let node = disk.start(&["--name=small", "--seed", &origin.peer, SECRET, "--snapshot-mbit=1"]);
+    origin.terminate();
+    // While it has writes of its own to keep, it asks for changes and not for pages.
+    let write = || node.http.write("REPLACE INTO items VALUES (0, 0, randomblob(50000))").ok();
+    (0..500).for_each(|_| drop(write()));
+    disk.leave(270);
+    kill_process(node.pid(), Signal::STOP).unwrap();
+    let origin = Process::start(dir.path(), &[SECRET, "--seed", &node.peer]);
+    origin.http.await_health();
+    let tokens: Vec<_> = (0..25).map(|lot| add_rows(&origin, lot)).collect();
+    kill_process(node.pid(), Signal::CONT).unwrap();
+
+    eventually("it declines", || {
+        write();
+        node.http.status()["warnings"].to_string().contains("snapshot")
+    });
+    disk.clear();
+    assert_eq!(node.http.rows_after(&tokens[24], "SELECT count(*) FROM items"), json!([[250_001]]));
+    assert_storage_never_failed(node);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_file_with_many_unpruned_versions_opens_on_a_disk_with_little_room() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(600));
+    let mut origin = found(dir.path());
+    origin.http.migrate("CREATE TABLE names (name TEXT PRIMARY KEY)").ok();
+    let mut node = disk.start(&["--name=small", "--seed", &origin.peer, SECRET]);
+    // With a member away, nothing is pruned.
+    origin.terminate();
+    for lot in 0..10 {
+        let names = format!("SELECT printf('%150d', {lot} * 20000 + i) FROM n");
+        node.http.write(&format!("{} INSERT INTO names {names}", numbers(20_000))).ok();
+    }
+    node.terminate();
+    disk.leave(20);
+    let node = disk.start(&["--name=small", SECRET]);
+    node.http.write("INSERT INTO names VALUES ('one more')").ok();
+}

@@ -68,6 +68,20 @@ impl Manifest {
         }
     }
 
+    /// Whether the retired member `me` should keep its state and join as a new member, as a copy would.
+    /// While a member has been silent since the retirement, this disk may have the last copy of a
+    /// strict write that the two shared. No seal can have left that out yet.
+    pub fn lets_rejoin(&self, held: &Ledger, me: MemberId) -> bool {
+        let donor = &self.ledger;
+        let shares_decrees =
+            |a: &Ledger, b: &Ledger| a.decree_digest(b.decree_number()) == Some(b.latest_digest());
+        donor.is_retired(me)
+            && !donor.is_outlived_by_all(me)
+            && shares_decrees(donor, held)
+            && !held.frontier().into_iter().all(|write| donor.holds(write))
+            && matches!(self.plan(held, MemberId::default(), false), Install::Merge(_))
+    }
+
     pub fn chunks(&self) -> u64 {
         self.total_bytes.div_ceil(CHUNK_BYTES as u64)
     }

@@ -87,6 +87,8 @@ pub enum Output {
     },
     /// The image shows that this node's state cannot be kept, so it must stop answering.
     LeftOut,
+    /// The node is retired, but its state can be kept: do as for the engine's `Action::JoinAnew`.
+    Rejoin,
     /// Every chunk is stored. Install the image, then call [`Transfer::on_finished`].
     Install(ImageId),
     /// No donor gave an image.
@@ -346,6 +348,10 @@ impl Transfer {
             {
                 let others = offer.ledger.members().filter(|(id, _)| *id != self.me);
                 fetch.ask_also(from, others.map(|(_, it)| it.card.address), &mut self.rng);
+                false
+            }
+            Install::Replace if offer.lets_rejoin(held, self.me) => {
+                self.out.extend([Output::LeftOut, Output::Rejoin]);
                 false
             }
             Install::Replace => {

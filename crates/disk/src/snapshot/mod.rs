@@ -25,7 +25,7 @@ use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_core::engine::{Channel, Event, Site, State};
+use meshrow_core::engine::{Action, Channel, Event, Site, State};
 use meshrow_core::ids::Micros;
 use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
@@ -245,6 +245,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 stored.unwrap_or_else(|error| self.give_up(image, "keep", &error));
             }
             Output::LeftOut => self.context.run.emit(Event::LeftOut),
+            Output::Rejoin => drop(self.context.run.perform(Action::JoinAnew)),
             Output::Install(image) => self.install(image),
             Output::Failed => {
                 if self.receiving.is_some() {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Site, State};
-use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::ids::{MILLI, MemberId, Micros};
 use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
@@ -142,6 +142,10 @@ impl World {
                 self.run_mut(host).snapshots.transfer.on_bad_chunk(now, image);
             }
             Output::LeftOut => self.notify(host, Event::LeftOut),
+            Output::Rejoin => {
+                self.count("node: retired, and rejoins with its writes");
+                self.later(host, MILLI, Step::JoinAnew);
+            }
             Output::Install(image) => {
                 let delay = self.rng.u64(..=self.settings.transfer / 3);
                 self.later(host, delay, Step::Snapshots(Chore::Install(image)));

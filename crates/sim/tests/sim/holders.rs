@@ -110,6 +110,25 @@ fn a_strict_write_survives_its_retired_author_when_its_holders_move_to_new_disks
 }
 
 #[test]
+fn a_strict_write_survives_on_one_retired_disk_while_its_third_holder_is_missing() {
+    for survivor in [4, 5] {
+        play(7, |world| {
+            world.run(10 * SECOND)?;
+            let cut = world.isolate(&[4, 5, 6]);
+            assert!(world.commit_strict(4, Upsert(1, 7))?);
+            for host in [4, 5] {
+                world.must_retire(0, world.disk(host).member)?;
+            }
+            world.crash(survivor);
+            (4..7).filter(|host| *host != survivor).for_each(|host| drop(world.destroy(host)));
+            world.network.heal(cut);
+            world.boot(survivor);
+            assert_everywhere(world, 7)
+        });
+    }
+}
+
+#[test]
 fn a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_a_late_write() {
     play_with(5, &Settings { log_limit: 5, ..Settings::default() }, |world| {
         world.run(10 * SECOND)?;

@@ -10,7 +10,9 @@ back they took a snapshot, and no node had the row, although its author was stil
 **Fix.** Peers pull from a retired node until the next seal, if its decrees are theirs. Its own writes are frozen, so only other members' get in. An outcast
 names the running origins of other members that it holds, and waits for as long as the donors' images keep getting nearer to them.
 
-**What is left.** If the author and one holder are retired, and the other holder never returns, the retired holder strands the write. The
-retirement of that last holder takes force.
+That was not enough when the author is one of the two that were retired, since its writes are then frozen too. So while any member has been silent
+since its retirement, a retired disk keeps its tables and joins as [a copy would](copied_holders_strand_strict_write.md). Pruning waits for that member, so no seal has left
+anything out. Once all have reported, the fleet has every strict write that the disk does.
 
-**Test.** `holders::a_strict_write_survives_its_author_when_its_holders_were_retired`, in the simulator's suite. It fails without the fix.
+**Tests.** `holders::a_strict_write_survives_its_author_when_its_holders_were_retired` and `…_on_one_retired_disk_while_its_third_holder_is_missing`, in the
+simulator's suite. Both fail without the fix.

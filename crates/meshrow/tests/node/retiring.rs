@@ -83,3 +83,18 @@ fn members_that_leave_one_after_another_need_no_force_while_pruning_is_held_back
         node.post(&format!("/v1/members/{name}/retire"), "").ok();
     }
 }
+
+#[test]
+fn force_does_not_take_a_lost_members_name_for_its_replacement() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, lost) = (fleet.n(0), fleet.n(2).status()["member"].clone());
+    let lost = lost.as_str().unwrap();
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    let replacement = fleet.n(2).status()["member"].clone();
+    eventually("n0 knows of it", || node.members().iter().any(|it| it["id"] == replacement));
+    let choice = format!("{lost} (an old directory");
+    node.post("/v1/members/n2/retire?force=true", "").refused(409, "conflict", &choice);
+    node.post(&format!("/v1/members/{lost}/retire?force=true"), "").ok();
+    assert_eq!(fleet.n(2).status()["member"], replacement);
+}

@@ -83,10 +83,8 @@ fn what_is_left_of_transactions_that_the_log_lost_is_replayed_as_one() {
                   (SELECT max(rowid) FROM effects GROUP BY substr(sql, instr(sql, 'WHERE')))";
     file.execute_batch(forget).unwrap();
     let left = fleet.n(2).get("/v1/stranded").ok()["transactions"].as_array().unwrap().len();
-    let version = || {
-        fleet.n(2).write_keyed(&fastrand::u64(..).to_string(), "", "SELECT 1").ok()["version"]
-            .as_u64()
-    };
+    let version =
+        || fleet.n(2).write("REPLACE INTO items VALUES (-1, random())").ok()["version"].as_u64();
     let before = version().unwrap();
     replay_under_watch(&fleet, left as u64);
     assert!(left >= 5 && version().unwrap() - before < left as u64, "one transaction, and reports");

@@ -28,7 +28,7 @@ impl Node {
         if force && let Some(retired) = self.overrule_again(who).await? {
             return Ok(retired);
         }
-        let (id, name) = self.0.disk.with_ledger(|ledger| find_member(ledger, who))?;
+        let (id, name) = self.0.disk.with_ledger(|ledger| find_member(ledger, who, force))?;
         if id == me {
             let message = "a node cannot retire itself: stop it, and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
@@ -179,18 +179,24 @@ fn still_running(name: &str) -> ApiError {
     ApiError::new(Code::Conflict, message)
 }
 
-fn find_member(ledger: &Ledger, who: &str) -> Result<(MemberId, String), ApiError> {
+/// A name usually means the member that has it now. But it may have passed to a replacement since the
+/// operator looked, and force would retire that one while it runs.
+fn find_member(ledger: &Ledger, who: &str, force: bool) -> Result<(MemberId, String), ApiError> {
     let matching: Vec<_> = ledger
         .unretired()
         .filter(|(id, member)| {
-            member.card.name == who && !ledger.is_replaced(*id) || id.to_string() == who
+            member.card.name == who && (force || !ledger.is_replaced(*id)) || id.to_string() == who
         })
         .collect();
     match matching[..] {
         [(id, member)] => Ok((id, member.card.name.clone())),
         [] => Err(ApiError::new(Code::NotFound, format!("no member has the name or id {who:?}"))),
         _ => {
-            let ids: Vec<_> = matching.iter().map(|(id, _)| id.to_string()).collect();
+            let describe = |id: MemberId| match ledger.is_replaced(id) {
+                true => format!("{id} (an old directory, which was replaced)"),
+                false => id.to_string(),
+            };
+            let ids: Vec<_> = matching.iter().map(|(id, _)| describe(*id)).collect();
             let message =
                 format!("several members are named {who:?}: give one of {}", ids.join(", "));
             Err(ApiError::new(Code::Conflict, message))

@@ -166,6 +166,13 @@ async fn an_array_parameter_is_stored_in_the_notation_of_postgresql() {
     assert_eq!(both.unwrap_err().state, "0A000");
 }
 
+#[tokio::test]
+async fn a_bytea_parameter_is_not_taken_for_json() {
+    let (_cluster, client) = start().await;
+    let sql = "INSERT INTO t (id, ok) SELECT id, $1::bytea < raw FROM t WHERE j ->> 'a' = 'b'";
+    assert_eq!(client.execute(sql, &[&vec![1_u8, 2]]).await.unwrap(), 0);
+}
+
 /// PostgreSQL accepts each, and SQLite would give other values.
 const DIFFERENT: &[&str] = &[
     "CREATE VIEW v AS SELECT id FROM t WHERE ts > d",

@@ -103,7 +103,7 @@ impl Translator<'_> {
                 Parameter::Exact(from, _) => from,
                 _ => {
                     self.parameters[at] = Parameter::Exact(to, to.oid());
-                    to
+                    return Ok(Term::parameter(at, to.into()));
                 }
             },
             (Kind::Unknown, Origin::Constant(Value::Text(text))) => return self.literal(text, to),

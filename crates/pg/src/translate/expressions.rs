@@ -8,7 +8,7 @@ use sqlparser::ast::{
 
 use super::casts::{Context, cast_target};
 use super::operators::{chains_tests, check_grouping, symbol};
-use super::term::{Kind, Origin, Term};
+use super::term::{Kind, Term};
 use super::{Result, Translator, folded, rejected, unqualified, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
@@ -201,10 +201,7 @@ impl Translator<'_> {
                     Parameter::Unknown => Kind::Unknown,
                     _ => Kind::Opaque,
                 };
-                Ok(Term {
-                    origin: Origin::Parameter(at),
-                    ..Term::new(format!("?{}", at + 1), kind)
-                })
+                Ok(Term::parameter(at, kind))
             }
             _ => unsupported(format_args!("the constant {:.80}", value.to_string())),
         }

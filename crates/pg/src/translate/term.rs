@@ -81,6 +81,15 @@ impl Term {
         Self { sql, kind: kind.into(), origin: Origin::Constant(value), not_null }
     }
 
+    /// `at` counts from 0. A node refuses a bare blob parameter that might reach a JSON function.
+    pub fn parameter(at: usize, kind: Kind) -> Self {
+        let sql = match kind {
+            Kind::Known(Type::Bytes) => format!("CAST(?{} AS BLOB)", at + 1),
+            _ => format!("?{}", at + 1),
+        };
+        Self { sql, kind, origin: Origin::Parameter(at), not_null: false }
+    }
+
     pub fn is(&self, kind: Type) -> bool {
         self.kind == Kind::Known(kind)
     }

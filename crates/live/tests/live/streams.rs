@@ -33,6 +33,18 @@ async fn the_null_side_of_a_left_join_follows_the_other_table() {
 }
 
 #[tokio::test]
+async fn a_stream_converts_the_values_that_it_compares_with_a_time() {
+    let mut node = node();
+    node.migrate("CREATE TABLE certs (id INTEGER PRIMARY KEY, seen TIMESTAMPTZ, since TEXT)");
+    let mut client = node.subscribe("SELECT id FROM certs WHERE seen > since").await;
+    node.write(
+        "INSERT INTO certs VALUES (1, '2027-01-05 20:00:00', '2027-01-05T09:00:00Z'),
+            (2, '2027-01-05 08:00:00', '2027-01-05T09:00:00Z')",
+    );
+    assert_eq!(client.changes().await, ["Insert [1]"]);
+}
+
+#[tokio::test]
 async fn a_changed_row_or_total_is_an_update() {
     let mut node = node();
     let mut count = node.subscribe("SELECT count(*) FROM services").await;

@@ -15,6 +15,10 @@ use crate::types::parse_bool;
 pub(crate) const SERVER_VERSION: &str = "14.0";
 pub(crate) const TOKEN: &str = "meshrow.token";
 const MAX_UNFOLLOWED: usize = 16;
+/// A setting's value, and that of `meshrow.after`. Each savepoint keeps copies.
+const MAX_VALUE_BYTES: (usize, usize) = (8 << 10, 1 << 20);
+/// PostgreSQL cuts an application's name to this.
+const NAME_BYTES: usize = 63;
 
 /// Facts about the server. Setting one is fine only to the value that it has.
 const FIXED: &[(&str, &str)] = &[
@@ -240,7 +244,15 @@ impl Settings {
         Ok(())
     }
 
-    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+    pub fn set(&mut self, name: &str, mut value: &str) -> Result<()> {
+        if name.eq_ignore_ascii_case("application_name") {
+            value = &value[..value.floor_char_boundary(NAME_BYTES)];
+        }
+        let is_tokens = name.eq_ignore_ascii_case("meshrow.after");
+        let most = if is_tokens { MAX_VALUE_BYTES.1 } else { MAX_VALUE_BYTES.0 };
+        if value.len() > most {
+            fail!(TOO_LARGE, "the value of {name:.63} is limited to {} KiB", most >> 10);
+        }
         let invalid =
             || Error::new(state::BAD_SETTING, format!("invalid value for \"{name}\": \"{value}\""));
         let flag = || parse_bool(value).ok_or_else(invalid);

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
+use crate::budget::Idle;
 use crate::drain::{Drain, Lease, ReadKind};
 use crate::prepared::Prepared;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
@@ -90,7 +91,7 @@ struct Pool {
     withdrawn: Arc<AtomicBool>,
     /// The file's, when the pool was made. Another one withdraws it.
     setbacks: u64,
-    idle: Mutex<Vec<Reader>>,
+    idle: Arc<Idle<Reader>>,
     /// The last schema that a reader took up, with SQLite's number for it.
     schema: Mutex<Option<(i64, Arc<Schema>)>>,
 }
@@ -129,7 +130,7 @@ impl Readers {
         connect: fn(&Path) -> Result<Connection>,
         withdrawn: Arc<AtomicBool>,
     ) -> Self {
-        let (dir, idle) = (path.parent().unwrap_or(Path::new(".")).into(), Mutex::default());
+        let (dir, idle) = (path.parent().unwrap_or(Path::new(".")).into(), Idle::new(IDLE_READERS));
         let drain = Drain::of(path);
         Self(Arc::new(Pool {
             path: path.to_owned(),
@@ -147,7 +148,7 @@ impl Readers {
     /// since a connection may be opened at any time.
     pub fn withdraw(&self) {
         self.0.withdrawn.store(true, Ordering::SeqCst);
-        self.0.idle.lock().clear();
+        self.0.idle.clear();
     }
 
     pub fn is_withdrawn(&self) -> bool {
@@ -258,6 +259,7 @@ impl Readers {
         let mut conn = (self.0.connect)(&self.0.path)?;
         policy::require_known_names(&conn)?;
         crate::members::install(&conn)?;
+        budget::bound_functions(&mut conn)?;
         conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { .. } if policy::refusal(&context).is_some() => Authorization::Deny,
             _ => Authorization::Allow,
@@ -287,7 +289,7 @@ impl Readers {
 
     fn take(&self, may_open: fn() -> Result<(), ApiError>) -> Result<Reader> {
         self.vouch(Ok(()))?;
-        if let Some(reader) = self.0.idle.lock().pop() {
+        if let Some(reader) = self.0.idle.take() {
             return Ok(reader);
         }
         may_open().map_err(Error::Client)?;
@@ -298,9 +300,8 @@ impl Readers {
     }
 
     fn give_back(&self, reader: Reader) {
-        let mut idle = self.0.idle.lock();
-        if idle.len() < IDLE_READERS && reader.conn.is_autocommit() {
-            idle.push(reader);
+        if reader.conn.is_autocommit() {
+            self.0.idle.keep(reader);
         }
     }
 }

@@ -54,6 +54,9 @@ pub(crate) struct Facts {
     counts_a_table: bool,
     /// It calls a function that is [quadratic](turn::is_quadratic).
     quadratic: bool,
+    /// It calls any function, and one that [takes paths](turn::takes_paths).
+    calls: bool,
+    takes_paths: bool,
     /// It or a default that it meets calls `changes()`, or one of [`policy::OWN_FUNCTIONS`].
     may_read_connection: bool,
     /// Its own text calls `changes()`.
@@ -109,7 +112,8 @@ impl Sandbox {
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::pin::install_random(conn)?;
         policy::require_known_names(conn)?;
-        meshrow_values::install(conn)?;
+        meshrow_values::install(conn, budget::admit_call)?;
+        budget::bound_functions(conn)?;
         crate::members::install(conn)?;
         replace_own_functions(conn, &watch)?;
         let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
@@ -220,7 +224,10 @@ impl Visit<'_> {
         let compiled = fresh.as_mut().or_else(|| recent.get_mut(&statement.sql));
         let Compiled { prepared, facts } = compiled.expect("it is one or the other");
         let usual = if *writing { MAX_ROW_BYTES } else { MERGED_ROW_BYTES as usize };
-        let limit = size.map_or(usual, |size| turn::value_bytes(size, facts.quadratic).min(usual));
+        // A write's translation calls functions for most of its values, once for each.
+        let repeats = if *writing { facts.takes_paths } else { facts.calls };
+        let on_turn = |size| turn::value_bytes(&statement.sql, size, facts.quadratic, repeats);
+        let limit = size.map_or(usual, on_turn).min(usual);
         let run = || {
             watch.lock().check(Duration::from_millis(5) * u32::from(facts.counts_a_table))?;
             if !*writing && !prepared.is_read_only() {
@@ -239,13 +246,15 @@ impl Visit<'_> {
             }
             Ok(changed)
         };
-        let result = run();
+        let size = size.unwrap_or_else(|| statement.size());
+        let result = budget::bounded(self.conn, budget::STEPS_ALONE, size, run);
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
         if let Some(compiled) = fresh {
             self.sandbox.remember(&statement.sql, compiled);
         }
         result.map_err(|error| match error {
             Error::Client(it) if it.code == Code::TooLarge && limit < usual => Error::Slow,
+            Error::Client(it) => Error::Client(budget::too_long(&it.error).unwrap_or(it)),
             error => error,
         })
     }
@@ -352,6 +361,8 @@ impl Watch {
             AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
             AuthAction::Function { function_name } => {
                 self.facts.quadratic |= turn::is_quadratic(function_name);
+                self.facts.takes_paths |= turn::takes_paths(function_name);
+                self.facts.calls = true;
                 let mut own = policy::OWN_FUNCTIONS.iter().map(|it| it.0).chain(["changes"]);
                 self.facts.may_read_connection |=
                     own.any(|it| it.eq_ignore_ascii_case(function_name));

@@ -23,6 +23,8 @@ const OVERTIME: Duration = Duration::from_secs(5);
 const VALUE_BYTES: usize = 1 << 20;
 /// The same, for functions whose time is the product of their arguments' lengths.
 const QUADRATIC_VALUE_BYTES: usize = 8 << 10;
+/// The product of a value's length and its statement's, where calls may go through it again and again.
+const REPEATED_BYTES: usize = 1 << 27;
 const QUADRATIC: &[&str] = &[
     "glob",
     "instr",
@@ -41,9 +43,23 @@ pub(crate) fn is_quadratic(function: &str) -> bool {
     QUADRATIC.iter().any(|name| name.eq_ignore_ascii_case(function))
 }
 
-/// The largest value that a statement of `size` bytes may handle during a turn.
-pub(crate) fn value_bytes(size: usize, quadratic: bool) -> usize {
-    if quadratic { QUADRATIC_VALUE_BYTES } else { VALUE_BYTES + size }
+/// Whether the function may go through a whole document for each of its arguments.
+pub(crate) fn takes_paths(function: &str) -> bool {
+    let function = function.to_ascii_lowercase();
+    let verb = function.strip_prefix("json_").or_else(|| function.strip_prefix("jsonb_"));
+    verb.is_some_and(|verb| {
+        ["extract", "insert", "array_insert", "remove", "replace", "set"].contains(&verb)
+    })
+}
+
+/// The largest value that a statement of `size` bytes may handle during a turn. If it `repeats`
+/// work on a value, it may do so as often as its text has room for, with no look at the clock.
+pub(crate) fn value_bytes(sql: &str, size: usize, quadratic: bool, repeats: bool) -> usize {
+    match (quadratic, repeats) {
+        (true, _) => QUADRATIC_VALUE_BYTES,
+        (_, true) => (REPEATED_BYTES / sql.len().max(1)).clamp(QUADRATIC_VALUE_BYTES, VALUE_BYTES),
+        _ => VALUE_BYTES + size,
+    }
 }
 
 /// Whoever else wants the thread.

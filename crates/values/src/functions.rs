@@ -144,25 +144,50 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
 
+/// Asked before a function gets long arguments, with its name and their lengths. It refuses, or
+/// gives room that is kept during the call.
+pub type Admit<Room> = fn(&str, &[usize]) -> std::result::Result<Room, String>;
+
 /// Gives a connection PostgreSQL's operators.
-pub fn install(conn: &mut Connection) -> rusqlite::Result<()> {
+pub fn install<Room: 'static>(conn: &mut Connection, admit: Admit<Room>) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8
         | FunctionFlags::SQLITE_DETERMINISTIC
         | FunctionFlags::SQLITE_DIRECTONLY;
     for &(name, count, function) in FUNCTIONS {
         conn.create_scalar_function(name, count, flags, move |call| {
+            let _room = room_for(call, name, admit)?;
             let arguments = Arguments((0..call.len()).map(|at| argument(call, at)).collect());
             let has_null = arguments.0.contains(&Value::Null);
             result(if has_null { Ok(Value::Null) } else { function(&arguments) })
         })?;
     }
-    conn.create_aggregate_function("pg_sum", 1, flags, Fold(add))?;
-    conn.create_aggregate_function("pg_only", 1, flags, Fold(only))?;
+    conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
+    conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
     conn.create_collation("pg_numeric", numeric::compare)?;
     conn.create_collation("pg_interval", |left, right| {
         let length = |text: &str| text.parse().map(Interval::length).ok();
         length(left).cmp(&length(right))
     })
+}
+
+fn room_for<Room>(
+    call: &Context,
+    name: &str,
+    admit: Admit<Room>,
+) -> rusqlite::Result<Option<Room>> {
+    const SHORT_BYTES: usize = 4 << 10;
+    let length = |at| match call.get_raw(at) {
+        // Each bad byte becomes a character of three.
+        ValueRef::Text(bytes) if bytes.len() > SHORT_BYTES && str::from_utf8(bytes).is_err() => {
+            3 * bytes.len()
+        }
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len(),
+        _ => 0,
+    };
+    let lengths = || (0..call.len()).map(length);
+    let room =
+        lengths().any(|it| it > SHORT_BYTES).then(|| admit(name, &lengths().collect::<Vec<_>>()));
+    room.transpose().map_err(|refusal| rusqlite::Error::UserFunctionError(refusal.into()))
 }
 
 fn argument(call: &Context, at: usize) -> Value {
@@ -386,15 +411,16 @@ fn storable_json(text: &str) -> Result<Value> {
 }
 
 /// An aggregate that keeps one value. The function takes the value so far, if any, and the next.
-struct Fold(fn(Option<Value>, Value) -> Result<Option<Value>>);
+struct Fold<Room>(&'static str, Admit<Room>, fn(Option<Value>, Value) -> Result<Option<Value>>);
 
-impl Aggregate<Option<Value>, SqlValue> for Fold {
+impl<Room> Aggregate<Option<Value>, SqlValue> for Fold<Room> {
     fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Option<Value>> {
         Ok(None)
     }
 
     fn step(&self, call: &mut Context<'_>, kept: &mut Option<Value>) -> rusqlite::Result<()> {
-        *kept = self.0(kept.take(), argument(call, 0)).map_err(failure)?;
+        let _room = room_for(call, self.0, self.1)?;
+        *kept = self.2(kept.take(), argument(call, 0)).map_err(failure)?;
         Ok(())
     }
 

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use meshrow_schema::lexer::tokenize;
+use meshrow_schema::lexer::tokens;
 use meshrow_schema::quote;
-use regex_lite::Regex;
+use meshrow_store::budget;
+use regex_lite::{Regex, RegexBuilder};
 use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::types::{Value, ValueRef};
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, Result, ffi};
 
 use super::Context;
 use super::fill::{self, Object};
@@ -39,6 +40,9 @@ const ALWAYS_NULL: &[&str] = &[
     "pg_get_serial_sequence",
     "to_regtype",
 ];
+
+/// A pattern's text, and what it compiles to. Matching takes that times the length of the value.
+const MAX_PATTERN_BYTES: (usize, usize) = (4 << 10, 256 << 10);
 
 pub(super) fn install(
     conn: &mut Connection,
@@ -75,8 +79,11 @@ pub(super) fn install(
     })?;
     define(conn, "pg_elements", |call| Some(elements(text(call)?).into()))?;
     conn.create_scalar_function("regexp", 2, FunctionFlags::SQLITE_UTF8, |call| {
+        check_pattern(call.get_raw(0))?;
         let compile = |pattern: ValueRef| -> Result<_, Box<dyn std::error::Error + Send + Sync>> {
-            Ok(Regex::new(pattern.as_str()?)?)
+            // Each is kept until the statement ends.
+            budget::check(0)?;
+            Ok(compile(pattern.as_str()?)?)
         };
         let pattern = call.get_or_create_aux(0, compile)?;
         Ok(call.get_raw(1).as_str().ok().map(|text| pattern.is_match(text)))
@@ -84,6 +91,7 @@ pub(super) fn install(
     // SQLite calls these for LIKE, and for MATCH, which stands for ILIKE.
     for (name, count) in [("like", 2), ("like", 3), ("match", 2)] {
         conn.create_scalar_function(name, count, FunctionFlags::SQLITE_UTF8, move |call| {
+            check_pattern(call.get_raw(0))?;
             let text = |at| call.get_raw(at).as_str().ok();
             let escape = if count > 2 { text(2) } else { Some("\\") };
             let Some(((pattern, text), escape)) = text(0).zip(text(1)).zip(escape) else {
@@ -96,6 +104,18 @@ pub(super) fn install(
         })?;
     }
     install_lookups(conn, objects)
+}
+
+/// A pattern is parsed whole before any limit of the compiler's applies.
+fn check_pattern(pattern: ValueRef) -> Result<()> {
+    match pattern.as_bytes().is_ok_and(|pattern| pattern.len() > MAX_PATTERN_BYTES.0) {
+        true => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_TOOBIG), None)),
+        false => Ok(()),
+    }
+}
+
+fn compile(pattern: &str) -> Result<Regex, regex_lite::Error> {
+    RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES.1).build()
 }
 
 fn like_pattern(
@@ -112,7 +132,7 @@ fn like_pattern(
             _ => regex_lite::escape(&next.to_string()),
         };
     }
-    Regex::new(&format!("(?s{})^{regex}$", if ignores_case { "i" } else { "" }))
+    compile(&format!("(?s{})^{regex}$", if ignores_case { "i" } else { "" }))
 }
 
 fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<()> {
@@ -128,7 +148,7 @@ fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<
         })
     };
     let oid: Lookup = |objects, call| {
-        Some(fill::oid_of(objects, &tokenize(text(call)?).last()?.unquoted())?.into())
+        Some(fill::oid_of(objects, &tokens(text(call)?).last()?.unquoted())?.into())
     };
     let lookups: [(_, Lookup); 5] = [
         ("pg_get_indexdef", definition),
@@ -140,7 +160,7 @@ fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<
         // A cast to regclass, which turns a name into an OID and an OID into a name.
         ("pg_regclass", |objects, call| match object(objects, call) {
             Some(object) => Some(quote_if_needed(&object.name).into()),
-            None => Some(fill::oid_of(objects, &tokenize(text(call)?).last()?.unquoted())?.into()),
+            None => Some(fill::oid_of(objects, &tokens(text(call)?).last()?.unquoted())?.into()),
         }),
     ];
     for (name, lookup) in lookups {
@@ -172,7 +192,8 @@ fn elements(array: &str) -> String {
         Err(_) => format!("{:?}", it.trim_matches('"')),
     };
     let parts = array.split(['{', '}', ',', ' ']).filter(|it| !it.is_empty());
-    format!("[{}]", parts.map(element).collect::<Vec<_>>().join(","))
+    let list: String = parts.map(|it| element(it) + ",").collect();
+    format!("[{}]", list.trim_end_matches(','))
 }
 
 pub(super) fn quote_if_needed(name: &str) -> String {

@@ -13,13 +13,16 @@ use std::time::Instant;
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::Token;
-use meshrow_store::{Column, Description, MAX_ROW_BYTES, RowSink, budget};
+use meshrow_store::{Column, Description, RowSink, budget};
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, types};
 
 pub(crate) use self::rewrite::translate;
 use crate::settings::Settings;
+
+/// The longest definition fits. The catalog's functions copy values outside SQLite, several times.
+const MAX_VALUE_BYTES: i32 = 4 << 20;
 
 /// Who asks.
 #[derive(Default)]
@@ -67,7 +70,7 @@ pub(crate) fn describe(sql: &str) -> Result<Description, ApiError> {
         let columns = statement.columns().map(column).collect();
         Ok(Description { parameters: statement.parameter_count(), columns, ..Default::default() })
     };
-    tokio::task::block_in_place(|| budget::confine(describe))?.map_err(refusal)
+    meshrow_node::block_in_place(|| budget::confine(describe))?.map_err(refusal)
 }
 
 /// Runs a query that [`translate`] gave.
@@ -83,7 +86,9 @@ pub(crate) fn query(
     let mut conn = open(schema, context).map_err(refusal)?;
     let should_stop = move || cancel.load(Relaxed) || Instant::now() > deadline;
     conn.progress_handler(1000, Some(should_stop)).map_err(refusal)?;
-    budget::confine(|| run(&conn, sql, values, sink))?
+    budget::confine(|| {
+        budget::bounded(&conn, budget::STEPS_ALONE, sql.len(), || run(&conn, sql, values, sink))
+    })?
 }
 
 fn run(
@@ -116,9 +121,10 @@ fn open(schema: &Catalog, context: Context) -> rusqlite::Result<Connection> {
     conn.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     let objects = Arc::new(fill::objects(schema));
     functions::install(&mut conn, context, &objects)?;
+    budget::bound_functions(&mut conn)?;
     conn.execute_batch(include_str!("tables.sql"))?;
     fill::fill(&conn, &objects)?;
-    conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_ROW_BYTES as i32)?;
+    conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     conn.pragma_update(None, "query_only", true)?;
     conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
         AuthAction::Function { function_name: "load_extension" | "fts3_tokenizer" }
@@ -134,6 +140,10 @@ fn refusal(error: rusqlite::Error) -> ApiError {
         _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) => {
             ApiError::new(Code::Timeout, "the statement ran past its time limit")
         }
+        _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::TooBig) => ApiError::new(
+            Code::TooLarge,
+            "a value or pattern is too large for a query of PostgreSQL's catalog",
+        ),
         rusqlite::Error::SqlInputError { msg, .. } => {
             ApiError::new(Code::BadSql, format!("{msg} (in a query of PostgreSQL's catalog)"))
         }

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use meshrow_node::WriteOptions;
+use meshrow_node::block_in_place;
 use meshrow_schema::{Catalog, Change, Draft};
 use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
-use tokio::task::block_in_place;
 
 use super::lease::Lease;
 use super::locks::{Check, Held, Locks};
@@ -24,6 +24,8 @@ use crate::sql::Modes;
 
 const MAX_BYTES: usize = 256 << 20;
 const MAX_SAVEPOINTS: usize = 10_000;
+/// More than these are refused early, as is all that a session may keep.
+const USUAL_SAVEPOINTS: usize = 16;
 
 pub(super) struct Transaction {
     /// Begun by `BEGIN`, and not just by several statements sent together.
@@ -291,6 +293,9 @@ impl Transaction {
     pub fn savepoint(&mut self, name: &str, settings: &Settings) -> Result<()> {
         if self.savepoints.len() >= MAX_SAVEPOINTS {
             fail!(TOO_LARGE, "a transaction is limited to {MAX_SAVEPOINTS} savepoints");
+        }
+        if self.savepoints.len() >= USUAL_SAVEPOINTS {
+            budget::check_to_keep()?;
         }
         self.savepoints.push(Savepoint {
             name: name.to_owned(),

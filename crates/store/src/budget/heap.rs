@@ -89,6 +89,11 @@ pub fn check_to_keep() -> Result<(), ApiError> {
     if fits(MEDIUM_BYTES, 0) { Ok(()) } else { Err(shortage(0)) }
 }
 
+/// Whether the heap has gone on growing after all work was refused.
+pub fn is_exhausted() -> bool {
+    used() > memory() / 100 * 70
+}
+
 /// Memory that is about to be allocated. It counts as used until this is dropped.
 #[derive(Debug, Default)]
 #[must_use]

@@ -1,4 +1,4 @@
-//! What clients may take of the process's memory, stack, disk and descriptors.
+//! What clients may take of the process's memory, stack, time, disk and descriptors.
 //!
 //! Each check looks at what the whole process uses, and not at a tally for one kind of client, so
 //! no mix of requests adds up to more. Only clients' work is ever refused: what lies above their
@@ -6,19 +6,25 @@
 
 mod descriptors;
 mod disk;
+mod effort;
 mod heap;
 mod statement;
 mod temporary;
+mod tidy;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
 pub(crate) use self::disk::check_room;
 pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
+pub(crate) use self::effort::{NOTED_BYTES, admit_call, note_value};
+pub use self::effort::{STEPS_ALONE, STEPS_SHARED, bound_functions, bounded, too_long};
 pub use self::heap::{
-    Reservation, check, check_rest, check_to_keep, memory, reserve, reserve_for_row,
+    Reservation, check, check_rest, check_to_keep, is_exhausted, memory, reserve, reserve_for_row,
     reserve_to_encode, set_memory, token_bytes, used,
 };
 pub(crate) use self::heap::{count, weight};
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;
+pub(crate) use self::tidy::Idle;
+pub use self::tidy::keep_tidy;

@@ -149,6 +149,17 @@ pub(super) fn refuse(refusal: Refusal) -> Refusal {
     refusal
 }
 
+/// Room for a function that the SQL has called to take `bytes` outside SQLite.
+pub(super) fn reserve_for_call(bytes: usize) -> Result<heap::Reservation, ApiError> {
+    if bytes.cast_signed() <= GRANTED_BYTES {
+        return Ok(heap::Reservation::default());
+    }
+    RUNNING.with(|running| {
+        running.went_large.update(|went| went || bytes.cast_signed() > USUAL_BYTES)
+    });
+    heap::reserve(bytes).map_err(|_| refuse(Refusal::Memory(bytes)).into())
+}
+
 /// Whether SQLite may allocate at this depth of the stack.
 #[inline]
 pub(crate) fn may_descend() -> bool {

@@ -61,6 +61,18 @@ pub fn give_back() {
     unsafe { mi::mi_collect(true) }
 }
 
+/// While this is on, the allocator keeps no freed memory for its next blocks.
+pub(crate) fn purge_at_once(is_on: bool) {
+    // SAFETY: it takes no pointers, and the allocator reads the option afresh at each use.
+    let delay = |millis| unsafe { mi::mi_option_set(mi::mi_option_purge_delay, millis) };
+    if is_on {
+        // What waits for the delay to pass is collected only while there is one.
+        delay(1);
+        give_back();
+    }
+    delay(if is_on { 0 } else { PURGE_MILLIS });
+}
+
 fn counted(block: *mut u8, bytes: usize) -> *mut u8 {
     count(weight(block.addr(), bytes));
     block
@@ -137,6 +149,9 @@ unsafe impl GlobalAlloc for Counted {
 unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
     if !budget::may_descend() {
         return ptr::null_mut();
+    }
+    if bytes as usize > budget::NOTED_BYTES {
+        budget::note_value(bytes as usize);
     }
     // SAFETY: any size may be asked for, and a refused block is not used again.
     unsafe {

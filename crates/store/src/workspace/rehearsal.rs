@@ -10,10 +10,10 @@ use foldhash::{HashMap, HashSet};
 use meshrow_api::{Code, StatementResult};
 use meshrow_core::rows::{Effect, EffectReader, TableId};
 use meshrow_schema::Change;
-use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
 use super::Workspace;
+use crate::budget::Idle;
 use crate::runner::Runner;
 use crate::script::conflict;
 use crate::table::Table;
@@ -31,7 +31,7 @@ struct Pool {
     path: PathBuf,
     feed: Feed,
     limits: Limits,
-    idle: Mutex<Vec<Workspace>>,
+    idle: Arc<Idle<Workspace>>,
     /// Each reserved rehearsal holds a clone.
     seats: Arc<()>,
 }
@@ -68,7 +68,7 @@ impl Rehearsals {
             path: path.to_owned(),
             feed,
             limits,
-            idle: Mutex::default(),
+            idle: Idle::new(IDLE_WORKSPACES),
             seats: Arc::default(),
         }))
     }
@@ -85,7 +85,7 @@ impl Rehearsals {
         let (pool, started) = (self.0.clone(), Instant::now());
         // It comes first, so that no commit falls between the view and the news.
         let follower = pool.feed.follow();
-        let idle = pool.idle.lock().pop();
+        let idle = pool.idle.take();
         let renewed = idle.and_then(|mut idle| idle.renew().ok()?.then_some(idle));
         let mut workspace = renewed.map_or_else(|| Workspace::open(&pool.path), Ok)?;
         let mut spent = Duration::ZERO;
@@ -214,10 +214,7 @@ impl Drop for Rehearsal {
         let Some(workspace) = self.workspace.take() else { return };
         let is_clean = workspace.conn.is_autocommit() && workspace.schema.is_some();
         if is_clean && workspace.overlay.lock().clear().is_ok() {
-            let mut idle = self.pool.idle.lock();
-            if idle.len() < IDLE_WORKSPACES {
-                idle.push(workspace);
-            }
+            self.pool.idle.keep(workspace);
         }
     }
 }

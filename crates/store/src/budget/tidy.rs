@@ -1,0 +1,109 @@
+//! Gives back the memory that the process holds for nobody, once the budget needs it.
+//!
+//! That is what idle connections cache, and what the allocator keeps of freed blocks. Clients would
+//! be refused for the first, and the second is not counted at all.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::heap;
+
+/// The time between looks, while the process has under and over a quarter of its budget.
+const PERIOD: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(20));
+/// A connection that has gone unused for this many looks is idle.
+const LOOKS_TO_IDLE: u32 = 10;
+/// From this percentage of the budget, well before any client is refused, idle connections are closed.
+const SHED_FROM: usize = 25;
+/// Freed memory goes back at once from the second percentage, until the process is under the first.
+const THRIFT: (usize, usize) = (40, 50);
+
+static POOLS: Mutex<Vec<Weak<dyn Shed>>> = Mutex::new(Vec::new());
+
+trait Shed: Send + Sync {
+    /// Drops what has not been taken since the last call, if memory `is_wanted`.
+    fn shed(&self, is_wanted: bool);
+}
+
+/// Connections that are kept for their next use, while there is room for them.
+pub(crate) struct Idle<T> {
+    most: usize,
+    /// With how many of them, from the first, have lain unused.
+    kept: Mutex<(Vec<T>, usize)>,
+}
+
+impl<T: Send + 'static> Idle<T> {
+    pub fn new(most: usize) -> Arc<Self> {
+        let pool = Arc::new(Self { most, kept: Mutex::default() });
+        let mut pools = POOLS.lock();
+        pools.retain(|pool| pool.strong_count() > 0);
+        pools.push(Arc::<Self>::downgrade(&pool));
+        pool
+    }
+
+    pub fn take(&self) -> Option<T> {
+        let (kept, unused) = &mut *self.kept.lock();
+        let taken = kept.pop();
+        *unused = kept.len().min(*unused);
+        taken
+    }
+
+    pub fn keep(&self, item: T) {
+        let (kept, _) = &mut *self.kept.lock();
+        if kept.len() < self.most {
+            kept.push(item);
+        }
+    }
+
+    pub fn clear(&self) {
+        *self.kept.lock() = Default::default();
+    }
+}
+
+impl<T: Send> Shed for Idle<T> {
+    fn shed(&self, is_wanted: bool) {
+        let mut guard = self.kept.lock();
+        let (kept, unused) = &mut *guard;
+        // One stays, for a client that comes now and then.
+        let count = if is_wanted { kept.len().saturating_sub(1).min(*unused) } else { 0 };
+        let _closed: Vec<_> = kept.drain(..count).collect();
+        *unused = kept.len();
+        drop(guard);
+    }
+}
+
+/// Starts the thread that does this, for as long as the process runs.
+pub fn keep_tidy() -> io::Result<()> {
+    let pages = File::open("/proc/self/statm").ok();
+    let work = move || {
+        let (percent, mut is_thrifty) = (heap::memory() / 100, false);
+        for look in (0..LOOKS_TO_IDLE).cycle() {
+            if look == 0 {
+                let pools: Vec<_> = POOLS.lock().iter().filter_map(Weak::upgrade).collect();
+                pools.iter().for_each(|pool| pool.shed(heap::used() > SHED_FROM * percent));
+            }
+            let held = pages.as_ref().and_then(resident).unwrap_or_else(heap::used);
+            is_thrifty = held > percent * if is_thrifty { THRIFT.0 } else { THRIFT.1 };
+            crate::memory::purge_at_once(is_thrifty);
+            std::thread::sleep(if held < 25 * percent { PERIOD.0 } else { PERIOD.1 });
+        }
+    };
+    std::thread::Builder::new().name("tidy".into()).spawn(work).map(drop)
+}
+
+/// The process's memory, without the kernel's cache of its files.
+#[allow(unsafe_code)]
+fn resident(pages: &File) -> Option<usize> {
+    let mut text = [0; 128];
+    let length = pages.read_at(&mut text, 0).ok()?;
+    let mut counts =
+        str::from_utf8(&text[..length]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
+    let (all, of_files) = (counts.next()?.ok()?, counts.next()?.ok()?);
+    // SAFETY: it takes no pointers.
+    let page = unsafe { libc::sysconf(libc::_SC_PAGESIZE) };
+    Some(all.saturating_sub(of_files) * page as usize)
+}

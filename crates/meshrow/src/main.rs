@@ -104,8 +104,12 @@ fn keep_to_utc() {
 fn main() -> ExitCode {
     keep_to_utc();
     meshrow_store::configure();
-    match run(Cli::parse().command) {
+    let outcome = run(Cli::parse().command);
+    let is_heard = meshrow_node::log_queue::flush();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
+        // Standard error is not being read, and writing to it would keep the process alive.
+        Err(_) if !is_heard => ExitCode::FAILURE,
         Err(error) => {
             terminal::remark(format!("error: {error:#}"));
             ExitCode::FAILURE

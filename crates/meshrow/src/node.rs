@@ -3,8 +3,8 @@
 use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
 
-use meshrow_node::LogFormat;
 pub use meshrow_node::Options as Args;
+use meshrow_node::{LogFormat, log_queue};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
@@ -41,6 +41,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.resolve()?;
     start_logs(config.log_format)?;
+    meshrow_node::exit_when_a_part_dies();
     meshrow_node::run(config, meshrow_pg::serve)
 }
 
@@ -59,8 +60,10 @@ fn start_logs(format: LogFormat) -> anyhow::Result<()> {
         Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("MESHROW_LOG: {error}"))?,
         Err(_) => Targets::new().with_default(LevelFilter::INFO),
     };
-    // A log on a full disk must not take the node down.
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
+    log_queue::start()?;
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(|| log_queue::Lines)
+        .log_internal_errors(false);
     let logs = tracing_subscriber::registry().with(levels);
     match format {
         LogFormat::Text => logs.with(lines.with_ansi(stderr().is_terminal())).init(),

@@ -1,9 +1,13 @@
 //! The listening socket of a client interface, and which connections there is room for.
 
+use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code};
@@ -27,6 +31,18 @@ const FEW_REFUSALS: usize = 8;
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 /// While the node is full, a connection that has sent nothing for this long gives up its place.
 const SILENCE: Duration = Duration::from_millis(250);
+/// So does one that has not shown a right to it this long after its first byte.
+const INTRODUCTION: Duration = Duration::from_millis(750);
+
+tokio::task_local! {
+    static KEEPS_PLACE: Cell<bool>;
+}
+
+/// Lets the connection that is being served stay when the node is full. Call it once its client has
+/// shown a token, or has logged in or sent a request's whole head where none is needed.
+pub fn keep_place() {
+    let _ = KEEPS_PLACE.try_with(|keeps| keeps.set(true));
+}
 
 /// Listens on `runtime`. Accepted connections inherit the options set here.
 pub(crate) fn for_clients(address: SocketAddr, runtime: &Handle) -> io::Result<TcpListener> {
@@ -44,7 +60,7 @@ pub(crate) fn for_clients(address: SocketAddr, runtime: &Handle) -> io::Result<T
 /// Lets in the connections of all client interfaces.
 pub(crate) struct Lobby {
     refusals: Arc<Semaphore>,
-    /// Changes whenever silent connections must leave.
+    /// Changes whenever connections that have no right to their place must leave.
     crowded: watch::Sender<()>,
 }
 
@@ -102,13 +118,15 @@ impl Ticket {
         match self {
             Self::Admitted(mut crowded) => {
                 if speaks(&stream, crowded.changed(), stopping).await {
-                    serve(stream, None).await;
+                    give_way(serve(stream, None), crowded.changed()).await;
                 }
             }
             Self::Refused(refusal, permit) => {
                 let crowded = timeout(REFUSAL_TIME, many_are_refused(permit.semaphore()));
                 if speaks(&stream, crowded, stopping).await {
-                    let _ = timeout(REFUSAL_TIME, serve(stream, Some(refusal))).await;
+                    let crowded = many_are_refused(permit.semaphore());
+                    let refusing = give_way(serve(stream, Some(refusal)), crowded);
+                    let _ = timeout(REFUSAL_TIME, refusing).await;
                 }
             }
         }
@@ -130,6 +148,20 @@ async fn speaks(stream: &TcpStream, crowded: impl Future, stopping: impl Future)
         _ = stream.peek(&mut first) => true,
         () = must_leave => false,
     }
+}
+
+/// Runs `serving` to its end, unless it has not called [`keep_place`] when `crowded` resolves.
+async fn give_way(serving: impl Future<Output = ()>, crowded: impl Future) {
+    let mut serving = pin!(serving);
+    let mut must_leave = pin!(async {
+        sleep(INTRODUCTION).await;
+        crowded.await;
+    });
+    let either = poll_fn(|cx| match serving.as_mut().poll(cx) {
+        Poll::Pending if !KEEPS_PLACE.with(Cell::get) => must_leave.as_mut().poll(cx),
+        polled => polled,
+    });
+    KEEPS_PLACE.scope(Cell::new(false), either).await;
 }
 
 async fn many_are_refused(refusals: &Semaphore) {

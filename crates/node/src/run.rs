@@ -18,7 +18,7 @@ use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
 use crate::node::NOT_HANDED_OVER;
 use crate::threads::ClientThreads;
-use crate::{Config, Node, http, listen, prompt, secret, seeds};
+use crate::{Config, Node, http, listen, prompt, secret, seeds, vitals};
 
 /// Founds a fleet in an empty directory, whose node is then its only member.
 pub fn init(config: &Config) -> Result<()> {
@@ -55,6 +55,7 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
     crate::budget::set(config.memory);
+    meshrow_store::budget::keep_tidy()?;
     meshrow_store::prepare_restart()?;
     let clients = Arc::new(ClientThreads::start(config.client_threads)?);
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
@@ -113,6 +114,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
     let node =
         Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
+    tokio::spawn(vitals::take_pulse(link.clone()));
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());

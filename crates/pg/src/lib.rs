@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_api::ApiError;
-use meshrow_node::Node;
+use meshrow_node::{Node, Vital};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
@@ -46,6 +46,7 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
     let door = Door::new(&node.config().access)?;
     let server = Arc::new(Server { node, door, schemas: Schemas::default() });
     Ok(async move {
+        let _vital = Vital("the PostgreSQL listener");
         let mut sessions = JoinSet::new();
         loop {
             tokio::select! {
@@ -67,6 +68,7 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
 
 async fn attend(server: Arc<Server>, socket: TcpStream, refusal: Option<ApiError>) {
     if let Some(client) = server.door.admit(&server.node, socket, refusal).await {
+        meshrow_node::keep_place();
         Session::new(server, client).run().await;
     }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_node::Node;
+use meshrow_node::block_in_place;
 use meshrow_schema::lexer::{outermost, tokenize};
 use meshrow_schema::{Catalog, quote};
 use meshrow_store::{Describer, Description, MEMBERS_TABLE};
 use parking_lot::Mutex;
-use tokio::task::block_in_place;
 
 use crate::error::Result;
 use crate::sql::Typer;

@@ -76,6 +76,11 @@ impl Watch {
 }
 
 impl Engine {
+    /// Stops asking peers about the strict writes whose requests nobody waits for any more.
+    pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
+        self.strict.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
+    }
+
     pub(super) fn on_hold(&mut self, now: Micros, from: SocketAddr, asker: MemberId, hold: Hold) {
         let is_handover = hold.is_handover();
         if is_handover && self.answers_as_stopping(now, from) {

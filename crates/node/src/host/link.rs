@@ -77,11 +77,6 @@ impl Link {
     pub async fn reach(&self, goal: Goal, timeout: Duration) -> Option<Reached> {
         let timeout = timeout.as_micros() as Micros;
         self.ask(move |running, reply| {
-            // Waits can be long, so those whose clients have gone must not add up.
-            let gone = running.reaching.replies.extract_if(|_, reply| reply.is_closed());
-            for (request, _) in gone.collect::<Vec<_>>() {
-                running.handle(Event::StopAwaiting(request));
-            }
             let request = running.reaching.add(reply);
             running.handle(Event::Await { request, goal, timeout });
         })

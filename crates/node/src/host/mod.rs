@@ -3,7 +3,7 @@
 mod link;
 mod mail;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -36,6 +36,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const _: () = assert!(meshrow_core::engine::MAX_DATAGRAM_FRAME == meshrow_net::MAX_DATAGRAM_FRAME);
 /// The longest that news of a commit is postponed. The timer for that is set once in half this time.
 const DOZE: Micros = 40 * MILLI;
+/// How often callers that have gone are looked for.
+const SWEEP_GAP: Micros = 100 * MILLI;
 const WARNING_GAP: Micros = 5 * SECOND;
 const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 
@@ -66,6 +68,7 @@ pub(crate) struct Running {
     pub run: Run,
     clock: Clock,
     next_clock_warning: Micros,
+    next_sweep: Micros,
     confirming: Waiting<(bool, usize)>,
     reaching: Waiting<Reached>,
     has_been_ready: bool,
@@ -87,6 +90,20 @@ impl Running {
             warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
             let gap = if warnings.is_empty() { SECOND / 2 } else { CLOCK_WARNING_GAP };
             self.next_clock_warning = now + gap;
+        }
+    }
+
+    /// Waits can be long, and a client that hangs up frees its place, so the engine must forget it.
+    fn forget_gone_callers(&mut self, now: Micros) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_GAP;
+            let gone = self.confirming.take_gone();
+            if !gone.is_empty() {
+                self.engine.stop_confirming(|request| gone.contains(&request));
+            }
+            for request in self.reaching.take_gone() {
+                self.handle(Event::StopAwaiting(request));
+            }
         }
     }
 
@@ -122,6 +139,10 @@ impl<T> Waiting<T> {
         self.last += 1;
         self.replies.insert(self.last, reply);
         self.last
+    }
+
+    fn take_gone(&mut self) -> BTreeSet<u64> {
+        self.replies.extract_if(|_, reply| reply.is_closed()).map(|(request, _)| request).collect()
     }
 
     fn answer(&mut self, request: u64, answer: T) {
@@ -208,6 +229,7 @@ impl Host {
     /// Ticks the engine if that is due, and returns when it is due next and until when it rests.
     fn tick(&mut self) -> Option<(Micros, Option<Micros>)> {
         let (running, now) = (self.running.as_mut()?, self.clock.now());
+        running.forget_gone_callers(now.steady);
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
             running.lag.roll(running.engine.clocks().wall(now.steady), running.engine.ledger());
@@ -316,6 +338,7 @@ impl Host {
             run,
             clock: self.clock.clone(),
             next_clock_warning: 0,
+            next_sweep: 0,
             confirming: Waiting::new(),
             reaching: Waiting::new(),
             has_been_ready: false,

@@ -31,6 +31,11 @@ fn required_role(method: &Method, path: &str) -> Option<Role> {
     }
 }
 
+/// Whether anyone may make this request.
+pub(super) fn is_public<B>(request: &Request<B>) -> bool {
+    required_role(request.method(), request.uri().path()).is_none()
+}
+
 /// The reply to a request that must not go on.
 pub(super) fn refusal<B>(access: &Access, request: &Request<B>) -> Option<Response> {
     let needed = required_role(request.method(), request.uri().path())?;

@@ -9,8 +9,10 @@ mod page;
 mod params;
 mod reply;
 mod routes;
+mod unheeded;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -25,22 +27,26 @@ use hyper_util::service::TowerToHyperService;
 use meshrow_api::ApiError;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::Node;
+use self::unheeded::Unheeded;
 use crate::threads::Socket;
+use crate::{Node, Vital, keep_place};
 
 /// How long requests in progress get to finish at shutdown.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
-/// The most that a connection of HTTP/1 reads at once, which also limits a request's head.
+/// The most that a connection of HTTP/1 reads at once, and the limit on any request's head.
 const BUFFER_BYTES: usize = 128 << 10;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// How long after its first byte a connection has to complete the head of a request.
+const FIRST_HEAD_TIME: Duration = Duration::from_secs(30);
 /// Each subscription holds a stream of HTTP/2 open, and a client's requests past this wait.
 const MAX_STREAMS: u32 = 16_384;
 
 /// Serves clients until the node stops.
 pub(crate) async fn serve(listener: TcpListener, node: Node) {
+    let _vital = Vital("the HTTP listener");
     let router = routes::router(node.clone());
     let tls = node.config().access.tls().map(|mut config| {
         Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
@@ -74,9 +80,16 @@ where
 {
     let routes = TowerToHyperService::new(router);
     let keep_alive = full.is_none();
-    let service = service_fn(move |request: Request<Incoming>| {
-        let refusal = guard::refusal(&node.config().access, &request);
+    let (unheeded, has_asked) = (Arc::<Unheeded>::default(), AtomicBool::new(false));
+    let service = service_fn(|request: Request<Incoming>| {
+        has_asked.store(true, Relaxed);
+        let (access, is_public) = (&node.config().access, guard::is_public(&request));
+        let refusal = guard::refusal(access, &request);
+        if access.is_open() || refusal.is_none() && !is_public {
+            keep_place();
+        }
         let refusal = refusal.or_else(|| guard::lack_of_room(full.as_ref(), &request));
+        let tally = (is_public || refusal.is_some()).then(|| unheeded.count());
         let routed = match refusal {
             None => Ok(routes.call(request)),
             Some(refusal) => {
@@ -85,16 +98,32 @@ where
             }
         };
         async {
-            match routed {
-                Ok(reply) => reply.await,
-                Err(refusal) => Ok(refusal),
-            }
+            let reply = match routed {
+                Ok(reply) => reply.await?,
+                Err(refusal) => refusal,
+            };
+            Ok::<_, std::convert::Infallible>(match tally {
+                Some(tally) => Box::pin(tally.follow(reply)).await,
+                None => reply,
+            })
         }
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // Pooled connections may idle for as long as they like. TCP keep-alive finds the dead ones.
     builder.http1().header_read_timeout(None).max_buf_size(BUFFER_BYTES).keep_alive(keep_alive);
     builder.http2().timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS);
-    // A client that hangs up is no fault of the node's.
-    let _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await;
+    builder.http2().max_header_list_size(BUFFER_BYTES as u32);
+    let never_asks = async {
+        sleep(FIRST_HEAD_TIME).await;
+        if has_asked.load(Relaxed) {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        () = unheeded.too_many.notified() => {}
+        // A client that hangs up is no fault of the node's.
+        _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)) => {}
+        () = never_asks => {}
+    }
 }

@@ -17,6 +17,7 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
+use crate::vitals;
 use crate::{Node, ReadOptions, WaitOptions, WriteOptions};
 
 #[derive(Clone)]
@@ -117,6 +118,7 @@ async fn schema(State(app): State<App>, uri: Uri) -> Reply {
 }
 
 async fn health(State(app): State<App>, uri: Uri) -> Reply {
+    vitals::check().await?;
     match Params::any(&uri).seconds("max_stale")? {
         Some(max_stale) => Ok(json(&app.node.health_within(max_stale).await?)),
         None => Ok(json(&app.node.health()?)),

@@ -19,6 +19,7 @@ mod wait;
 mod write;
 
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -241,7 +242,10 @@ impl Node {
 pub(crate) async fn unblock<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    tokio::task::spawn_blocking(|| unhurried(work)).await.map_err(internal)?
+    // Tokio panics if it can start no thread. The work has then not begun.
+    let start = AssertUnwindSafe(|| tokio::task::spawn_blocking(|| unhurried(work)));
+    let no_thread = |_| ApiError::new(Code::Overloaded, "the node may start no more threads");
+    catch_unwind(start).map_err(no_thread)?.await.map_err(internal)?
 }
 
 fn internal(error: impl std::fmt::Display) -> ApiError {
@@ -261,7 +265,7 @@ pub(crate) fn is_large(mut sizes: impl Iterator<Item = usize>) -> bool {
 
 /// Runs `work`, and if it is `slow` lets another thread serve this one's clients meanwhile.
 pub(crate) fn aside_if<T>(slow: bool, work: impl FnOnce() -> T) -> T {
-    if slow { tokio::task::block_in_place(|| unhurried(work)) } else { work() }
+    if slow { crate::block_in_place(|| unhurried(work)) } else { work() }
 }
 
 fn unhurried<T>(work: impl FnOnce() -> T) -> T {

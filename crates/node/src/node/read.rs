@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::pace::{Known, Pace, Shape};
-use super::{Node, allowed, unblock};
+use super::{Node, allowed, is_large, unblock};
 
 const RUN_TIME: Duration = Duration::from_secs(60);
 /// How long after its deadline a query is given up on, if it has not stopped by itself.
@@ -99,7 +99,9 @@ impl Node {
         self.wait_for(&options.after, options.timeout).await?;
         let (reads, readers) = (&self.0.reads, self.readers()?);
         let shape = Shape::of(&statement.sql);
-        if statement.sql.len() <= INLINE_SQL_BYTES && reads.runs_inline(shape, &readers) {
+        let is_small =
+            statement.sql.len() <= INLINE_SQL_BYTES && !is_large([statement.size()].into_iter());
+        if is_small && reads.runs_inline(shape, &readers) {
             let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
             let outcome =
                 readers.query_briefly((&statement, made_for.map(Arc::as_ref)), deadline, &mut sink);

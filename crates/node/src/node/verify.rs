@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Digest, VerifiedNode, Verify};
@@ -37,7 +38,7 @@ pub(super) struct Audits {
     /// Peers' questions that are being answered.
     answering: Mutex<HashSet<u64>>,
     /// Scans read the whole file, so they take turns.
-    scanning: tokio::sync::Mutex<()>,
+    scanning: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Forgets a question when its asker goes away.
@@ -53,13 +54,20 @@ impl Node {
     /// Scans this node's contents.
     pub async fn digest(&self) -> Result<Digest, ApiError> {
         let node = self.clone();
-        // In a task of its own, a scan keeps its turn even if its caller goes away.
-        let scan = tokio::spawn(async move {
-            let _turn = node.0.audits.scanning.lock().await;
-            let readers = node.readers()?;
-            unblock(move || Ok(readers.digest()?)).await
-        });
-        scan.await.map_err(super::internal)?
+        self.scan(move || Ok(node.readers()?.digest()?)).await
+    }
+
+    /// A scan that waits leaves with its caller. One that has begun keeps its turn to the end.
+    async fn scan<T: Send + 'static>(
+        &self,
+        scan: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let turn = self.0.audits.scanning.clone().lock_owned().await;
+        unblock(move || {
+            let _turn = turn;
+            scan()
+        })
+        .await
     }
 
     /// Scans every member's contents, and names those that differ from the most common.
@@ -129,8 +137,7 @@ impl Node {
         let Some(run) = self.0.engine.inspect(|running| running.run.clone()).await else {
             return Err("its indexes cannot be checked while its storage is failing".into());
         };
-        let _turn = self.0.audits.scanning.lock().await;
-        match unblock(move || Ok(run.check_structure())).await.map_err(|error| error.error)? {
+        match self.scan(move || Ok(run.check_structure())).await.map_err(|error| error.error)? {
             Err(meshrow_disk::Error::Damaged(fault)) => Err(format!("it is damaged: {fault}")),
             Err(error) => Err(format!("its indexes could not be checked: {error}")),
             Ok(()) => Ok(()),

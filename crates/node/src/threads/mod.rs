@@ -24,7 +24,7 @@ use tokio::task::JoinHandle;
 pub use self::habit::bring_along;
 use self::habit::{HABIT, Habit, Trend};
 pub(crate) use self::habit::{Socket, note_read, note_write};
-use crate::prompt;
+use crate::{Vital, prompt};
 
 /// A thread's load is the part of this time for which it was busy.
 const LOAD_PERIOD: Duration = Duration::from_millis(20);
@@ -61,11 +61,29 @@ type Connection = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// Unlike a current-thread runtime, this one allows `block_in_place`.
 fn start_one(name: &str) -> io::Result<Runtime> {
+    // Tokio panics if it gets no thread for the worker, and that must not reach the caller's task.
+    std::thread::scope(|scope| {
+        let building = std::thread::Builder::new().spawn_scoped(scope, || build_one(name))?;
+        building.join().unwrap_or_else(|_| Err(io::Error::other("no thread can be started")))
+    })
+}
+
+fn build_one(name: &str) -> io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     // Only the worker parks. The same pool's other threads do slow work, and stay ordinary.
     builder.on_thread_park(|| prompt::set(true));
     builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
     builder.worker_threads(1).thread_name(name).enable_all().build()
+}
+
+/// Runs `work` while another thread serves this one's clients. If Tokio cannot start that thread it
+/// serves them no more, and they may include the listeners.
+pub fn block_in_place<T>(work: impl FnOnce() -> T) -> T {
+    let handover = Vital("a thread that serves clients");
+    tokio::task::block_in_place(|| {
+        drop(handover);
+        work()
+    })
 }
 
 impl ClientThreads {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use meshrow_node::Role;
+use meshrow_node::block_in_place;
 use meshrow_schema::lexer::quote;
 use meshrow_store::Line;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
-use tokio::task::block_in_place;
 
 use super::prepare::Source;
 use super::{Outcome, Session};

@@ -18,6 +18,7 @@ mod transaction;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use meshrow_node::block_in_place;
 use meshrow_node::{Reading, Role};
 use meshrow_schema::lexer::{self, Token};
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -25,7 +26,6 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::ParameterStatus;
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use self::extended::Extended;
@@ -290,6 +290,10 @@ impl Session {
         let (mut at, mut searched, mut tried) = (0, 0, None);
         while let Some(&statement) = statements.get(at) {
             self.begin_statement();
+            if at > 0 {
+                // Each may leave something in the session.
+                meshrow_store::budget::check(0)?;
+            }
             let schema = self.schema().await?;
             let explicit = self.transaction.as_deref().is_some_and(|it| it.explicit);
             self.commit_follows = last_commit > Some(at) || !explicit && last_begin < Some(at);

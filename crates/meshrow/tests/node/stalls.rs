@@ -1,0 +1,164 @@
+//! What one client, or the node's surroundings, could do to stop it for everyone else.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use serde_json::{Value, json};
+
+use crate::budgets::socket;
+use crate::confined::Confined;
+use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::process::{Process, meshrow};
+
+fn send(node: &Http, line: &str, body: &str) -> TcpStream {
+    let mut stream = socket(&node.url);
+    let head = format!("{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    stream
+}
+
+fn status_of(stream: &mut TcpStream) -> String {
+    let mut line = [0; "HTTP/1.1 200".len()];
+    stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    stream.read_exact(&mut line).unwrap();
+    String::from_utf8_lossy(&line[9..]).into()
+}
+
+fn letters(count: usize) -> String {
+    format!("printf('%.*c', {count}, 'a')")
+}
+
+#[test]
+fn peers_are_no_longer_asked_about_strict_writes_whose_clients_have_gone() {
+    const WRITES: u64 = 500;
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    fleet.kill("n2").unwrap();
+    let write = |id| {
+        let body = format!(r#"["INSERT INTO items VALUES ({id}, 0)"]"#);
+        send(&node, "POST /v1/transactions?strict=true&timeout=600", &body)
+    };
+    let clients: Vec<_> = (0..WRITES).map(write).collect();
+    eventually("all are committed", || node.count() == WRITES);
+    drop(clients);
+    let frames = || {
+        let metrics = node.get("/metrics").body;
+        let line = metrics.lines().find(|it| it.starts_with("meshrow_peer_sent_frames")).unwrap();
+        line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    // Each would be asked about once a second.
+    eventually("the node is quiet", || {
+        let before = frames();
+        std::thread::sleep(Duration::from_secs(2));
+        frames() - before < WRITES / 2
+    });
+}
+
+#[test]
+fn scans_for_clients_that_have_gone_do_not_hold_up_verify() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    let rows =
+        format!("{} INSERT INTO items SELECT i, hex(randomblob(100)) FROM n", numbers(300_000));
+    node.write(&rows).ok();
+    for _ in 0..30 {
+        let _clients: Vec<_> = (0..100).map(|_| send(&node, "GET /v1/digest", "")).collect();
+        assert_eq!(status_of(&mut send(&node, "GET /v1/health", "")), "200");
+    }
+    assert_eq!(node.get("/v1/verify?timeout=30").json()["identical"], true);
+}
+
+#[test]
+fn a_log_that_nobody_reads_costs_only_its_lines() {
+    let dir = tempfile::tempdir().unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let mut command = meshrow("node", dir.path(), &["--log-format=json"]);
+    let child = command.stderr(writer.try_clone().unwrap()).spawn().unwrap();
+    let mut lines = BufReader::new(&reader).lines().map_while(Result::ok);
+    let listening: Value = lines.find(|line| line.contains("listening")).unwrap().parse().unwrap();
+    let http = Http::new(listening["http"].as_str().unwrap());
+    let mut node = Process { child, log: None, http, peer: String::new(), pg: String::new() };
+    node.http.await_health();
+    std::thread::spawn(move || writer.write_all(&vec![b'\n'; 4 << 20]));
+    eventually("the pipe is full", || rustix::io::ioctl_fionread(&reader).unwrap() > 4 << 10);
+    // The engine's thread logs that the node stops.
+    kill_process(Pid::from_child(&node.child), Signal::TERM).unwrap();
+    eventually("it stops", || node.child.try_wait().unwrap().is_some());
+    assert!(node.child.wait().unwrap().success());
+}
+
+#[test]
+fn clients_share_threads_when_no_more_can_be_started() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &["--client-threads=32"]);
+    node.http.await_health();
+    // A limit on threads does not bind root. One on addresses leaves no room for their stacks.
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.child.id())).unwrap();
+    let size = status.split_once("VmSize:").unwrap().1.split_whitespace().next().unwrap();
+    let limit =
+        |current| prlimit(Some(node.pid()), Resource::As, Rlimit { current, maximum: None });
+    limit(Some((size.parse::<u64>().unwrap() << 10) + (12 << 20))).unwrap();
+    let mut clients: Vec<_> = (0..20).map(|_| send(&node.http, "GET /v1/health", "")).collect();
+    assert!(clients.iter_mut().all(|client| status_of(client) == "200"));
+    limit(None).unwrap();
+    assert_eq!(Http::new(&node.http.url).rows("SELECT 1"), json!([[1]]));
+}
+
+#[test]
+fn half_sent_requests_give_way_to_health_and_to_clients() {
+    let node = Confined::start();
+    let half = |_| {
+        let mut stream = socket(&node.url);
+        stream.write_all(b"GET ").unwrap();
+        stream
+    };
+    let _held: Vec<_> = (0..1500).map(half).collect();
+    assert_eq!(status_of(&mut send(&node, "GET /v1/health", "")), "200");
+    eventually("a new client is served", || {
+        Http::new(&node.url).query("", "SELECT 1").status == 200
+    });
+    node.assert_unharmed();
+}
+
+#[test]
+fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones() {
+    let node = Confined::start();
+    let (whole, half) = (letters(16_000_000), format!("{} || 'b'", letters(8_000_000)));
+    let object = format!("({} SELECT json_group_object(i, i) FROM n)", numbers(100_000));
+    for call in [
+        format!("instr({whole}, {half})"),
+        format!("replace({whole}, {half}, '')"),
+        format!("ltrim({whole}, {half})"),
+        format!("unhex({whole}, {half})"),
+        format!("json_patch({object}, {object})"),
+        format!("pg_json_contains({object}, {object})"),
+        format!("{whole} LIKE '%' || {} || 'b'", letters(40_000)),
+        format!("{whole} GLOB '*' || {} || 'b'", letters(40_000)),
+    ] {
+        node.query("timeout=20", &format!("SELECT {call}")).refused(408, "timeout", "not begun");
+        let write = format!("INSERT INTO items VALUES (1, {call})");
+        node.write_with("timeout=20", &write).refused(408, "timeout", "not begun");
+    }
+    let short =
+        format!("SELECT instr({whole} || 'b', 'ab'), {whole} LIKE '%a', ltrim({whole}, 'a')");
+    assert_eq!(node.rows(&short), json!([[16_000_000, 1, ""]]));
+    assert_eq!(node.rows(&format!("SELECT {0} LIKE {0}", letters(40_000))), json!([[1]]));
+    node.assert_unharmed();
+}
+
+#[test]
+fn a_query_that_was_quick_with_small_values_does_not_keep_the_accepting_thread_with_large_ones() {
+    let fleet = TestFleet::up_with(1, 1, &["--client-threads=1"]);
+    let node = fleet.n(0);
+    let call = format!("length(json_extract(?1{}))", ",?2".repeat(60));
+    let sql = format!("SELECT {}", vec![call; 30].join(", "));
+    let ask =
+        |document: &str| node.post("/v1/queries?timeout=0.2", json!([sql, [document, "$.z"]]));
+    (0..40).for_each(|_| drop(ask("{}")));
+    let began = Instant::now();
+    // That takes many seconds, and the time limit is kept by the thread that accepts.
+    ask(&format!("{{{}\"\":0}}", "\"\":0,".repeat(2_000_000))).refused(408, "timeout", "time");
+    assert!(began.elapsed() < Duration::from_secs(10));
+}

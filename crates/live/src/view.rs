@@ -56,7 +56,7 @@ impl View {
         let longest = (budget::memory() / 32).try_into().unwrap_or(i32::MAX);
         conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
         crate::identity::install(&conn)?;
-        meshrow_values::install(&mut conn)?;
+        meshrow_values::install(&mut conn, budget::admit_call)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let limit = Arc::new(AtomicU64::new(u64::MAX));
         let lease = Arc::default();

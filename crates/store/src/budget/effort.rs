@@ -113,7 +113,7 @@ pub fn too_long(message: &str) -> Option<ApiError> {
 }
 
 /// Decides on a call of one of [`meshrow_values`]' functions, which work in Rust's memory.
-pub(crate) fn admit_call(name: &str, lengths: &[usize]) -> Result<Reservation, String> {
+pub fn admit_call(name: &str, lengths: &[usize]) -> Result<Reservation, String> {
     /// The arguments, the result and what lies between.
     const COPIES: usize = 5;
     /// A document that is taken apart takes this much for each byte, up to the second number.

@@ -16,8 +16,8 @@ pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
 pub(crate) use self::disk::check_room;
 pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
-pub(crate) use self::effort::{NOTED_BYTES, admit_call, note_value};
-pub use self::effort::{STEPS_ALONE, STEPS_SHARED, bound_functions, bounded, too_long};
+pub(crate) use self::effort::{NOTED_BYTES, note_value};
+pub use self::effort::{STEPS_ALONE, STEPS_SHARED, admit_call, bound_functions, bounded, too_long};
 pub use self::heap::{
     Reservation, check, check_rest, check_to_keep, is_exhausted, memory, reserve, reserve_for_row,
     reserve_to_encode, set_memory, token_bytes, used,

@@ -35,6 +35,13 @@ impl Ledger {
         self.members().all(|(other, _)| self.outlived(other, member))
     }
 
+    /// Whether a member that has left may share a strict write with two others, neither of whom has
+    /// been heard from since. `present` is known not to be one of them.
+    pub fn may_hold_last_copy(&self, member: MemberId, present: MemberId) -> bool {
+        let others = self.members.keys().filter(|id| ![member, present].contains(id));
+        others.filter(|other| self.left_together(member, **other)).count() >= STRICT_COPIES
+    }
+
     pub fn has_left(&self, member: MemberId) -> bool {
         self.left_at(member).is_some()
     }

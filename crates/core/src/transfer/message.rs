@@ -69,14 +69,13 @@ impl Manifest {
     }
 
     /// Whether the retired member `me` should keep its state and join as a new member, as a copy would.
-    /// While a member has been silent since the retirement, this disk may have the last copy of a
-    /// strict write that the two shared. No seal can have left that out yet.
+    /// It may have the last copy of a strict write, which no seal has left out yet.
     pub fn lets_rejoin(&self, held: &Ledger, me: MemberId) -> bool {
         let donor = &self.ledger;
         let shares_decrees =
             |a: &Ledger, b: &Ledger| a.decree_digest(b.decree_number()) == Some(b.latest_digest());
         donor.is_retired(me)
-            && !donor.is_outlived_by_all(me)
+            && donor.may_hold_last_copy(me, self.owner)
             && shares_decrees(donor, held)
             && !held.frontier().into_iter().all(|write| donor.holds(write))
             && matches!(self.plan(held, MemberId::default(), false), Install::Merge(_))

@@ -10,6 +10,7 @@
 And a token that names no unsealed row, as that of a schema change does, carries 32 bits of its schema's digest. They take a field that earlier versions ignore, so no format changes.
 
 **Still open.** If the rolled-back machine has booted too, [this is a reboot beside a replaced disk](../doubles.md#the-decree-that-can-be-forgotten), and the number is used again. The decree is then on no disk.
+The same goes for a sole voter that is rolled back before its other member has the decree.
 Its token is refused for as long as nodes remember that number's digest, which is 256 decrees. A token that also names rows is refused only if one of those is lost.
 
 **Tests.** `doubles::images::a_voter_whose_mark_shows_a_lost_decree_does_not_help_to_use_its_number_again` in the simulator, and

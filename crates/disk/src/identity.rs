@@ -58,7 +58,7 @@ struct FileId {
     inode: u64,
     /// In nanoseconds, where the file system records it.
     born: Option<u64>,
-    /// Only where it does not. File systems soon use an inode number again, and this tells the uses apart.
+    /// Where it gives that. File systems soon use an inode number again, and either tells the uses apart.
     #[serde(default)]
     generation: Option<u32>,
 }
@@ -68,13 +68,15 @@ impl FileId {
         let metadata = file.metadata()?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let born = born.map(|since| since.as_nanos() as u64);
-        let generation = if born.is_none() { generation(file) } else { None };
-        Ok(Self { inode: metadata.ino(), born, generation })
+        Ok(Self { inode: metadata.ino(), born, generation: generation(file) })
     }
 
+    /// Another kernel or container runtime may show birth times or generations that this one did not,
+    /// or hide them. If neither can be compared, the file is like any that may be an old image.
     fn is_same_as(&self, recorded: &Self) -> bool {
-        (self.inode, self.born) == (recorded.inode, recorded.born)
-            && recorded.generation.is_none_or(|it| self.generation == Some(it))
+        let by_birth = self.born.zip(recorded.born).map(|(now, then)| now == then);
+        let by_generation = self.generation.zip(recorded.generation).map(|(now, then)| now == then);
+        self.inode == recorded.inode && by_birth.or(by_generation).unwrap_or(true)
     }
 }
 
@@ -203,6 +205,21 @@ mod tests {
     use meshrow_core::control::Card;
 
     use super::*;
+
+    #[test]
+    fn a_file_stays_the_same_when_its_birth_time_appears_or_vanishes() {
+        let id = |inode, born, generation| FileId { inode, born, generation };
+        let seen = [
+            id(1, Some(5), Some(9)),
+            id(1, None, Some(9)),
+            id(1, Some(5), None),
+            id(1, None, None),
+        ];
+        assert!(seen.iter().all(|now| seen.iter().all(|then| now.is_same_as(then))));
+        for copy in [id(2, None, None), id(1, Some(6), Some(9)), id(1, None, Some(8))] {
+            assert!(!copy.is_same_as(&seen[0]) && !seen[0].is_same_as(&copy));
+        }
+    }
 
     #[test]
     fn a_ledger_with_as_many_transactions_need_not_have_the_same_ones() {

@@ -369,7 +369,7 @@ impl Scenario {
                 } else {
                     Restore::Undetected
                 };
-                if how == Restore::Undetected && !self.may_return(&disk) {
+                if how == Restore::Undetected && !self.stops_for(host, &disk) {
                     return None;
                 }
                 if how == Restore::Undetected && disk.ledger.voters() == [disk.member] {
@@ -391,6 +391,20 @@ impl Scenario {
         }
         self.afterwards(Undo::Boot(host));
         Some(())
+    }
+
+    /// Stops the node if the disk may come back in its machine. A sole voter can pass a decree with
+    /// its last sync, which changes that.
+    pub(super) fn stops_for(&mut self, host: Host, disk: &Disk) -> bool {
+        if !self.may_return(disk) {
+            return false;
+        }
+        self.world.kill(host);
+        let may_return = self.may_return(disk);
+        if !may_return {
+            self.afterwards(Undo::Boot(host));
+        }
+        may_return
     }
 
     /// Whether the disk may come back unseen without forking the decrees. It can if force has

@@ -19,12 +19,16 @@ impl Scenario {
         let cut = self.world.isolate(&[host]);
         self.write(host);
         self.pass(SECOND / 5)?;
+        if !self.stops_for(host, &backup) {
+            self.world.network.heal(cut);
+            return Ok(false);
+        }
         let original = self.world.restore(host, backup, Restore::Undetected);
         self.world.network.heal(cut);
         self.world.boot(host);
         let rounds = self.rng.u64(3 * SECOND..9 * SECOND);
         self.pass(rounds)?;
-        let Some(original) = original.filter(|disk| self.may_return(disk)) else {
+        let Some(original) = original.filter(|disk| self.stops_for(host, disk)) else {
             return Ok(false);
         };
 

@@ -59,7 +59,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("one-witness", "engine/gate/doubt.rs", "2 * heard(group) >= group.len()", "heard(group) >= group.len().min(1)"),
     ("wait-for-vacant-seats", "engine/gate/doubt.rs", "self.is_taken(member.card.address, held)", "false"),
     ("forget-lost-decrees", "engine/gate/doubt.rs", "held.decree_number() < mark.decree()", "false"),
-    ("sole-voter-listens-to-nobody", "engine/gate/doubt.rs", "now < since + ALONE", "false"),
+    ("sole-voter-never-listens", "engine/gate/doubt.rs", "now < since + ALONE", "false"),
     ("clone-starts-as-its-member", "engine/gate/doubt.rs", "self.fellows(held).next().is_some()", "false"),
     ("moved-voter-leaves-its-seat", "engine/heir.rs", "unseats_one(&self.durable, &decree)", "false"),
     ("half-is-a-majority", "council/mod.rs", "voters / 2 + 1", "(voters / 2).max(1)"),

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use meshrow_api::{ApiError, Code};
+use meshrow_store::budget;
 use rusqlite::ErrorCode;
 
 pub type Result<T> = std::result::Result<T, Stop>;
@@ -11,6 +12,8 @@ pub type Result<T> = std::result::Result<T, Stop>;
 pub enum Stop {
     /// It used up its time. What it did so far stands, and a full run completes it.
     OverBudget,
+    /// It met values so long that a function call might outlast its time. The same holds.
+    TooLong(ApiError),
     Failed(ApiError),
 }
 
@@ -18,7 +21,9 @@ impl From<rusqlite::Error> for Stop {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(ErrorCode::OperationInterrupted) => Self::OverBudget,
-            Some(ErrorCode::Unknown | ErrorCode::TooBig | ErrorCode::TypeMismatch) | None => {
+            Some(ErrorCode::TooBig) => Self::TooLong(ApiError::new(Code::BadSql, error)),
+            _ if let Some(error) = budget::too_long(&error.to_string()) => Self::TooLong(error),
+            Some(ErrorCode::Unknown | ErrorCode::TypeMismatch) | None => {
                 Self::Failed(ApiError::new(Code::BadSql, error))
             }
             Some(ErrorCode::AuthorizationForStatementDenied) => {
@@ -45,7 +50,7 @@ impl From<Stop> for ApiError {
     fn from(stop: Stop) -> Self {
         match stop {
             Stop::OverBudget => Self::new(Code::Timeout, "the query ran past its time limit"),
-            Stop::Failed(error) => error,
+            Stop::TooLong(error) | Stop::Failed(error) => error,
         }
     }
 }

@@ -29,6 +29,8 @@ const SLICE: Duration = Duration::from_millis(1);
 /// How often a lane confirms that its idle subscriptions are current.
 const TICK: Duration = Duration::from_millis(250);
 const OWN_BUDGET: Duration = Duration::from_secs(60);
+/// How long a subscription whose values were too long for a shared lane stays on its own.
+const TIME_APART: Duration = Duration::from_secs(60);
 const MAX_OWN_LANES: usize = 256;
 /// A lane rests this many times as long as its full runs took, and so uses a third of a core at most.
 const REST: u32 = 2;
@@ -321,7 +323,9 @@ impl Lane {
         let moves_under = if self.kind == Kind::Light { QUICK } else { Duration::ZERO };
         let asked_for = subscription.missed || !subscription.joiners.is_empty();
         let outcome = budget::confine(|| {
-            view.within(budget, || subscription.advance(view, changes, moves_under))
+            view.with_short_calls(!self.is_own(), subscription.sizes(), || {
+                view.within(budget, || subscription.advance(view, changes, moves_under))
+            })
         });
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
@@ -341,6 +345,10 @@ impl Lane {
                 self.end(&subscription, error);
             }
             Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, subscription),
+            Err(Stop::TooLong(_)) if !self.is_own() => {
+                subscription.apart_until = Some(Instant::now() + TIME_APART);
+                give_own_lane(&self.shared, subscription);
+            }
             Err(stop) => self.end(&subscription, stop.into()),
             Ok(ran)
                 if let Some(kind) = self.better_lane(cost, ran && spent < SHARED_BUDGET / 2) =>

@@ -47,6 +47,8 @@ pub struct Subscription {
     pub unheard: Option<Unheard>,
     /// How many rounds in a row have given way to a checkpoint.
     pub stops: u32,
+    /// Until when it keeps off shared lanes, because its values were too long for them.
+    pub apart_until: Option<Instant>,
     topic: Topic,
     /// The changes of rounds in which it had no turn, and their memory.
     deferred: (Vec<Arc<Changes>>, usize),
@@ -71,6 +73,7 @@ impl Subscription {
             joiners: Vec::new(),
             unheard: None,
             stops: 0,
+            apart_until: None,
             topic,
             deferred: Default::default(),
             queries: Vec::new(),
@@ -91,7 +94,14 @@ impl Subscription {
     /// The CPU time of a full run, if it can share a lane with others at all.
     pub fn shared_cost(&self) -> Option<Duration> {
         let costs = self.queries.iter().map(|it| (!it.is_on_disk()).then_some(it.cost));
-        costs.sum::<Option<Duration>>().filter(|_| self.is_query())
+        let may_share = self.apart_until.is_none_or(|until| until < Instant::now());
+        costs.sum::<Option<Duration>>().filter(|_| self.is_query() && may_share)
+    }
+
+    /// The bytes of its longest statement's text, and of its largest with the parameters.
+    pub fn sizes(&self) -> (usize, usize) {
+        let sizes = self.statements().iter().map(|it| (it.sql.len(), it.size()));
+        sizes.fold((0, 0), |most, it| (most.0.max(it.0), most.1.max(it.1)))
     }
 
     /// About how much memory it takes.

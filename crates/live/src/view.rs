@@ -18,6 +18,9 @@ use crate::error::{Result, Stop, storage};
 const CACHED_STATEMENTS: usize = 512;
 /// SQLite's instructions between looks at the clock.
 const PROGRESS_STEPS: i32 = 500;
+/// On a shared lane a value may have from the first size to the second, and its size times that of
+/// the query's text may be the third.
+const SHARED_VALUE_BYTES: (usize, usize, usize) = (8 << 10, 1 << 20, 1 << 30);
 
 pub struct View {
     pub conn: Connection,
@@ -41,6 +44,11 @@ pub fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// Reading a `zeroblob` allocates it where SQLite cannot be refused.
+fn longest_value() -> i32 {
+    (budget::memory() / 32).try_into().unwrap_or(i32::MAX)
+}
+
 fn is_past(limit: &AtomicU64) -> bool {
     cpu_time().as_micros() as u64 > limit.load(Relaxed)
 }
@@ -52,9 +60,7 @@ fn must_stop(lease: &Mutex<Option<Lease>>, earlier_stops: u32) -> Option<ApiErro
 impl View {
     pub fn open(readers: &Readers) -> Result<Self> {
         let mut conn = readers.connect().map_err(ApiError::from)?;
-        // Reading a `zeroblob` allocates it where SQLite cannot be refused.
-        let longest = (budget::memory() / 32).try_into().unwrap_or(i32::MAX);
-        conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
+        conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest_value())?;
         crate::identity::install(&conn)?;
         meshrow_values::install(&mut conn, budget::admit_call)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
@@ -123,6 +129,25 @@ impl View {
         let outer = self.limit.fetch_min((cpu_time() + budget).as_micros() as u64, Relaxed);
         let result = work();
         self.limit.store(outer, Relaxed);
+        result
+    }
+
+    /// Runs `work` for a query of these [sizes](crate::subscription::Subscription::sizes) with calls that are short enough for the lane, since
+    /// [`View::within`] cannot stop one. It fails with [`Stop::TooLong`] before any other.
+    pub fn with_short_calls<T>(
+        &self,
+        is_shared: bool,
+        (text, size): (usize, usize),
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        if !is_shared {
+            return budget::bounded(&self.conn, budget::STEPS_ALONE, size, work);
+        }
+        let (least, most, product) = SHARED_VALUE_BYTES;
+        let longest = (product / text.max(1)).clamp(least, most) as i32;
+        self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest)?;
+        let result = budget::bounded(&self.conn, budget::STEPS_SHARED, size, work);
+        self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest_value())?;
         result
     }
 

@@ -6,6 +6,7 @@ use futures_util::future::{join_all, try_join_all};
 
 use crate::budgets::socket;
 use crate::confined::Confined;
+use crate::harness::eventually;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -120,5 +121,26 @@ async fn what_a_crowd_has_freed_goes_back_before_the_budget_is_passed() {
         assert!(state.is_none_or(|state| state.code() == "53000"), "{outcome:?}");
     }
     drop(clients);
+    node.assert_unharmed();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_connections_that_a_pool_of_clients_left_idle_are_closed_when_memory_is_short() {
+    let node = Confined::start();
+    // Each connection parses this schema for itself, which takes several megabytes.
+    let columns: Vec<_> =
+        (0..1000).map(|at| format!("c{at} DEFAULT '{}'", "x".repeat(100))).collect();
+    for table in 0..20 {
+        node.migrate(&format!("CREATE TABLE t{table} (id PRIMARY KEY, {})", columns.join(", ")))
+            .ok();
+    }
+    let clients = try_join_all((0..32).map(|_| node.connect())).await.unwrap();
+    for client in &clients {
+        let _ =
+            client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM t0").await;
+    }
+    drop(clients);
+    let large = || node.query("", "SELECT length(randomblob(60000000))").status;
+    eventually("there is room for large work again", || large() == 200);
     node.assert_unharmed();
 }

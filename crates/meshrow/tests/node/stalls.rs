@@ -162,3 +162,23 @@ fn a_query_that_was_quick_with_small_values_does_not_keep_the_accepting_thread_w
     ask(&format!("{{{}\"\":0}}", "\"\":0,".repeat(2_000_000))).refused(408, "timeout", "time");
     assert!(began.elapsed() < Duration::from_secs(10));
 }
+
+#[test]
+fn a_subscription_with_long_calls_keeps_no_other_from_starting() {
+    let node = Confined::start();
+    let subscribe = |sql: &str| send(&node, "POST /v1/subscriptions", &json!(sql).to_string());
+    let (whole, half) = (letters(16_000_000), letters(8_000_000));
+    assert_eq!(status_of(&mut subscribe(&format!("SELECT instr({whole}, {half} || 'b')"))), "408");
+
+    // Nothing refuses these calls, and together they take minutes.
+    let document = format!("'{{' || replace({}, 'a', '\"\":0,') || '\"\":0}}'", letters(3_000_000));
+    let call = format!("length(json_extract(d{}))", ",'$.z'".repeat(500));
+    let calls = vec![call; 20].join(", ");
+    let _slow =
+        subscribe(&format!("WITH t(d) AS MATERIALIZED (SELECT {document}) SELECT {calls} FROM t"));
+    for number in 0..20 {
+        assert_eq!(status_of(&mut subscribe(&format!("SELECT {number} FROM items"))), "200");
+    }
+    // Long values are still followed, on a thread of their own.
+    assert_eq!(status_of(&mut subscribe(&format!("SELECT instr({whole} || 'b', 'b')"))), "200");
+}

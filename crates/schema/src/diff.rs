@@ -125,7 +125,7 @@ impl<'a> TableEdit<'a> {
         let (old_tokens, new_tokens) = (tokenize(&old.sql), tokenize(&new.sql));
         let (was, is) = (TableSyntax::of(&old_tokens)?, TableSyntax::of(&new_tokens)?);
         // Planning converts the constants in new definitions, and older ones are as they were written.
-        let converted = ddl::table(&old.name, &old.sql, &new.sql).unwrap_or(new.sql.clone());
+        let converted = ddl::table_like(old, &new.sql)?;
         let converted = tokenize(&converted);
         let forms = [&is, &TableSyntax::of(&converted)?];
         if forms.iter().all(|form| table_traits(old, &was) != table_traits(new, form)) {
@@ -226,11 +226,12 @@ fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {
     checks
 }
 
-/// Whether the view of the file is the live one, as it is written or as planning converts it.
+/// Whether the view of the file is the live one, as planning converts it if it can. So a view that an
+/// earlier release stored with its constants unconverted is made again.
 fn same_view(live: &Catalog, old: &View, new: &View) -> bool {
     let is_old = |sql: &str| canonical(&tokenize(sql)) == canonical(&tokenize(&old.sql));
     old.name.eq_ignore_ascii_case(&new.name)
-        && (is_old(&new.sql) || ddl::view(live, &new.sql).is_ok_and(|sql| is_old(&sql)))
+        && is_old(ddl::view(live, &new.sql).as_ref().unwrap_or(&new.sql))
 }
 
 /// The same for an index, to whose condition planning may have added tests.

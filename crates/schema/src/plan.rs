@@ -191,7 +191,7 @@ impl Draft {
             let ours = text.contains("PRIMARY KEY missing") || text.contains("AUTOINCREMENT");
             if ours { Ok(()) } else { Err(error) }
         })?;
-        let sql = ddl::table(&name, sql, sql)?;
+        let sql = ddl::table(&name, sql)?;
         let tokens = &tokenize(&sql);
         let syntax = TableSyntax::of(tokens)?;
         syntax.definitions().try_for_each(rules::check_clauses)?;

@@ -4,7 +4,7 @@
 use meshrow_api::Params;
 
 use super::reader::{Read, Reader};
-use super::relations::{Relations, defined};
+use super::relations::{Columns, Relations, defined};
 use super::rewrite::rewrite;
 use crate::error::refuse;
 use crate::forms::as_written;
@@ -23,25 +23,45 @@ pub(crate) fn view(catalog: &Catalog, sql: &str) -> Result<String, Error> {
 
 /// A `CREATE INDEX` statement for `table`, converted.
 pub(crate) fn index(table: &Table, sql: &str) -> Result<String, Error> {
-    let (tokens, own) = (tokenize(sql), tokenize(&table.sql));
+    let tokens = tokenize(sql);
     let IndexSyntax { mut terms, condition, .. } = IndexSyntax::of(&tokens)?;
     terms.push(condition);
-    expressions(&table.name, &TableSyntax::of(&own)?.columns, sql, &tokens, &terms)
+    expressions(&table.name, &columns_of(table, None)?, sql, &tokens, &terms)
 }
 
-/// A `CREATE TABLE` statement, converted for the columns of the statement `model`.
-pub(crate) fn table(name: &str, model: &str, sql: &str) -> Result<String, Error> {
-    let (tokens, own) = (tokenize(sql), tokenize(model));
-    let all: Vec<_> = TableSyntax::of(&tokens)?.definitions().flat_map(inside).collect();
-    expressions(name, &TableSyntax::of(&own)?.columns, sql, &tokens, &all)
+/// A `CREATE TABLE` statement, converted.
+pub(crate) fn table(name: &str, sql: &str) -> Result<String, Error> {
+    let tokens = tokenize(sql);
+    let syntax = TableSyntax::of(&tokens)?;
+    let all: Vec<_> = syntax.definitions().flat_map(inside).collect();
+    expressions(name, &defined(&syntax.columns), sql, &tokens, &all)
+}
+
+/// The same for a file's version of a live table. A clause that cannot be converted stays as it is,
+/// since the table may be older than these rules.
+pub(crate) fn table_like(live: &Table, sql: &str) -> Result<String, Error> {
+    let tokens = tokenize(sql);
+    let columns = columns_of(live, None)?;
+    let convert = |some: &[Tokens]| expressions(&live.name, &columns, sql, &tokens, some);
+    let mut all: Vec<_> = TableSyntax::of(&tokens)?.definitions().flat_map(inside).collect();
+    convert(&all).or_else(|_| {
+        all.retain(|clause| convert(&[clause]).is_ok());
+        convert(&all)
+    })
 }
 
 /// A statement that adds a column to `table`, converted. The definition starts at the token `start`.
 pub(crate) fn column(table: &Table, sql: &str, start: usize) -> Result<String, Error> {
-    let (tokens, own) = (tokenize(sql), tokenize(&table.sql));
-    let mut columns = TableSyntax::of(&own)?.columns;
-    columns.push(&tokens[start..]);
+    let tokens = tokenize(sql);
+    let columns = columns_of(table, Some(&tokens[start..]))?;
     expressions(&table.name, &columns, sql, &tokens, &inside(&tokens[start..]))
+}
+
+fn columns_of(table: &Table, added: Option<Tokens>) -> Result<Columns, Error> {
+    let tokens = tokenize(&table.sql);
+    let mut definitions = TableSyntax::of(&tokens)?.columns;
+    definitions.extend(added);
+    Ok(defined(&definitions))
 }
 
 /// The expressions that a definition's author wrote, besides its default.
@@ -51,12 +71,12 @@ fn inside(definition: Tokens<'_>) -> Vec<Tokens<'_>> {
 
 fn expressions(
     table: &str,
-    definitions: &[Tokens],
+    columns: &Columns,
     sql: &str,
     tokens: Tokens,
     all: &[Tokens],
 ) -> Result<String, Error> {
-    let (columns, none) = (defined(definitions), Relations::default());
+    let none = Relations::default();
     if columns.iter().all(|column| column.nature.kind().is_none()) {
         return Ok(sql.to_owned());
     }

@@ -3,7 +3,7 @@
 use meshrow_values::Type;
 
 use super::flow::{Id, Nature, Role};
-use super::queries::Output;
+use super::queries::{Output, Unlisted};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Scope, Source};
 use crate::lexer::{Kind, Token};
@@ -87,13 +87,13 @@ impl Reader<'_> {
             EQUALITY if operator.is_any(&["NULL", "ISNULL", "NOTNULL"]) => {}
             EQUALITY if operator.is("IN") => {
                 values.extend(self.members()?);
-                self.flow.compare(&values, false, self.is_ddl);
+                self.flow.compare(&values, false);
             }
             EQUALITY if operator.is("BETWEEN") => {
                 values.push(self.above(NEGATION)?);
                 self.expect("AND")?;
                 values.push(self.above(ORDERING)?);
-                self.flow.compare(&values, true, self.is_ddl);
+                self.flow.compare(&values, true);
             }
             EQUALITY if operator.kind == Kind::Word && !operator.is("IS") => {
                 values.push(self.above(ORDERING)?);
@@ -108,7 +108,7 @@ impl Reader<'_> {
                 }
                 values.push(self.above(level + 1)?);
                 if self.flow.nature(values[1]) != Nature::Null {
-                    self.flow.compare(&values, level == ORDERING, self.is_ddl);
+                    self.flow.compare(&values, level == ORDERING);
                 }
             }
             _ => {
@@ -139,7 +139,7 @@ impl Reader<'_> {
             if self.sees(&["("]) {
                 self.skip();
             }
-            self.star(&Scope::of(source), None, start..self.at, true)?
+            self.star(&Scope::of(source), None, start..self.at, Unlisted::Table)?
         } else if self.sees_query() {
             self.subquery(false)?
         } else if self.eat(&[")"]) {
@@ -249,7 +249,7 @@ impl Reader<'_> {
         }
         self.expect("END")?;
         if base.is_some() {
-            self.flow.compare(&tests, false, self.is_ddl);
+            self.flow.compare(&tests, false);
         }
         Ok(self.one_of(start, &results))
     }
@@ -272,7 +272,7 @@ impl Reader<'_> {
         let is_empty = self.eat(&["*"]) || self.peek(0).is_any(&[")", "ORDER"]);
         let arguments = if is_empty { Vec::new() } else { self.list(Self::expression)? };
         for &argument in arguments.iter().filter(|_| is_distinct) {
-            self.flow.sort_by(argument, self.is_ddl);
+            self.flow.sort_by(argument, !self.tokens[start].is("count"));
         }
         if self.eat(&["ORDER", "BY"]) {
             self.sort_terms(&[], false)?;
@@ -310,14 +310,17 @@ impl Reader<'_> {
             ("min" | "max", _) => {
                 let value = self.one_of(start, arguments);
                 if let Nature::Mixed(_) = self.flow.nature(value) {
-                    self.flow.compare_single(&[value], true, self.is_ddl);
+                    self.flow.compare_single(&[value], true);
                 }
                 return value;
             }
             ("nullif", &[first, _]) => {
-                let kind = self.flow.compare_single(arguments, false, self.is_ddl);
+                let Some(kind) = self.flow.compare_single(arguments, false) else {
+                    let nature = self.flow.nature(first);
+                    return self.flow.add(nature, Role::Tested, start..self.at, &[first]);
+                };
                 let value = self.one_of(start, &[first]);
-                if let Some(kind) = kind.filter(|_| self.flow.nature(first).kind().is_none()) {
+                if self.flow.nature(first).kind().is_none() {
                     self.flow.values[value].nature = Nature::Mixed(kind);
                 }
                 return value;
@@ -336,7 +339,7 @@ impl Reader<'_> {
                 Nature::Shaped(Type::Date)
             }
             // No function of SQLite's gives a UUID's stored form, so DDL says it in this way.
-            ("lower", _) if self.is_ddl => Nature::Shaped(Type::Uuid),
+            ("lower", _) if self.flow.is_ddl => Nature::Shaped(Type::Uuid),
             _ if NUMERIC.contains(&name.as_str()) => Nature::NUMBER,
             _ => Nature::Computed,
         };
@@ -353,7 +356,7 @@ impl Reader<'_> {
     fn has_whole_seconds(&self, arguments: &[Id]) -> bool {
         arguments.iter().enumerate().all(|(at, &argument)| match self.constant(argument) {
             Some(text) => !text.to_ascii_lowercase().starts_with("'subsec"),
-            None => at == 0 || self.is_ddl,
+            None => at == 0 || self.flow.is_ddl,
         })
     }
 }

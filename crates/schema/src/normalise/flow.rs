@@ -1,5 +1,6 @@
 //! The values of a statement: where each comes from, and what its uses ask of it.
 
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
 use meshrow_values::Type;
@@ -66,6 +67,8 @@ pub(super) enum Role {
     Choice,
     /// It names a column. Its part, if any, is what a subquery gives that column.
     Name,
+    /// It is its part or NULL, as `nullif` decides by that part as it is written.
+    Tested,
     /// It is all of them, as in `(a, b)`.
     Row,
 }
@@ -76,8 +79,15 @@ pub(super) struct Comparison {
     pub kind: Type,
     /// It asks which is greater, so a value that is not of the type has no right answer.
     pub orders: bool,
+}
+
+/// How far a comparison's conversion goes, past the choices that it sees.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Reach {
     /// Subqueries must give the converted value, since the comparison has no text of its own.
-    pub is_deep: bool,
+    is_deep: bool,
+    /// It only sorts or merges a result, and so must leave what the statement computes as it is.
+    spares_computed: bool,
 }
 
 /// What a column asks of a value that is written to it.
@@ -99,6 +109,16 @@ pub(super) struct Value {
     pub site: Range<u32>,
     parts: Range<u32>,
     pub compared: Option<Comparison>,
+    /// Its parts are converted in its place.
+    pub passes_on: bool,
+    /// The type that it would get outside DDL too. DDL converts more values at their source.
+    pub own_kind: Option<Type>,
+    /// A view shows it.
+    pub is_shown: bool,
+    /// Another use, through a name, counts on its being a date.
+    pub is_date_elsewhere: bool,
+    /// On some rows it comes from a column that may hold any text.
+    holds_text: bool,
     pub stored: Option<Storage>,
     /// It is also used as it is written, so a conversion would change that use.
     pub is_text: bool,
@@ -116,18 +136,29 @@ impl Value {
 pub(super) struct Flow {
     pub values: Vec<Value>,
     parts: Vec<u32>,
+    /// What values have passed on to their parts, so that none does it twice.
+    passed: BTreeSet<(Id, Comparison, Reach, bool)>,
+    /// The text is DDL, where nothing can be converted as it runs.
+    pub is_ddl: bool,
 }
 
 impl Flow {
     pub fn add(&mut self, nature: Nature, role: Role, site: Range<usize>, parts: &[Id]) -> Id {
         let first = self.parts.len() as u32;
         self.parts.extend(parts.iter().map(|&part| part as u32));
+        let holds_text = nature == Nature::Stored { is_numeric: false }
+            || parts.iter().any(|&part| self.values[part].holds_text);
         self.values.push(Value {
             nature,
             role,
             site: site.start as u32..site.end as u32,
             parts: first..self.parts.len() as u32,
             compared: None,
+            passes_on: false,
+            own_kind: None,
+            is_shown: false,
+            is_date_elsewhere: false,
+            holds_text,
             stored: None,
             is_text: false,
             stands_in: false,
@@ -177,18 +208,60 @@ impl Flow {
         }
     }
 
-    fn ask(&mut self, id: Id, comparison: Comparison) {
-        self.walk(id, |value| {
-            let is_new = value.compared < Some(comparison);
-            value.compared = value.compared.max(Some(comparison));
-            is_new && (value.role == Role::Choice || comparison.is_deep)
+    /// Notes that a view has this value as a column.
+    pub fn show(&mut self, id: Id) {
+        self.walk(id, |value| !std::mem::replace(&mut value.is_shown, true));
+    }
+
+    /// Every value that this one may be, which is not itself made of others.
+    pub fn sources(&self, id: Id) -> impl Iterator<Item = &Value> {
+        let (mut seen, mut pending) = (HashSet::from([id]), vec![id]);
+        let all = std::iter::from_fn(move || {
+            let id = pending.pop()?;
+            pending.extend(self.parts(id).filter(|&part| seen.insert(part)));
+            Some(&self.values[id])
         });
+        all.filter(|value| !value.has_parts())
+    }
+
+    fn ask(&mut self, id: Id, comparison: Comparison, reach: Reach) {
+        let (mut first, mut pending) = (Some((id, true)), Vec::new());
+        while let Some((id, is_own)) = first.take().or_else(|| pending.pop()) {
+            let value = &mut self.values[id];
+            let nature = value.nature;
+            let is_name = value.role == Role::Name && value.has_parts();
+            let must_pass = is_name
+                && (reach.is_deep || reach.spares_computed && matches!(nature, Nature::Mixed(_)));
+            // DDL has words for these conversions, and can convert any other value only as a constant.
+            let stays = matches!(nature, Nature::Typed(_) | Nature::Stored { .. })
+                || matches!(nature, Nature::Shaped(kind) if kind.is_time());
+            let passes =
+                value.role == Role::Choice || must_pass || is_name && self.is_ddl && !stays;
+            if reach.spares_computed
+                && !passes
+                && !matches!(nature, Nature::Given | Nature::Typed(_))
+            {
+                continue;
+            }
+            value.compared = value.compared.max(Some(comparison));
+            value.own_kind = value.own_kind.max(is_own.then_some(comparison.kind));
+            value.is_date_elsewhere |= !is_own && comparison.kind == Type::Date;
+            value.passes_on |= passes;
+            let is_own = is_own && (must_pass || !is_name);
+            if passes && self.passed.insert((id, comparison, reach, is_own)) {
+                pending.extend(self.parts(id).map(|part| (part, is_own)));
+            } else if !passes && is_name && nature.fits(Type::Date) {
+                for part in self.parts(id).collect::<Vec<_>>() {
+                    self.walk(part, |it| !std::mem::replace(&mut it.is_date_elsewhere, true));
+                }
+            }
+        }
     }
 
     /// Notes that the first of `values` is compared with each of the others.
-    pub fn compare(&mut self, values: &[Id], orders: bool, is_deep: bool) {
+    pub fn compare(&mut self, values: &[Id], orders: bool) {
         if self.values[values[0]].role != Role::Row {
-            self.compare_single(values, orders, is_deep);
+            self.compare_single(values, orders);
             return;
         }
         let mut columns = vec![Vec::new(); self.parts(values[0]).count()];
@@ -196,31 +269,50 @@ impl Flow {
             columns.iter_mut().zip(self.columns(row)).for_each(|(all, one)| all.push(one));
         }
         for column in columns {
-            self.compare_single(&column, orders, is_deep);
+            self.compare_single(&column, orders);
         }
     }
 
     /// Gives the type in which the values are compared, if they have one.
-    pub fn compare_single(&mut self, values: &[Id], orders: bool, is_deep: bool) -> Option<Type> {
+    pub fn compare_single(&mut self, values: &[Id], orders: bool) -> Option<Type> {
+        self.meet(values, orders, Reach::default())
+    }
+
+    /// The same for the two columns of a `USING`.
+    pub fn join(&mut self, sides: [Id; 2]) -> Option<Type> {
+        self.meet(&sides, false, Reach { is_deep: true, ..Reach::default() })
+    }
+
+    fn meet(&mut self, values: &[Id], orders: bool, reach: Reach) -> Option<Type> {
         let kind = values.iter().filter_map(|&id| self.nature(id).kind()).max();
         // An equality takes a column as it is stored, so that its index serves.
         let is_raw = |id: &Id| !orders && self.nature(*id).is_stored();
-        let meets_raw = values[1..].iter().any(is_raw);
         let Some(kind) = kind.filter(|_| !is_raw(&values[0])) else {
             values.iter().for_each(|&id| self.keep_text(id));
             return None;
         };
-        if meets_raw {
-            self.keep_text(values[0]);
+        let may_be_raw = |id: &Id| {
+            let value = &self.values[*id];
+            let is_open = value.role == Role::Choice || reach.is_deep || self.is_ddl;
+            is_raw(id) || !orders && is_open && value.holds_text
+        };
+        let (first_is_raw, meets_raw) =
+            (may_be_raw(&values[0]), values[1..].iter().any(may_be_raw));
+        for (at, &id) in values.iter().enumerate() {
+            if if at == 0 { meets_raw } else { first_is_raw } {
+                self.keep_text(id);
+            }
+            self.ask(id, Comparison { kind, orders }, reach);
         }
-        values.iter().for_each(|&id| self.ask(id, Comparison { kind, orders, is_deep }));
         Some(kind)
     }
 
-    /// Notes that rows are sorted, grouped or told apart by a value.
-    pub fn sort_by(&mut self, id: Id, is_deep: bool) {
+    /// Notes that rows are sorted, grouped or told apart by a value, which the query may also give.
+    pub fn sort_by(&mut self, id: Id, is_result: bool) {
         if let Nature::Mixed(kind) = self.nature(id) {
-            self.ask(id, Comparison { kind, orders: false, is_deep });
+            let spares_computed = is_result || kind == Type::Bool;
+            let reach = Reach { spares_computed, ..Reach::default() };
+            self.ask(id, Comparison { kind, orders: false }, reach);
             // In `GROUP BY coalesce(pinned, 'no')`, the word is as likely a label as a boolean.
             if kind == Type::Bool {
                 self.keep_text(id);
@@ -236,7 +328,8 @@ impl Flow {
         }
         let Some(storage) = storage else { return };
         self.walk(id, |value| {
-            if value.role == Role::Choice && (value.site.is_empty() || storage == Storage::Json) {
+            let is_choice = matches!(value.role, Role::Choice | Role::Tested);
+            if is_choice && (value.site.is_empty() || storage == Storage::Json) {
                 return true;
             }
             let is_own = matches!(value.nature, Nature::Given | Nature::Mixed(_));

@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::flow::{Id, Nature, Role};
+use meshrow_values::Type;
+
+use super::flow::{Id, Nature, Role, Value};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Column, Columns, Scope, Source};
 use crate::lexer::Kind;
@@ -43,10 +45,19 @@ pub(super) struct Output {
     pub site: Range<usize>,
 }
 
-/// Columns that the text does not list: those of a `*`, or of the table after `IN`.
+/// What stands for columns that the text does not list.
+#[derive(Clone, Copy)]
+pub(super) enum Unlisted {
+    Asterisk,
+    /// The table after `IN`.
+    Table,
+    /// The query of an `INSERT`. Its columns go by their places, since a `*` may hide any names.
+    Query,
+}
+
 pub(super) struct Star {
     pub site: Range<usize>,
-    pub is_table: bool,
+    pub form: Unlisted,
     /// Each with its name, and a way to refer to it. Nothing if some are unknown.
     pub columns: Vec<(Id, Arc<str>, String)>,
     pub is_complete: bool,
@@ -155,8 +166,10 @@ impl Reader<'_> {
         self.nested(|it| {
             let outer = it.ctes.len();
             it.with()?;
-            let (mut arms, mut is_distinct) = (vec![it.arm(shows_names)?], false);
+            let (mut arms, mut is_distinct, mut compares) =
+                (vec![it.arm(shows_names)?], false, false);
             while it.eat_any(&["UNION", "INTERSECT", "EXCEPT"]) {
+                compares |= !it.tokens[it.at - 1].is("UNION");
                 is_distinct |= !it.eat(&["ALL"]);
                 it.scopes.pop();
                 arms.push(it.arm(false)?);
@@ -167,7 +180,7 @@ impl Reader<'_> {
                 let values: Vec<_> = arms.iter().filter_map(|it| Some(it.get(at)?.value)).collect();
                 output.value = it.flow.choice(0..0, &values);
                 if is_distinct {
-                    it.flow.sort_by(output.value, it.is_ddl);
+                    it.flow.sort_by(output.value, !compares);
                 }
             }
             it.order_and_limit(&outputs)?;
@@ -188,7 +201,7 @@ impl Reader<'_> {
         self.eat_any(&["DISTINCT", "ALL"]);
         let outputs = self.list_and_from(|it| it.outputs(shows_names))?;
         for output in outputs.iter().filter(|_| is_distinct) {
-            self.flow.sort_by(output.value, self.is_ddl);
+            self.flow.sort_by(output.value, true);
         }
         self.clause("WHERE")?;
         if self.eat(&["GROUP", "BY"]) {
@@ -342,7 +355,13 @@ impl Reader<'_> {
         source.hidden.resize(source.all().len(), false);
         source.hidden[at] = true;
         let sides = [&left, &source.all()[at]].map(|column| self.mention(column, 0..0));
-        let kind = self.flow.compare_single(&sides, false, true);
+        let kind = self.flow.join(sides);
+        let is_late = kind.is_some_and(|kind| kind > Type::Date);
+        let is_stuck = |side: &Id| {
+            let value = &self.flow.values[*side];
+            value.nature.fits(Type::Date) && !value.has_parts()
+        };
+        self.joins_date_to_time |= is_late && sides.iter().any(is_stuck);
         let [a, b] = sides.map(|side| match (self.flow.nature(side), kind) {
             (nature @ (Nature::Typed(_) | Nature::Stored { .. }), _) | (nature, None) => nature,
             (_, Some(kind)) => Nature::Mixed(kind),
@@ -372,7 +391,12 @@ impl Reader<'_> {
                 let table = has_table.then(|| it.peek(0).unquoted());
                 it.at += if has_table { 3 } else { 1 };
                 let scope = it.scopes.pop().unwrap_or_default();
-                outputs.extend(it.star(&scope, table.as_deref(), start..it.at, false)?);
+                outputs.extend(it.star(
+                    &scope,
+                    table.as_deref(),
+                    start..it.at,
+                    Unlisted::Asterisk,
+                )?);
                 it.scopes.push(scope);
                 return if outputs.len() > MAX_COLUMNS { Err(Unread) } else { Ok(()) };
             }
@@ -405,10 +429,10 @@ impl Reader<'_> {
         scope: &Scope,
         table: Option<&str>,
         site: Range<usize>,
-        is_table: bool,
+        form: Unlisted,
     ) -> Read<Vec<Output>> {
         self.spend(scope.width() * (COLUMN_WORK + scope.merged.len()))?;
-        let mut star = Star { site, is_table, columns: Vec::new(), is_complete: true };
+        let mut star = Star { site, form, columns: Vec::new(), is_complete: true };
         for source in scope.sources.iter().filter(|it| table.is_none_or(|table| it.is(table))) {
             star.is_complete &= source.columns.is_some();
             let columns: Vec<_> = if table.is_some() {
@@ -430,6 +454,28 @@ impl Reader<'_> {
         let outputs = star.columns.iter().map(output).collect();
         self.stars.push(star);
         Ok(outputs)
+    }
+
+    /// The values that an `INSERT` takes from the query that comes next.
+    pub fn inserted(&mut self) -> Read<Vec<Id>> {
+        let (start, stars) = (self.at, self.stars.len());
+        let mut values: Vec<_> = self.query(false)?.iter().map(|output| output.value).collect();
+        let is_of_star = |it: &Value| it.role == Role::Name && it.site.is_empty();
+        if values.iter().any(|&id| is_of_star(&self.flow.values[id]))
+            && self.stars[stars..].iter().all(|star| star.is_complete)
+        {
+            let mut columns = Vec::new();
+            for (at, id) in values.iter_mut().enumerate() {
+                let outer = self.flow.add(self.flow.nature(*id), Role::Name, 0..0, &[*id]);
+                columns.push((outer, at.to_string().into(), quote(&at.to_string())));
+                if is_of_star(&self.flow.values[*id]) {
+                    *id = outer;
+                }
+            }
+            let (site, form) = (start..self.at, Unlisted::Query);
+            self.stars.push(Star { site, form, columns, is_complete: true });
+        }
+        Ok(values)
     }
 
     pub fn order_and_limit(&mut self, outputs: &[Output]) -> Read {
@@ -459,7 +505,8 @@ impl Reader<'_> {
                 Kind::Word | Kind::Quoted if by_name => outputs.iter().find(is_named),
                 _ => None,
             };
-            it.flow.sort_by(output.filter(|_| is_single).map_or(own, |it| it.value), it.is_ddl);
+            let output = output.filter(|_| is_single);
+            it.flow.sort_by(output.map_or(own, |it| it.value), output.is_some());
             it.eat_any(&["ASC", "DESC"]);
             let _ = it.eat(&["NULLS"]) && it.eat_any(&["FIRST", "LAST"]);
             Ok(())

@@ -3,9 +3,12 @@
 //! It need not reject all that SQLite rejects. This file has the writes, `queries` the clauses of
 //! a `SELECT`, and `expressions` the rest.
 
-use super::flow::{Flow, Id, Storage};
+use meshrow_values::normalise;
+
+use super::flow::{Flow, Id, Nature, Role, Storage, Value};
 use super::queries::{Cte, Output, Star};
-use super::relations::{Columns, Relations, Scope, Source, Targets};
+use super::relations::{Column, Columns, Relations, Scope, Source, Targets};
+use super::rewrite::constant;
 use crate::lexer::{Kind, Token, starts_with};
 use crate::syntax::Tokens;
 
@@ -33,8 +36,8 @@ pub(super) struct Reader<'t> {
     pub stars: Vec<Star>,
     /// The result columns that take their names from their text.
     pub unnamed: Vec<Output>,
-    /// The text is DDL, where nothing can be converted as it runs.
-    pub is_ddl: bool,
+    /// A `USING` matches a timestamp with a date of a table or a view, which has no text to convert.
+    pub joins_date_to_time: bool,
     depth: usize,
     work: usize,
 }
@@ -50,7 +53,7 @@ impl<'t> Reader<'t> {
             }
         }
         let (flow, scopes, ctes, stars, unnamed) = Default::default();
-        let (at, is_ddl, depth, work) = (0, false, 0, WORK + WORK_FOR_TOKEN * tokens.len());
+        let (at, depth, work) = (0, 0, WORK + WORK_FOR_TOKEN * tokens.len());
         Self {
             relations,
             tokens,
@@ -61,7 +64,7 @@ impl<'t> Reader<'t> {
             ctes,
             stars,
             unnamed,
-            is_ddl,
+            joins_date_to_time: false,
             depth,
             work,
         }
@@ -176,19 +179,44 @@ impl<'t> Reader<'t> {
 
     /// Reads a `CREATE VIEW` statement.
     pub fn view(&mut self) -> Read<Columns> {
-        self.is_ddl = true;
+        self.flow.is_ddl = true;
         let _ = self.eat(&["CREATE", "VIEW"]) && self.eat(&["IF", "NOT", "EXISTS"]);
         self.table_name()?;
         let names = self.names()?;
         self.expect("AS")?;
         let outputs = self.query(true)?;
-        self.end().and_then(|()| self.columns(&outputs, names.as_deref()))
+        outputs.iter().for_each(|output| self.flow.show(output.value));
+        self.end()?;
+        let columns = self.columns(&outputs, names.as_deref())?;
+        let outside = |column: &Column| {
+            let nature = column.origin.map_or(column.nature, |id| self.settled(id));
+            Column { nature, origin: None, ..column.clone() }
+        };
+        Ok(columns.iter().map(outside).collect())
+    }
+
+    /// A value's nature, given that no conversion would change `coalesce(at, 'never')`.
+    fn settled(&self, id: Id) -> Nature {
+        let Nature::Mixed(kind) = self.flow.nature(id) else { return self.flow.nature(id) };
+        let is_settled = |value: &Value| match &self.tokens
+            [value.site.start as usize..value.site.end as usize]
+        {
+            _ if value.nature == Nature::Null || value.nature.fits(kind) => true,
+            [only] if value.role == Role::Whole => constant(only)
+                .is_some_and(|it| !normalise(&it, kind).is_ok_and(|stored| stored != it)),
+            _ => false,
+        };
+        if self.flow.sources(id).all(is_settled) {
+            Nature::Typed(kind)
+        } else {
+            Nature::Mixed(kind)
+        }
     }
 
     /// Reads the expression of a constraint, an index or a generated column that starts at `at`.
     pub fn of_table(&mut self, table: &str, columns: Columns, at: usize) -> Read<Id> {
         self.scopes = vec![Scope::of(Source::new(Some(table.into()), Some(columns)))];
-        (self.at, self.is_ddl) = (at, true);
+        (self.at, self.flow.is_ddl) = (at, true);
         self.expression()
     }
 
@@ -233,8 +261,8 @@ impl<'t> Reader<'t> {
         };
         if !self.eat(&["DEFAULT", "VALUES"]) {
             let is_copied = !self.sees(&["VALUES"]);
-            for (output, storage) in self.query(false)?.iter().zip(storage) {
-                self.flow.store(output.value, storage, is_copied);
+            for (value, storage) in self.inserted()?.into_iter().zip(storage) {
+                self.flow.store(value, storage, is_copied);
             }
         }
         let hidden = vec![true; table.all().len()];

@@ -70,8 +70,7 @@ impl Relations {
                 stack.push((name, Some(tokens)));
                 stack.extend(named.into_iter().map(|name| (name, None)));
             } else if let Some(Ok(columns)) = ready.map(|it| Reader::new(&all, &it).view()) {
-                let outside = |column: &Column| Column { origin: None, ..column.clone() };
-                all.columns.insert(name, columns.iter().map(outside).collect());
+                all.columns.insert(name, columns);
             }
         }
         all

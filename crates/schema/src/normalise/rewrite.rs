@@ -7,6 +7,7 @@ use meshrow_api::Params;
 use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
 
 use super::flow::{Comparison, Nature, Role, Storage, Value};
+use super::queries::Unlisted;
 use super::reader::Reader;
 use super::{risks_json, risks_key};
 use crate::error::refuse;
@@ -16,6 +17,9 @@ use crate::{Error, quote};
 
 /// The names of results may add this much text, and twice the statement's own length.
 const NAME_BYTES: usize = 1 << 20;
+
+/// The name that an `INSERT`'s query gets.
+const INSERTED: &str = "\"rows to insert\"";
 
 /// One step of a value's conversion. Most are a function of [`meshrow_values`].
 #[derive(Clone, Copy, PartialEq)]
@@ -93,8 +97,11 @@ struct Rewriter<'r> {
     risks_key: bool,
 }
 
-/// The text that `reader` has read, with its values converted. Only DDL can be refused for a value.
+/// The text that `reader` has read, with its values converted.
 pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result<String, Error> {
+    if reader.joins_date_to_time {
+        refuse!("USING and NATURAL cannot match a date with a timestamp. Compare them with ON");
+    }
     let (risks_json, risks_key) = (risks_json(params), params.is_empty() || risks_key(params));
     let mut rewriter = Rewriter { reader, params, places: None, risks_json, risks_key };
     // By first token, the longest first. A recursive query is read twice, and the last reading holds.
@@ -120,9 +127,15 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
             refuse!("the columns of this * cannot be converted. List them by name");
         }
         let (list, mut edit) = (list.join(", "), Edit::default());
-        match star.is_table {
-            true => edit.wrap((format!(" (SELECT {list} FROM "), ")".into())),
-            false => edit.instead = Some(format!(" {list} ")),
+        match star.form {
+            Unlisted::Asterisk => edit.instead = Some(format!(" {list} ")),
+            Unlisted::Table => edit.wrap((format!(" (SELECT {list} FROM "), ")".into())),
+            Unlisted::Query => {
+                let names: Vec<_> = star.columns.iter().map(|it| it.2.as_str()).collect();
+                let head = format!(" WITH {INSERTED} ({}) AS (", names.join(", "));
+                // Without the condition, an `ON CONFLICT` would be read as a join's.
+                edit.wrap((head, format!(") SELECT {list} FROM {INSERTED} WHERE 1 ")));
+            }
         }
         edits.extend(is_changed.then_some(((star.site.start, Reverse(star.site.end)), edit)));
     }
@@ -181,6 +194,14 @@ impl Rewriter<'_> {
     fn edit(&mut self, value: &Value, text: Tokens) -> Result<Edit, Error> {
         let only = text.first().filter(|_| value.role == Role::Whole && text.len() == 1);
         let compared = value.compared.and_then(|it| self.compared(value, it));
+        let is_late = value.compared.is_some_and(|it| it.kind > Type::Date);
+        if is_late && value.is_date_elsewhere && compared.is_some() {
+            refuse!(
+                "{} would need both a date's stored form and a timestamp's. Put the use that \
+                 meets a timestamp in datetime(…)",
+                excerpt(text)
+            );
+        }
         let stored = value.stored.and_then(|it| self.stored(value, it, only));
         let (mut edit, mut constant) = (Edit::default(), only.and_then(constant));
         for step in compared.into_iter().chain(stored) {
@@ -188,7 +209,7 @@ impl Rewriter<'_> {
             if let Some(old) = constant.as_mut().filter(|_| is_bare)
                 && let Some(new) = step.of(old)
             {
-                let is_regular = |kind| !self.reader.is_ddl && normalise(old, kind).is_ok();
+                let is_regular = |kind| !self.reader.flow.is_ddl && normalise(old, kind).is_ok();
                 let is_spelt = matches!(step, Step::Lenient(kind) | Step::Strict(kind) | Step::Bound(kind) if is_regular(kind));
                 if new != *old || is_spelt && old.as_str().is_some() {
                     edit.instead = Some(literal(&new));
@@ -198,7 +219,7 @@ impl Rewriter<'_> {
                 && let Some(new) = step.of(given)
             {
                 *given = new;
-            } else if self.reader.is_ddl {
+            } else if self.reader.flow.is_ddl {
                 edit.wrap(in_ddl(step, value, text)?);
             } else {
                 edit.wrap(step.around());
@@ -208,12 +229,19 @@ impl Rewriter<'_> {
     }
 
     fn compared(&self, value: &Value, comparison: Comparison) -> Option<Step> {
-        let (Comparison { kind, orders, is_deep }, nature) = (comparison, value.nature);
-        let is_ddl = self.reader.is_ddl;
+        let (Comparison { kind, orders }, nature) = (comparison, value.nature);
+        let is_ddl = self.reader.flow.is_ddl;
         let orders = orders && kind.is_time() && !value.stands_in;
+        let is_shown_otherwise =
+            value.is_shown && !value.own_kind.is_some_and(|own| Nature::Typed(own).fits(kind));
         Some(match nature {
-            _ if value.role == Role::Choice || is_deep && value.has_parts() => return None,
+            _ if value.passes_on => return None,
             Nature::Null => return None,
+            Nature::Typed(Type::Date) | Nature::Shaped(_) | Nature::Given
+                if is_shown_otherwise && !nature.fits(kind) =>
+            {
+                Step::Unconverted(kind)
+            }
             Nature::Typed(Type::Date) if kind > Type::Date => Step::Midnight,
             Nature::Typed(_) => return None,
             Nature::Stored { .. } if !comparison.orders || kind == Type::Bool => return None,
@@ -253,7 +281,7 @@ impl Rewriter<'_> {
 /// A step in the words of any SQLite, since other programs read the schema too.
 fn in_ddl(step: Step, value: &Value, text: Tokens) -> Result<(String, String), Error> {
     let kind = value.compared.map_or(Type::Text, |it| it.kind);
-    let text: String = render(&text[..text.len().min(20)]).chars().take(100).collect();
+    let text = excerpt(text);
     let (name, as_text) = (kind.name(), "To compare text, CAST the column AS TEXT");
     match (step, value.nature) {
         (Step::Midnight, _) => return Ok(step.around()),
@@ -278,6 +306,10 @@ fn in_ddl(step: Step, value: &Value, text: Tokens) -> Result<(String, String), E
         "{text} is compared with a {name}, and may not be in that type's stored form. Write a \
          valid constant, or {way}. {as_text}"
     )
+}
+
+fn excerpt(text: Tokens) -> String {
+    render(&text[..text.len().min(20)]).chars().take(100).collect()
 }
 
 pub(super) fn constant(token: &Token) -> Option<meshrow_api::Value> {

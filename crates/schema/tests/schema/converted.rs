@@ -248,12 +248,20 @@ fn ddl_that_only_a_node_could_convert_is_refused_and_old_views_stay() {
     node.migrate("CREATE VIEW v AS SELECT at < datetime(note), id = lower(note), id = note FROM s")
         .unwrap();
 
-    let old = "CREATE VIEW old AS SELECT id FROM s WHERE active = 'true'";
+    let old = "CREATE VIEW old AS SELECT id FROM s WHERE active = 'true';
+        CREATE VIEW older AS SELECT id FROM s WHERE at < note";
     meshrow_schema::apply(&node.conn, &plan_unjudged(&node.catalog(), &[old]).unwrap()).unwrap();
     assert_eq!(node.migrate("ALTER TABLE s ADD more").unwrap().statements().count(), 1);
     let shown = node.catalog().to_string();
-    assert_eq!(diff(&node.catalog(), &shown).unwrap().steps, []);
     assert_eq!(diff(&node.catalog(), &shown.replace("'true'", "1")).unwrap().steps.len(), 2);
+
+    // Applying the file mends the one that can be converted, and leaves the other.
+    let steps = diff(&node.catalog(), &shown).unwrap().ddl();
+    assert_eq!(steps.len(), 2);
+    node.migrate(&steps.join(";")).unwrap();
+    node.run(&format!("INSERT INTO s (id, active) VALUES ('{ID}', 1)"));
+    assert_eq!(node.rows("SELECT * FROM old"), [ID]);
+    assert_eq!(diff(&node.catalog(), &shown).unwrap().steps, []);
 }
 
 #[test]

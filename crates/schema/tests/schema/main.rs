@@ -6,6 +6,7 @@ mod files;
 mod oldest;
 mod poison;
 mod refusals;
+mod shared_values;
 mod spellings;
 
 use meshrow_schema::{Catalog, Change, Error, apply, plan};

@@ -1,0 +1,180 @@
+//! A conversion serves the use that needs it, and changes nothing for the value's other uses.
+
+use meshrow_api::{Statement, Value};
+use meshrow_schema::{Normaliser, diff, plan_unjudged};
+
+use crate::Node;
+use crate::converted::{ID, Typed};
+
+const ISO: &str = "2027-01-05T09:00:00Z";
+
+fn certs() -> Typed {
+    let typed = Typed::with(
+        "CREATE TABLE c (n INTEGER PRIMARY KEY, id UUID, note TEXT, pinned BOOLEAN, due DATE,
+            seen TIMESTAMPTZ, doc JSON);
+         CREATE TABLE days (seen DATE PRIMARY KEY)",
+    );
+    typed.node.run(&format!(
+        "INSERT INTO c VALUES (1, '{ID}', 'x', 1, '2027-01-05', '2027-01-05 20:00:00', NULL),
+            (2, NULL, 'no', NULL, NULL, NULL, NULL),
+            (3, NULL, 'y', 0, '2027-01-04', '2027-01-05 00:00:00', NULL);
+         INSERT INTO days VALUES ('2027-01-05')"
+    ));
+    typed
+}
+
+#[track_caller]
+fn assert_gives(typed: &Typed, sql: &str, values: &[Value], plain: &str) {
+    let rows = typed.run(Statement::new(sql, values.to_vec())).map(|it| it.1);
+    let wanted = typed.run_as_it_is(&Statement::new(plain, [])).unwrap().1;
+    assert_eq!(rows, Ok(wanted), "{sql}");
+}
+
+#[track_caller]
+fn assert_refused(typed: &Typed, sql: &str, values: &[Value], words: &str) {
+    let error = typed.run(Statement::new(sql, values.to_vec())).expect_err(sql);
+    assert!(error.contains(words), "{sql}: {error}");
+}
+
+#[test]
+fn a_view_shows_what_its_query_shows_or_is_refused() {
+    let typed = certs();
+    for query in [
+        "SELECT x.due FROM (SELECT * FROM c) x WHERE x.due <= x.seen AND x.due = '2027-01-05'",
+        "WITH x AS (SELECT n, due FROM c) SELECT x.due FROM x JOIN c USING (n) WHERE x.due <= seen",
+        "SELECT due AS d FROM c WHERE d <= seen AND d = '2027-01-05'",
+        "SELECT d, n FROM (SELECT date(seen) AS d FROM c) JOIN c ON seen >= d",
+        "WITH p(x) AS (SELECT '2027-01-05T09:00Z') SELECT n FROM p JOIN c ON seen >= x",
+        "SELECT m FROM (SELECT max(seen, '2027-01-05T09:00Z') AS m FROM c) WHERE m > '2027'",
+    ] {
+        typed.node.migrate(&format!("CREATE VIEW v AS {query}")).unwrap();
+        assert_gives(&typed, query, &[], "SELECT * FROM v");
+        typed.node.migrate("DROP VIEW v").unwrap();
+    }
+    for query in [
+        "WITH p(x) AS (SELECT '2027-01-05') SELECT n FROM p JOIN c ON seen >= x AND due = x",
+        "WITH p(x) AS (SELECT '2027-01-05') SELECT x FROM p JOIN c ON seen >= x",
+        "SELECT d FROM (SELECT coalesce(due, '2027-01-01') AS d, seen FROM c) WHERE d < seen",
+    ] {
+        let error = typed.node.migrate(&format!("CREATE VIEW v AS {query}")).expect_err(query);
+        assert!(error.to_string().contains("stored form"), "{query}: {error}");
+    }
+}
+
+#[test]
+fn sorting_and_uniting_rows_changes_no_computed_value() {
+    let typed = certs();
+    for query in [
+        "SELECT due FROM c UNION SELECT datetime('2027-01-06 10:11:12')",
+        "SELECT id FROM c UNION SELECT hex(zeroblob(16))",
+        "SELECT seen FROM c UNION SELECT strftime('%FT%TZ', seen) FROM c",
+        "SELECT pinned FROM c UNION SELECT lower(note) FROM c",
+        "SELECT seen FROM c UNION SELECT count(*) FROM c",
+        "SELECT DISTINCT coalesce(id, hex(zeroblob(16))) FROM c",
+        "SELECT e FROM (SELECT coalesce(id, hex(zeroblob(16))) AS e FROM c) ORDER BY e",
+        "SELECT group_concat(DISTINCT coalesce(id, hex(zeroblob(16)))) FROM c",
+        "SELECT n FROM c ORDER BY CASE WHEN n > 0 THEN lower(note) ELSE pinned END",
+    ] {
+        assert_gives(&typed, query, &[], query);
+        typed.node.migrate(&format!("CREATE VIEW v AS {query}")).unwrap();
+        assert_gives(&typed, query, &[], "SELECT * FROM v");
+        typed.node.migrate("DROP VIEW v").unwrap();
+    }
+    let missing = "SELECT upper(id) FROM c EXCEPT SELECT id FROM c";
+    assert_gives(&typed, missing, &[], "SELECT 1 WHERE false");
+}
+
+#[test]
+fn a_value_that_may_come_from_a_text_column_is_found_or_the_search_is_refused() {
+    let typed = certs();
+    let search = "SELECT n FROM c WHERE iif(n > 0, note, pinned) = ?";
+    assert_gives(&typed, search, &["x".into()], "SELECT 1");
+    assert_refused(&typed, search, &["no".into()], "CAST the column AS TEXT");
+}
+
+#[test]
+fn nullif_passes_a_value_in_any_spelling() {
+    let typed = certs();
+    for (test, given) in [
+        ("seen > nullif(?, '')", ISO),
+        ("seen > coalesce(nullif(?, ''), '0001-01-01')", ISO),
+        ("id = nullif(?, '')", &ID.to_uppercase()),
+        ("pinned = coalesce(nullif(?, ''), pinned)", "true"),
+    ] {
+        assert_gives(&typed, &format!("SELECT n FROM c WHERE {test}"), &[given.into()], "SELECT 1");
+    }
+    let later = "UPDATE c SET seen = max(seen, nullif(?, '')) WHERE n = 3 RETURNING seen";
+    assert_gives(&typed, later, &[ISO.into()], "SELECT '2027-01-05 09:00:00'");
+    let list = Value::from(vec![19_u8, 49]);
+    assert_refused(&typed, "UPDATE c SET doc = nullif(?, '')", &[list], "CAST(? AS BLOB)");
+}
+
+#[test]
+fn a_star_is_inserted_whatever_its_columns_are_called() {
+    let typed = certs();
+    let absent = "INSERT INTO c SELECT * FROM (SELECT ?, ?, ?, ?, ?, ?, ?)
+        WHERE NOT EXISTS (SELECT 1 FROM c WHERE n = 4) ON CONFLICT DO NOTHING RETURNING n, seen";
+    let mut row = [4.into(), ID.into(), ISO.into(), "t".into(), ISO.into(), ISO.into(), 0.into()];
+    assert_gives(&typed, absent, &row, "SELECT 4, '2027-01-05 09:00:00'");
+    typed.node.run("DELETE FROM c WHERE n = 4");
+    row[0] = Value::Real(9_007_199_254_740_993.0);
+    assert_refused(&typed, absent, &row, "2^53");
+    for source in ["(SELECT 5, TRUE)", "(SELECT 5, 2 -\n  1)", "(SELECT 5 AS a), (SELECT 1 AS a)"] {
+        let sql = format!("REPLACE INTO c (n, pinned) SELECT * FROM {source} RETURNING n, pinned");
+        assert_gives(&typed, &sql, &[], "SELECT 5, 1");
+    }
+}
+
+#[test]
+fn a_date_that_cannot_be_made_a_timestamp_for_one_use_is_refused() {
+    let typed = certs();
+    for join in ["JOIN days USING (seen)", "NATURAL JOIN days"] {
+        assert_refused(&typed, &format!("SELECT n FROM c {join}"), &[], "with ON");
+    }
+    let within =
+        "SELECT n FROM c WHERE seen IN (SELECT seen AS d FROM days WHERE # = '2027-01-05')";
+    assert_refused(&typed, &within.replace('#', "d"), &[], "datetime(");
+    assert_gives(&typed, &within.replace('#', "days.seen"), &[], "SELECT 3");
+}
+
+#[test]
+fn a_view_can_read_another_views_column_that_has_a_word_for_null() {
+    let node = certs().node;
+    node.migrate(
+        "CREATE VIEW a AS SELECT n, coalesce(seen, 'never') AS e FROM c;
+         CREATE VIEW b AS SELECT * FROM a WHERE e = 'never' OR e > '2027-01-05T09:00Z' ORDER BY e",
+    )
+    .unwrap();
+    assert_eq!(node.rows("SELECT n FROM b"), ["1", "2"]);
+}
+
+#[test]
+fn a_file_matches_once_applied_beside_a_clause_that_is_older_than_the_rules() {
+    let node = Node::with("CREATE TABLE t (id PRIMARY KEY, at TIMESTAMPTZ, dt)");
+    let old = "ALTER TABLE t ADD late AS (at > dt)";
+    meshrow_schema::apply(&node.conn, &plan_unjudged(&node.catalog(), &[old]).unwrap()).unwrap();
+    let file = "CREATE TABLE t (id PRIMARY KEY, at TIMESTAMPTZ, dt, late AS (at > dt),
+        until TIMESTAMPTZ CHECK (until > '2020-01-01'))";
+    node.migrate(&diff(&node.catalog(), file).unwrap().ddl().join(";")).unwrap();
+    assert_eq!(diff(&node.catalog(), file).unwrap().steps, []);
+}
+
+#[test]
+#[should_panic(expected = "does not match any column")]
+fn known_issue_that_a_compound_for_a_numeric_key_cannot_be_ordered_by_its_expression() {
+    let sql = "INSERT INTO c (n) SELECT n + 20 FROM c UNION SELECT 9 ORDER BY n + 20";
+    certs().run(Statement::new(sql, [])).unwrap();
+}
+
+/// The last release saved an idempotency key with a hash of the converted statement.
+#[test]
+#[should_panic(expected = "a keyed retry would not be recognised")]
+fn known_issue_that_some_statements_are_converted_to_other_text_than_in_the_last_release() {
+    let mut statement = Statement::new("UPDATE c SET seen = max(seen, ?)", [ISO.into()]);
+    Normaliser::new(&certs().node.catalog()).apply(&mut statement);
+    let saved = "UPDATE c SET seen =  pg_regular_if_valid(max(seen, ?), 1184)";
+    assert!(
+        statement == Statement::new(saved, [ISO.into()]),
+        "a keyed retry would not be recognised"
+    );
+}

@@ -15,3 +15,4 @@ Its token is refused for as long as nodes remember that number's digest, which i
 
 **Tests.** `doubles::images::a_voter_whose_mark_shows_a_lost_decree_does_not_help_to_use_its_number_again` in the simulator, and
 `the_token_of_a_forgotten_schema_change_does_not_pass_for_another_of_its_number` among the ledger's.
+`known_issue_that_voter_uses_the_number_again_if_its_machine_has_booted_too` is expected to fail, and shows what is open.

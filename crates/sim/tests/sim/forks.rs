@@ -71,3 +71,19 @@ fn force_is_refused_in_a_healthy_fleet() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "the fork went unnoticed")]
+fn known_issue_a_fork_is_not_noticed_once_one_side_is_256_decrees_ahead() {
+    play(5, |world| {
+        world.isolate(&FORCED);
+        let request = world.force(3);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        [3].into_iter().chain([0; 270]).try_for_each(|host| world.must_change_schema(host))?;
+        world.heal();
+        world.run(20 * SECOND)?;
+        assert!(world.counts.contains_key("fork: peer ignored"), "the fork went unnoticed");
+        let forced = FORCED.map(|host| world.disk(host).member);
+        forced.into_iter().try_for_each(|member| world.must_retire(0, member))
+    });
+}

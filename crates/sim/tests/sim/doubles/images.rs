@@ -252,6 +252,35 @@ fn a_voter_whose_mark_shows_a_lost_decree_does_not_help_to_use_its_number_again(
 }
 
 #[test]
+#[should_panic(expected = "the number was used again")]
+fn known_issue_that_voter_uses_the_number_again_if_its_machine_has_booted_too() {
+    play_with(3, &settings(true), |world| {
+        world.run(20 * SECOND)?;
+        let image = world.disk(0).clone();
+        world.crash(2);
+        world.must_change_schema(0)?;
+        world.restore(0, image, Restore::Undetected);
+        world.wipe(1);
+        world.heal();
+        world.run(20 * SECOND)?;
+        assert!(!passes_a_schema_change(world, 2)?, "the number was used again");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "six of seven cannot decide")]
+fn known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide() {
+    play_with(7, &settings(true), |world| {
+        world.hosts().for_each(|host| world.crash(host));
+        (0..6).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(passes_a_schema_change(world, 0)?, "six of seven cannot decide");
+        Ok(())
+    });
+}
+
+#[test]
 fn the_seed_in_which_the_only_voters_clone_forked_the_schema_passes() {
     scenario::run(2_030_000_617, None, 0).result.unwrap();
 }

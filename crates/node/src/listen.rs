@@ -33,15 +33,45 @@ const REFUSAL_TIME: Duration = Duration::from_secs(5);
 const SILENCE: Duration = Duration::from_millis(250);
 /// So does one that has not shown a right to it this long after its first byte.
 const INTRODUCTION: Duration = Duration::from_millis(750);
+/// What a connection reads before its task must yield. HTTP/2 takes up all the requests that it can
+/// read before the node hears of the first, and they take many times their size.
+const TURN_BYTES: usize = 32 << 10;
 
 tokio::task_local! {
-    static KEEPS_PLACE: Cell<bool>;
+    static VISIT: Visit;
+}
+
+/// How the connection that is being served stands.
+#[derive(Default)]
+struct Visit {
+    keeps_place: Cell<bool>,
+    is_dismissed: Cell<bool>,
+    read_in_turn: Cell<usize>,
 }
 
 /// Lets the connection that is being served stay when the node is full. Call it once its client has
 /// shown a token, or has logged in or sent a request's whole head where none is needed.
 pub fn keep_place() {
-    let _ = KEEPS_PLACE.try_with(|keeps| keeps.set(true));
+    let _ = VISIT.try_with(|visit| visit.keeps_place.set(true));
+}
+
+/// Closes the connection that is being served, as soon as its task yields.
+pub(crate) fn dismiss() {
+    let _ = VISIT.try_with(|visit| visit.is_dismissed.set(true));
+}
+
+/// Whether the connection has called [`keep_place`].
+pub(crate) fn keeps_place() -> bool {
+    VISIT.try_with(|visit| visit.keeps_place.get()).unwrap_or(true)
+}
+
+/// Counts what the connection has just read, and says whether it may read more before it yields.
+pub(crate) fn may_read_after(bytes: usize) -> bool {
+    let read = |visit: &Visit| {
+        visit.read_in_turn.update(|read| read + bytes);
+        visit.read_in_turn.get() < TURN_BYTES
+    };
+    VISIT.try_with(read).unwrap_or(true)
 }
 
 /// Listens on `runtime`. Accepted connections inherit the options set here.
@@ -157,11 +187,18 @@ async fn give_way(serving: impl Future<Output = ()>, crowded: impl Future) {
         sleep(INTRODUCTION).await;
         crowded.await;
     });
-    let either = poll_fn(|cx| match serving.as_mut().poll(cx) {
-        Poll::Pending if !KEEPS_PLACE.with(Cell::get) => must_leave.as_mut().poll(cx),
-        polled => polled,
+    let either = poll_fn(|cx| {
+        let has_ended = serving.as_mut().poll(cx).is_ready();
+        VISIT.with(|visit| {
+            visit.read_in_turn.set(0);
+            match (has_ended || visit.is_dismissed.get(), visit.keeps_place.get()) {
+                (true, _) => Poll::Ready(()),
+                (_, true) => Poll::Pending,
+                _ => must_leave.as_mut().poll(cx),
+            }
+        })
     });
-    KEEPS_PLACE.scope(Cell::new(false), either).await;
+    VISIT.scope(Visit::default(), either).await;
 }
 
 async fn many_are_refused(refusals: &Semaphore) {

@@ -52,8 +52,8 @@ pub(crate) struct Facts {
     pub assigns: Vec<String>,
     /// It may count a whole table in one instruction, which no deadline can cut short.
     counts_a_table: bool,
-    /// It calls a function that is [quadratic](turn::is_quadratic).
-    quadratic: bool,
+    /// Its calls of functions that are [quadratic](turn::is_quadratic).
+    quadratic: u64,
     /// It calls any function, and one that [takes paths](turn::takes_paths).
     calls: bool,
     takes_paths: bool,
@@ -226,8 +226,10 @@ impl Visit<'_> {
         let usual = if *writing { MAX_ROW_BYTES } else { MERGED_ROW_BYTES as usize };
         // A write's translation calls functions for most of its values, once for each.
         let repeats = if *writing { facts.takes_paths } else { facts.calls };
-        let on_turn = |size| turn::value_bytes(&statement.sql, size, facts.quadratic, repeats);
+        let on_turn = |size| turn::value_bytes(&statement.sql, size, facts.quadratic > 0, repeats);
         let limit = size.map_or(usual, on_turn).min(usual);
+        // Calls that follow each other have no look at the clock between them.
+        let steps = budget::STEPS_ALONE / facts.quadratic.max(1);
         let run = || {
             watch.lock().check(Duration::from_millis(5) * u32::from(facts.counts_a_table))?;
             if !*writing && !prepared.is_read_only() {
@@ -238,7 +240,7 @@ impl Visit<'_> {
                 return Err(Error::client(Code::Forbidden, policy::NO_CHANGES));
             }
             starting(facts);
-            careful.store(facts.quadratic, Relaxed);
+            careful.store(facts.quadratic > 0, Relaxed);
             self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, limit as i32)?;
             let changed = execute(prepared, facts, &statement.params, sink)?;
             if !prepared.is_read_only() {
@@ -247,7 +249,7 @@ impl Visit<'_> {
             Ok(changed)
         };
         let size = size.unwrap_or_else(|| statement.size());
-        let result = budget::bounded(self.conn, budget::STEPS_ALONE, size, run);
+        let result = budget::bounded(self.conn, steps, size, run);
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
         if let Some(compiled) = fresh {
             self.sandbox.remember(&statement.sql, compiled);
@@ -360,7 +362,7 @@ impl Watch {
             AuthAction::Insert { .. } => self.facts.inserts = true,
             AuthAction::Read { column_name: "", .. } => self.facts.counts_a_table = true,
             AuthAction::Function { function_name } => {
-                self.facts.quadratic |= turn::is_quadratic(function_name);
+                self.facts.quadratic += u64::from(turn::is_quadratic(function_name));
                 self.facts.takes_paths |= turn::takes_paths(function_name);
                 self.facts.calls = true;
                 let mut own = policy::OWN_FUNCTIONS.iter().map(|it| it.0).chain(["changes"]);

@@ -1,6 +1,7 @@
 //! Memory that clients take outside SQLite: in functions, sessions, streams and the allocator.
 
 use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use futures_util::future::{join_all, try_join_all};
 
@@ -18,27 +19,40 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 /// The head of a request for health, in HPACK.
 const HEALTH: &[u8] = b"\x82\x86\x04\x0a/v1/health\x01\x09localhost";
 
-#[test]
-fn connections_that_take_none_of_their_replies_are_closed() {
-    let node = Confined::start();
-    let no_window = [PREFACE, &frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), &frame(4, 1, 0, &[])].concat();
-    let requests: Vec<_> = (0..16_000).flat_map(|at| frame(1, 5, 1 + 2 * at, HEALTH)).collect();
-    let mut held = Vec::new();
-    for _ in 0..40 {
-        let mut client = socket(&node.url);
-        let _ = client.write_all(&no_window).and_then(|()| client.write_all(&requests));
-        // The answer to a ping, or the end, shows that the node has read them.
-        let _ = client.write_all(&frame(6, 0, 0, b"all read"));
+/// Sends 16,000 requests and grants no window for replies. It returns once the node has read them
+/// all, or has closed the connection.
+fn flood(node: &Confined, head: &[u8]) -> TcpStream {
+    let mut all = [PREFACE, &frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), &frame(4, 1, 0, &[])].concat();
+    all.extend((0..16_000).flat_map(|at| frame(1, 5, 1 + 2 * at, head)));
+    all.extend(frame(6, 0, 0, b"all read"));
+    let client = socket(&node.url);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (&client).write_all(&all));
         let (mut heard, mut part) = (Vec::<u8>::new(), [0; 4096]);
-        while let Ok(count @ 1..) = client.read(&mut part) {
+        while let Ok(count @ 1..) = (&client).read(&mut part) {
             heard.drain(..heard.len().saturating_sub(8));
             heard.extend(&part[..count]);
             if heard.windows(8).any(|it| it == b"all read") {
                 break;
             }
         }
-        held.push(client);
-    }
+    });
+    client
+}
+
+#[test]
+fn connections_that_take_none_of_their_replies_are_closed() {
+    let node = Confined::start();
+    let _held: Vec<_> = (0..40).map(|_| flood(&node, HEALTH)).collect();
+    node.assert_unharmed();
+}
+
+#[test]
+fn heads_that_unpack_to_many_times_their_size_are_read_a_few_at_a_time() {
+    let node = Confined::start();
+    // Each of these bytes stands for a whole header.
+    let head = [HEALTH, &[0x90; 250]].concat();
+    std::thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(|| flood(&node, &head))));
     node.assert_unharmed();
 }
 

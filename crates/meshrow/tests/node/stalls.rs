@@ -130,6 +130,7 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
     for call in [
         format!("instr({whole}, {half})"),
         format!("replace({whole}, {half}, '')"),
+        vec![format!("instr({whole}, {} || 'b')", letters(8000)); 100].join(" + "),
         format!("ltrim({whole}, {half})"),
         format!("unhex({whole}, {half})"),
         format!("json_patch({object}, {object})"),

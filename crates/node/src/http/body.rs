@@ -63,7 +63,7 @@ async fn read_with<T: Send + 'static>(
     limit: usize,
     parse: fn(&[u8]) -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
-    let bytes = read(&mut body, limit).await.inspect_err(|_| linger(body))?;
+    let bytes = read(&mut body, limit).await.inspect_err(|_| linger(body, ()))?;
     let is_small = bytes.len() <= SMALL_BYTES;
     let parse = move || {
         let _room = budget::reserve((COPIES - 1) * bytes.len())?;
@@ -130,12 +130,12 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
     }
 }
 
-/// Reads and drops the rest of a refused request.
-pub(super) fn linger(mut body: Body) {
-    tokio::spawn(timeout(
-        LINGER_TIME,
-        async move { while let Some(Ok(_)) = body.frame().await {} },
-    ));
+/// Reads and drops the rest of a refused request, and then `kept`.
+pub(super) fn linger(mut body: Body, kept: impl Send + 'static) {
+    tokio::spawn(timeout(LINGER_TIME, async move {
+        let _kept = kept;
+        while let Some(Ok(_)) = body.frame().await {}
+    }));
 }
 
 fn malformed(expected: &str, error: serde_json::Error) -> ApiError {

@@ -61,7 +61,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
         let watcher = connections.watcher();
         node.attend(arrival, move |stream, refusal| async move {
-            let stream = Socket(stream);
+            let stream = Socket::new(stream);
             let Some(tls) = tls else { return attend(stream, own, router, watcher, refusal).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
                 attend(stream, own, router, watcher, refusal).await;
@@ -93,7 +93,7 @@ where
         let routed = match refusal {
             None => Ok(routes.call(request)),
             Some(refusal) => {
-                body::linger(Body::new(request.into_body()));
+                body::linger(Body::new(request.into_body()), tally.clone());
                 Err(refusal)
             }
         };
@@ -121,7 +121,6 @@ where
     };
     tokio::select! {
         biased;
-        () = unheeded.too_many.notified() => {}
         // A client that hangs up is no fault of the node's.
         _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)) => {}
         () = never_asks => {}

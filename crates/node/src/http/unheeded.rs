@@ -11,7 +11,6 @@ use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use meshrow_store::budget;
-use tokio::sync::Notify;
 
 /// A connection may always have this many waiting.
 const FEW: usize = 32;
@@ -26,14 +25,13 @@ pub(super) struct Unheeded {
     waiting: AtomicUsize,
     /// Those that it has asked for since the node last had memory to spare.
     in_shortage: AtomicUsize,
-    pub too_many: Notify,
 }
 
-/// Counts a reply until the last of it has been sent.
+/// Counts a reply until the last of it has been sent, and the last of its request read.
 pub(super) struct Tally(Arc<Unheeded>);
 
 impl Unheeded {
-    pub fn count(self: &Arc<Self>) -> Tally {
+    pub fn count(self: &Arc<Self>) -> Arc<Tally> {
         let (own, all) = (self.waiting.fetch_add(1, Relaxed), WAITING.fetch_add(1, Relaxed));
         // A reply with no body cannot be followed, and a request's head takes memory too.
         let in_shortage = match budget::is_exhausted() {
@@ -44,15 +42,15 @@ impl Unheeded {
             }
         };
         if own >= FEW && all >= budget::memory() / BUDGET_FOR_REPLY || in_shortage >= FEW {
-            self.too_many.notify_one();
+            crate::listen::dismiss();
         }
-        Tally(self.clone())
+        Arc::new(Tally(self.clone()))
     }
 }
 
 impl Tally {
     /// The reply's bytes outlive its body, in the connection's queue, so they carry the tally.
-    pub async fn follow(self, reply: Response) -> Response {
+    pub async fn follow(self: Arc<Self>, reply: Response) -> Response {
         let (head, body) = reply.into_parts();
         let bytes = body.collect().await.unwrap_or_default().to_bytes();
         Response::from_parts(head, Body::from(Bytes::from_owner(Counted { bytes, _tally: self })))
@@ -68,7 +66,7 @@ impl Drop for Tally {
 
 struct Counted {
     bytes: Bytes,
-    _tally: Tally,
+    _tally: Arc<Tally>,
 }
 
 impl AsRef<[u8]> for Counted {

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::listen::{keeps_place, may_read_after};
+
 /// A connection's place is looked at after this many writes with no read between them.
 const STREAK: u32 = 8;
 /// That number doubles with each read that ends a stay with the writers, this many times at most.
@@ -72,11 +74,27 @@ pub fn bring_along(socket: &mut TcpStream) {
 
 /// A socket that calls [`bring_along`] itself. A connection that has moved is polled afresh, so
 /// nothing is pending at its first read or write.
-pub(crate) struct Socket(pub TcpStream);
+pub(crate) struct Socket {
+    stream: TcpStream,
+    /// Its last write had to wait.
+    is_backed_up: bool,
+}
 
 impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream, is_backed_up: false }
+    }
+
+    fn wrote(mut self: Pin<&mut Self>, cx: &Context, polled: Polled<usize>) -> Polled<usize> {
+        if std::mem::replace(&mut self.is_backed_up, polled.is_pending()) && polled.is_ready() {
+            // A read may have been put off.
+            cx.waker().wake_by_ref();
+        }
+        polled
+    }
+
     fn here(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
-        let socket = &mut self.get_mut().0;
+        let socket = &mut self.get_mut().stream;
         bring_along(socket);
         Pin::new(socket)
     }
@@ -86,33 +104,46 @@ type Polled<T> = Poll<io::Result<T>>;
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Polled<()> {
-        self.here().poll_read(cx, buffer)
+        // A client without a token gets no more replies queued while it takes none.
+        if self.is_backed_up && !keeps_place() {
+            return Poll::Pending;
+        }
+        if !may_read_after(0) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        let polled = self.here().poll_read(cx, buffer);
+        may_read_after(buffer.filled().len() - before);
+        polled
     }
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        self.here().poll_write(cx, bytes)
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        let polled = self.as_mut().here().poll_write(cx, bytes);
+        self.wrote(cx, polled)
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Polled<usize> {
-        self.here().poll_write_vectored(cx, parts)
+        let polled = self.as_mut().here().poll_write_vectored(cx, parts);
+        self.wrote(cx, polled)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        self.stream.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
 

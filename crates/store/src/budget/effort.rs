@@ -19,7 +19,7 @@ pub const STEPS_ALONE: u64 = 1 << 33;
 /// The same on a thread that others need.
 pub const STEPS_SHARED: u64 = 1 << 28;
 /// A pattern of `LIKE` or `GLOB` may always have the first length, and never more than the second.
-const PATTERN_BYTES: (u64, u64) = (256, 50_000);
+const PATTERN_BYTES: (u64, u64) = (512, 50_000);
 /// A smaller value has no bearing on that.
 pub(crate) const NOTED_BYTES: usize = 4 << 10;
 

@@ -1,0 +1,13 @@
+# A crowd took nearly three times the memory budget
+
+**Found by** an independent test of a node under stress, run by a model.
+
+**How it showed.** 1,000 PostgreSQL clients with one query of 30 KB each took a node of 512 MiB to between 850 and 1,440 MiB, which it kept after they had left.
+
+**Cause.** The budget counts what is allocated. The allocator kept freed memory, in the heaps of over 150 threads, and nothing returned it on an idle node.
+
+**Fix.** A thread watches the process's real memory. From half of the budget until it is under 40% again, freed memory goes back to the system at once. The same crowd now peaks under 400 MiB.
+
+**Cost.** The thread wakes 10 to 50 times a second. Above that line, new blocks fault their pages in again.
+
+**Test.** `what_a_crowd_has_freed_goes_back_before_the_budget_is_passed` in `crates/meshrow/tests/node/crowds.rs`.

@@ -1,0 +1,17 @@
+# A query that had timed out stopped writes
+
+**Found by** an independent test of a node under stress, run by a model.
+
+**How it showed.** One call of `instr` on strings of 16 and 8 MB ran for half an hour after its client had its 408. Its snapshot kept the WAL from starting over, until the node refused writes.
+
+**Cause.** SQLite cannot stop a function call, and nothing bounded the functions whose time is the product of two lengths.
+
+**Fix.** Such a call is not begun if it could take more than about ten seconds, and a statement's calls share that allowance. `instr`, `replace`, `unhex`, the `trim` functions and `json_patch` are replaced by a check that passes the call on to SQLite's own function on another connection, so no result can differ. Replacing `LIKE` and `GLOB` would keep them from using indexes. Instead the allocator notes the longest block that the statement has taken, and lowers SQLite's limit on patterns to match. Peers' rows are never refused.
+
+**Rejected.** A lower limit on all values would refuse a query that returns a large column and has a `LIKE` on a small one. Taking the snapshot from a running statement would change pages under it.
+
+**Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick.
+
+**What remains.** SQLite looks at the clock only at jumps. A statement with thousands of ordinary calls or JSON paths on one value of many megabytes can still keep its own thread and its snapshot for minutes or longer.
+
+**Test.** `a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones` in `crates/meshrow/tests/node/stalls.rs`.

@@ -15,7 +15,7 @@ use crate::directory::{DB, LOG};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
 use crate::snapshot::{Moment, check_room};
-use crate::{Directory, Error, Run, recovery};
+use crate::{Directory, Error, Run, recovery, replies};
 
 /// The trailer is this, and then the XXH3-128 of all before it.
 const MAGIC: &[u8; 16] = b"Meshrow backup\n\0";
@@ -112,10 +112,16 @@ impl Directory {
         if is_used && !(damaged.is_some() && recovery::holds_nothing(self)?) {
             return Err(Error::Occupied(self.path().to_owned()));
         }
+        let continued = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks));
         // This seals it, so that no change goes unnoticed before the node starts.
-        Database::open(&staged)?.close()?;
+        let db = Database::open(&staged)?;
+        if continued.is_none() {
+            // They may be another node's. This directory's own come back from what it set aside.
+            replies::forget_all(db.connection())?;
+        }
+        db.close()?;
         set_aside::discard_live_files(self)?;
-        if let Some(folder) = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks)) {
+        if let Some(folder) = continued {
             tracing::info!("the log in {} has the writes since the backup", folder.display());
             set_aside::move_files(Files::Log, &folder, self.path())?;
         }

@@ -9,7 +9,7 @@ use std::io;
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
-use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::ids::{Micros, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
@@ -29,6 +29,7 @@ const SMALL_BYTES: usize = 512;
 const LARGE_BYTES_KEPT: i64 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
+const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
@@ -93,6 +94,27 @@ impl Key {
         Self::new(format!("{REPLAY_PREFIX}{stranded}"), &Vec::new().into())
     }
 
+    /// The key which says that every stranded write after the one time, and up to the other, has been
+    /// written again. That includes those that were never listed, since later ones overwrote them.
+    /// `first` tells this replay from any other.
+    pub fn of_replays(first: Stamp, (after, until): (Micros, Micros)) -> Result<Self, ApiError> {
+        Self::new(format!("{REPLAYS_PREFIX}{until:016x}-{first}-{after:016x}"), &Vec::new().into())
+    }
+
+    /// The keys under which this key's write, which had this stamp, may have been written again.
+    fn of_its_replay(&self, db: &Database, stamp: Stamp) -> Result<Vec<Self>, Error> {
+        let mut keys = Vec::from_iter(Self::of_replay(stamp));
+        if !self.text.starts_with(REPLAY_PREFIX) {
+            let sql = "SELECT key FROM _meshrow_replies
+                       WHERE key > ?1 || ?2 AND key < ?1 || 'g' AND substr(key, -16) < ?2";
+            let (mut find, time) = (db.connection().prepare(sql)?, format!("{:016x}", stamp.time));
+            for text in find.query_map([REPLAYS_PREFIX, &time], |row| row.get(0))? {
+                keys.extend(Self::new(text?, &Vec::new().into()));
+            }
+        }
+        Ok(keys)
+    }
+
     /// The answer for a request with this key, if the key was used before.
     pub fn earlier_reply(
         &self,
@@ -131,9 +153,10 @@ impl Key {
         };
         let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
-            let replayed = Self::of_replay(token).ok().map(|key| key.earlier_reply(db, ledger));
-            if let Some(Ok(replayed)) = replayed.transpose()?.flatten() {
-                return Ok(Some(Ok(Written { results: written.results, ..replayed })));
+            for key in self.of_its_replay(db, token)? {
+                if let Some(Ok(replayed)) = key.earlier_reply(db, ledger)? {
+                    return Ok(Some(Ok(Written { results: written.results, ..replayed })));
+                }
             }
             let error = format!(
                 "the write with the Idempotency-Key {:?} is not part of the fleet's history, \

@@ -35,6 +35,9 @@ const SCHEMA: &str = "
         time INTEGER NOT NULL, origin INTEGER NOT NULL, sql TEXT NOT NULL, effect BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS whole (
         time INTEGER, origin INTEGER, PRIMARY KEY (time, origin)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS settled (
+        time INTEGER, origin INTEGER, is_discarded INTEGER NOT NULL,
+        PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
 /// A listing shows this many transactions, and this many row changes of each.
@@ -107,8 +110,8 @@ fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
 
 type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 
-/// Durably keeps the effects that `find` adds, except those of transactions already kept. `are_whole`
-/// says that it adds all the effects of each.
+/// Durably keeps the effects that `find` adds, except those of transactions that are kept already, or
+/// that an operator has settled. `are_whole` says that it adds all the effects of each.
 fn keep(
     dir: &Directory,
     basis: &Basis,
@@ -125,7 +128,9 @@ fn keep(
     let mut conn = open(&path)?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
-    let earlier: HashSet<_> = stamps(&txn, -1).map_err(plain)?.into_iter().collect();
+    let earlier = "SELECT time, origin FROM effects UNION SELECT time, origin FROM settled";
+    let earlier = txn.prepare(earlier).and_then(|mut it| it.query_map([], stamp_of)?.collect());
+    let earlier: HashSet<_> = earlier.map_err(plain)?;
     // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
     txn.execute_batch("DELETE FROM bases WHERE id NOT IN (SELECT coalesce(basis, 0) FROM effects)")
@@ -266,6 +271,15 @@ pub fn count(dir: &Directory, shared: &Shared) {
     }
 }
 
+/// Why a transaction is stranded no longer.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    /// It has reached the fleet as it is.
+    Arrived,
+    Replayed,
+    Discarded,
+}
+
 /// The stranded transactions of a running node.
 pub struct Stranded<'a> {
     shared: &'a Shared,
@@ -287,13 +301,19 @@ impl<'a> Stranded<'a> {
         let is_ready = shared.is_ready.load(SeqCst);
         let fleet = shared.committed.lock().ledger.clone();
         arrived.retain(|stamp| is_ready && fleet.has_record_of(*stamp));
-        stranded.forget(&arrived).map_err(plain)?;
+        stranded.forget(&arrived, Fate::Arrived).map_err(plain)?;
         Ok(Some(stranded))
     }
 
-    fn forget(&self, stamps: &[Stamp]) -> rusqlite::Result<()> {
+    fn forget(&self, stamps: &[Stamp], fate: Fate) -> rusqlite::Result<()> {
         let txn = self.conn.unchecked_transaction()?;
         for stamp in stamps {
+            // The log may have it for a long time yet, and a salvage would find it there.
+            if fate != Fate::Arrived {
+                let (time, origin) = columns(*stamp);
+                let mut settle = txn.prepare_cached("REPLACE INTO settled VALUES (?, ?, ?)")?;
+                settle.execute((time, origin, fate == Fate::Discarded))?;
+            }
             for table in ["effects", "whole"] {
                 let sql = format!("DELETE FROM {table} WHERE time = ? AND origin = ?");
                 txn.prepare_cached(&sql)?.execute(columns(*stamp))?;
@@ -332,7 +352,7 @@ impl<'a> Stranded<'a> {
 
     pub fn discard(self) -> Result<u64, Error> {
         let stamps = stamps(&self.conn, -1).map_err(plain)?;
-        self.forget(&stamps).map_err(plain)?;
+        self.forget(&stamps, Fate::Discarded).map_err(plain)?;
         Ok(stamps.len() as u64)
     }
 }

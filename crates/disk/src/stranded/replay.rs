@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, SkippedTransaction, StrandedOutcome};
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::rows::{self, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
 use meshrow_schema::Catalog;
@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 
 use super::basis::{Basis, Fitter, Source};
 use super::rivals::Rivals;
-use super::{LISTED, Stranded, columns, is_sound, path, plain, stamps};
-use crate::Error;
+use super::{Fate, LISTED, Stranded, columns, is_sound, path, plain, stamps};
 use crate::queue::{Terms, Work};
 use crate::replies::Key;
+use crate::{Error, Written};
 
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
@@ -72,8 +72,9 @@ impl Stranded<'_> {
         }
         let all = stamps(&self.conn, -1).map_err(plain)?;
         // What is left of a transaction that the log had lost is whole only with those that came later.
-        let unit = if self.count_whole().map_err(plain)? < all.len() { all.len() } else { 1 };
-        let mut units = all.chunks(unit.max(1)).peekable();
+        let are_joined = self.count_whole().map_err(plain)? < all.len();
+        let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();
+        let span = self.span().map_err(plain)?;
         let (catalog, ledger) = self.shared.on_writer(|writer| {
             Ok((writer.replica.db.catalog().clone(), writer.replica.ledger.clone()))
         })?;
@@ -94,18 +95,16 @@ impl Stranded<'_> {
                 let (rows, misfit) = self.rows(unit, &fitter, &bases)?;
                 let replay = Replay { written: unit[0], rows, misfit, rivals: rivals.clone() };
                 bytes += replay.rows.len();
-                let terms = Terms {
-                    key: Some(Key::of_replay(unit[0])?),
-                    is_blind: true,
-                    after: Vec::new(),
+                let key = if are_joined {
+                    Key::of_replays(all[0], span)
+                } else {
+                    Key::of_replay(unit[0])
                 };
-                answers.push((unit, self.shared.submit(Work::Replay(replay), terms)?));
+                answers.push((unit, self.submit(replay, key?)?));
             }
             let mut done = Vec::new();
             for (unit, answer) in answers {
-                let unknown =
-                    |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
-                match answer.blocking_recv().map_err(unknown)? {
+                match answer() {
                     Ok(_) => done.extend(unit),
                     Err(error) if error.code == Code::Conflict => {
                         note_skipped(&mut outcome, unit, &error)
@@ -113,10 +112,36 @@ impl Stranded<'_> {
                     Err(error) => return Err(error),
                 }
             }
-            self.forget(&done).map_err(plain)?;
+            if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
+                let nothing =
+                    Replay { written: all[0], rows: Bytes::new(), misfit: None, rivals: None };
+                self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
+            }
+            self.forget(&done, Fate::Replayed).map_err(plain)?;
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
+    }
+
+    /// Gives a call that waits for the outcome.
+    fn submit(
+        &self,
+        replay: Replay,
+        key: Key,
+    ) -> Result<impl FnOnce() -> Result<Written, ApiError> + use<>, ApiError> {
+        let terms = Terms { key: Some(key), is_blind: true, after: Vec::new() };
+        let answer = self.shared.submit(Work::Replay(replay), terms)?;
+        let unknown = |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
+        Ok(move || answer.blocking_recv().map_err(unknown)?)
+    }
+
+    /// The times of the last transaction that was discarded, and of the last that was ever stranded.
+    fn span(&self) -> rusqlite::Result<(Micros, Micros)> {
+        let sql = "SELECT (SELECT coalesce(max(time), 0) FROM settled WHERE is_discarded),
+                          coalesce(max(time), 0)
+                   FROM (SELECT time FROM effects UNION ALL SELECT time FROM settled)";
+        let (after, until): (i64, i64) = self.conn.query_row(sql, [], |row| row.try_into())?;
+        Ok((after.cast_unsigned(), until.cast_unsigned()))
     }
 
     fn count_whole(&self) -> rusqlite::Result<usize> {

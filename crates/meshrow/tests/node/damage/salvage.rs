@@ -5,8 +5,9 @@ use std::path::Path;
 
 use serde_json::json;
 
-use super::{dir_of, fleet_with_rows, flip_in, write_until_the_log_is_cut};
+use super::{back_up, dir_of, fleet_with_rows, flip_in, write_until_the_log_is_cut};
 use crate::harness::{Http, TestFleet, eventually};
+use crate::process::{Process, meshrow};
 
 const UNSENT: &str = "SELECT value FROM items WHERE id = -1";
 
@@ -103,4 +104,70 @@ fn a_retry_does_not_run_again_after_a_rebuild_though_its_write_had_left_the_log(
         }
         assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([[100]]));
     }
+}
+
+/// Retires `n2`, which is cut off, and waits until it is back with its writes stranded.
+fn strand(fleet: &TestFleet) {
+    let (peer, before) = (fleet.n(0), fleet.n(0).status()["prune_point"].clone());
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);
+    peer.write("REPLACE INTO items VALUES (-9, 0)").ok();
+    eventually("the fleet has sealed", || {
+        [0, 1].iter().all(|n| fleet.n(*n).status()["prune_point"] != before)
+    });
+    fleet.heal().unwrap();
+    eventually("its writes are stranded", || fleet.n(2).status()["stranded"].as_u64() > Some(0));
+    fleet.n(2).await_health();
+}
+
+#[test]
+fn stranded_writes_that_were_discarded_do_not_return_with_a_rebuild() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 'unwanted')").ok();
+    strand(&fleet);
+    node.post("/v1/stranded/discard", "").ok();
+    fleet.stop("n2").unwrap();
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    come_back(&fleet);
+    let folder = dir.join("set-aside/0001");
+    eventually("it has salvaged", || !folder.exists() || folder.join("salvaged").exists());
+    assert_eq!(node.get("/v1/stranded").ok()["transactions"], json!([]));
+}
+
+#[test]
+fn after_a_replay_each_retry_is_a_repeat_though_the_log_had_lost_its_write() {
+    const SET: &str = "REPLACE INTO items VALUES (1, random())";
+    for lost in
+        ["DELETE FROM whole", "DELETE FROM effects WHERE time < (SELECT max(time) FROM whole)"]
+    {
+        let fleet = TestFleet::up(3, 1);
+        let (node, keys) = (fleet.n(2), ["first", "second", "third"]);
+        fleet.partition("n2").unwrap();
+        keys.iter().for_each(|key| drop(node.write_keyed(key, "", SET).ok()));
+        strand(&fleet);
+        // What a file gives is not whole, and lacks the writes that later ones overwrote.
+        let file = rusqlite::Connection::open(dir_of(&fleet, "n2").join("stranded.db")).unwrap();
+        file.execute_batch(lost).unwrap();
+        node.post("/v1/stranded/replay?force=true", "").ok();
+        let rows = node.rows("SELECT * FROM items");
+        keys.iter().for_each(|key| drop(node.write_keyed(key, "", SET).ok()));
+        assert_eq!(node.rows("SELECT * FROM items"), rows);
+    }
+}
+
+#[test]
+fn a_node_that_starts_from_anothers_backup_knows_none_of_its_keys() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let (file, dir) = (temp.path().join("saved.db"), temp.path().join("node"));
+    let register = "INSERT INTO items VALUES (random(), 0)";
+    fleet.n(0).write_keyed("boot", "", register).ok();
+    back_up(&fleet.n(0), &file);
+    assert!(meshrow("restore", &dir, &[]).arg(&file).status().unwrap().success());
+    let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
+    let node =
+        Process::start(&dir, &[&secret, &format!("--seed={}", fleet.node("n0").unwrap().peer)]);
+    node.http.await_health();
+    node.http.write_keyed("boot", "", register).ok();
+    assert_eq!(node.http.count(), 2);
 }

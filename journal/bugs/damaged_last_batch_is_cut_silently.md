@@ -1,0 +1,19 @@
+# A damaged last batch was dropped as "never acknowledged"
+
+**Found by** an independent test of storage, run by a model.
+
+**How it showed.** After a power cut, two blocks of an acknowledged insert read as zeros. The node started healthy, without the row or a warning.
+
+**Cause.** A last batch with holes that its parity cannot fill looks the same whether its sync finished or not. The node assumed that it had not.
+
+**Fix.** Opening the log saves what it cuts. Recovery drops that only on proof, which is the member's mark in memory. Without one it strands the
+member's whole records, keeps their keys, keeps the bytes and warns. Peers that had the batch send it again, as before.
+
+The bytes in the two blocks are gone, and no fix can bring them back. Only a second sync for each batch could tell the two cases apart.
+
+**Cost.** A power cut in the middle of a write can now leave a warning, and a stranded write that was never acknowledged.
+
+**What remains.** Damage that erases all of the batch and its parity, and nothing else, leaves no trace if the power failed before `log/synced`
+reached the disk. A damaged record's idempotency key is lost with it.
+
+**Tests.** `a_last_batch_that_is_damaged_after_a_power_cut_is_not_dropped_in_silence`, and the one in `stranded/cuts.rs`.

@@ -18,9 +18,11 @@ node rebuilds from a peer, and its log now [keeps its unsent writes](damaged_fil
 | Syncing only while another program has the file open | One may open it after the last commit. |
 | Syncing on every node | It is the write volume that the page journal exists to avoid, and peers make it needless. |
 
-**Cost.** In a fleet of one each commit takes two syncs. LATENCY
+**Cost.** In a fleet of one each commit takes two syncs. One client's median write took 3.8 to 5.9 ms before and 3.6 to 8.3 ms after, in three
+pairs of runs on a loaded machine.
 
 **What remains.** A program that turns syncs off and itself asks for `wal_checkpoint(TRUNCATE)` after a kill empties the WAL under both names.
-A power cut before the node is back can then still ruin the file.
+A power cut before the node is back can then still ruin the file. Journalling each commit's patches would take a third sync, and still leave
+the moment between the commit and that sync. `a_fleet_of_one_outlives_a_reader_that_truncates_its_wal_with_no_sync` shows it, and is expected to fail.
 
 **Test.** `a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut`.

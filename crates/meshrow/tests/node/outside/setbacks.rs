@@ -83,12 +83,9 @@ fn a_subscription_ends_and_shows_no_older_state_while_a_damaged_wal_is_repaired(
     assert_eq!(follow(0).nth(1).unwrap()["row"][1], json!([600, 0]));
 }
 
-#[test]
-#[ignore = "needs root, to mount a disk"]
-fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut() {
-    let temp = tempdir().unwrap();
-    let volume = Volume::new(temp.path());
-    let dir = &volume.path.join("node");
+/// Leaves a change to many pages in the WAL, a log that cannot rebuild the file, and a program that
+/// syncs nothing.
+fn kill_beside_a_reader(dir: &Path) -> Program {
     let mut node = start(dir);
     write_until_the_log_is_cut(&node.http, dir);
     node.http
@@ -99,6 +96,16 @@ fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power
     assert_eq!(program.ask("PRAGMA synchronous = OFF; SELECT count(*) FROM items"), "5001");
     node.http.write("UPDATE items SET value = printf('%300d', 1)").ok();
     drop(node);
+    program
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut() {
+    let temp = tempdir().unwrap();
+    let volume = Volume::new(temp.path());
+    let dir = &volume.path.join("node");
+    let mut program = kill_beside_a_reader(dir);
     eventually("it checkpoints", || program.ask("PRAGMA wal_checkpoint").starts_with("0|"));
     program.close();
     write_back(&dir.join("data.db"), 0.5, &mut fastrand::Rng::with_seed(1));
@@ -109,6 +116,28 @@ fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power
     let node = start(dir);
     assert_eq!(node.http.rows("SELECT sum(value + 0) FROM items"), json!([[5001]]));
     assert!(!dir.join("set-aside").exists());
+}
+
+#[test]
+#[should_panic = "the file is ruined"]
+fn a_fleet_of_one_outlives_a_reader_that_truncates_its_wal_with_no_sync() {
+    let temp = tempdir().unwrap();
+    let (dir, file) = (temp.path(), temp.path().join("data.db"));
+    let (mut program, synced) = (kill_beside_a_reader(dir), fs::read(&file).unwrap());
+    eventually("it checkpoints", || program.ask("PRAGMA wal_checkpoint(TRUNCATE)") == "0|0|0");
+    program.close();
+    // A power cut loses every other block that the checkpoint wrote.
+    let file = File::options().write(true).open(file).unwrap();
+    for (at, block) in (0..).step_by(4096).zip(synced.chunks(4096)).step_by(2) {
+        file.write_all_at(block, at).unwrap();
+    }
+
+    let node = Process::start(dir, &[]);
+    eventually("it answers", || {
+        let health = node.http.get("/v1/health");
+        assert!(!health.body.contains("were damaged"), "the file is ruined");
+        health.status == 200
+    });
 }
 
 #[test]

@@ -44,9 +44,9 @@ fn an_open_connection_gets_errors_and_no_older_state_while_a_damaged_wal_is_repa
         spoil(&dir.path().join("data.db-wal"), mark, 1, b"?");
 
         // The first step of a start, so that the test need not race the replay.
-        meshrow_store::repair(&dir.path().join("data.db")).unwrap();
+        meshrow_store::Database::open(&dir.path().join("data.db")).unwrap().close().unwrap();
         let answer = program.ask(sql);
-        assert!(answer.contains("error"), "{answer}");
+        assert!(answer.contains("not a database"), "{answer}");
         let _node = start(dir.path());
         eventually("it reads again", || program.ask(sql) == "2");
     }

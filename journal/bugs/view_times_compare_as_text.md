@@ -12,4 +12,4 @@
 
 **Cost.** Preparing a statement parses the views that it reads. A comparison in a view is now sent as a boolean, as in PostgreSQL.
 
-**Limit.** A value that comes out of a function which only SQLite has keeps the type that SQLite gives it.
+**Later.** [Views that the translator cannot read](sqlite_view_times_compare_as_text.md) still had the bug.

@@ -59,6 +59,10 @@ impl Schema {
         &self.catalog
     }
 
+    pub fn normaliser(&self) -> &Normaliser {
+        self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
+    }
+
     fn hash(&self) -> u128 {
         let bytes = || postcard::to_stdvec(&*self.catalog).expect("a catalog is plain data");
         *self.hash.get_or_init(|| xxh3_128(&bytes()))
@@ -66,7 +70,7 @@ impl Schema {
 
     /// Gives the times, UUIDs and booleans in a client's statement the forms in which they are stored.
     pub fn convert<'a>(&self, statement: &'a Statement) -> Result<Cow<'a, Statement>, ApiError> {
-        let normaliser = self.normaliser.get_or_init(|| Normaliser::new(&self.catalog));
+        let normaliser = self.normaliser();
         if !normaliser.concerns(statement) {
             return Ok(Cow::Borrowed(statement));
         }

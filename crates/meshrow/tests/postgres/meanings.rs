@@ -61,6 +61,15 @@ fn cases() -> Vec<(String, &'static str)> {
         (away("COPY jobs TO STDOUT"), "42P01"),
         (away("CREATE INDEX i ON jobs (tag)"), "42P01"),
         (away("CREATE VIEW public.v AS SELECT * FROM jobs"), "42P01"),
+        (away("CREATE VIEW public.v AS SELECT 1 FROM (SELECT 1) x, (jobs CROSS JOIN public.t)"), "42P01"),
+        (away("CREATE VIEW public.v AS SELECT 1 FROM public.t WHERE EXISTS (SELECT 1 FROM public.seen, jobs)"), "42P01"),
+        (
+            away(
+                "CREATE TABLE public.tag (id bigint PRIMARY KEY);
+                 CREATE VIEW public.v AS SELECT id, tag FROM public.jobs WHERE length(tag) > 0 GROUP BY id, tag",
+            ),
+            "",
+        ),
         (away("CREATE TABLE more (id bigint PRIMARY KEY)"), "3F000"),
         (away("CREATE INDEX i ON public.jobs (tag); COPY public.t TO STDOUT"), ""),
         (away("WITH beats AS (SELECT jobs.id FROM public.jobs) SELECT count(*) FROM beats"), "200"),
@@ -121,8 +130,37 @@ async fn search_path_and_computed_times_count_in_sqlites_dialect_too() {
     client.batch_execute(view).await.unwrap();
     assert_eq!(text(&client, "SELECT count(*) FROM odd WHERE t < '2027-01-05T08:00Z'").await, "1");
     client.batch_execute("SET search_path = ''").await.unwrap();
-    assert_eq!(state(client.batch_execute("DELETE FROM jobs WHERE ifnull(tag, 1)").await), "42P01");
+    for sql in [
+        "DELETE FROM jobs WHERE ifnull(tag, 1)",
+        "UPDATE OR IGNORE jobs SET tag = 'a'",
+        "REPLACE INTO 'jobs' (id) VALUES (1)",
+        "SELECT hex(1) WHERE (1, 1, 1) IN jobs",
+        "SELECT hex(1) FROM public.t x JOIN public.t y ON x.id IN (1, 2), ((jobs))",
+    ] {
+        assert_eq!(state(client.batch_execute(sql).await), "42P01", "{sql}");
+    }
     assert_eq!(text(&client, "SELECT total(jobs.id) > 0 FROM public.jobs").await, "1");
+}
+
+#[tokio::test]
+async fn a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read() {
+    let (_cluster, client) = start().await;
+    for (at, query) in [
+        "SELECT host, max(at) AS t, max(id) AS u FROM beats NATURAL JOIN seen GROUP BY host",
+        "SELECT host, max(at) OVER w AS t, max(id) OVER w AS u FROM beats WINDOW w AS (PARTITION BY host)",
+        "SELECT `host`, max(at) AS t, min(id) AS u FROM beats WHERE n IS NOT 5 GROUP BY 1 LIMIT 0, 9",
+        "SELECT host, iif(n, at, NULL) AS t, nth_value(id, 1) OVER (PARTITION BY host) AS u FROM beats",
+    ]
+    .iter()
+    .enumerate()
+    {
+        let view = format!("SET meshrow.dialect = sqlite; CREATE VIEW v{at} AS {query}; RESET ALL");
+        client.batch_execute(&view).await.unwrap();
+        let stale = format!("SELECT host, t FROM v{at} WHERE t < '2027-01-05T08:00Z'");
+        assert_eq!(text(&client, &stale).await, "dead|2027-01-05 07:00:00+00", "{query}");
+        let by_id = format!("SELECT host FROM v{at} WHERE u = '9598828724364587856451E415501559'");
+        assert_eq!(text(&client, &by_id).await, "live", "{query}");
+    }
 }
 
 /// Without an index each takes billions of steps, and runs into the node's time limit.
@@ -196,6 +234,13 @@ const DIFFERENT: &[&str] = &[
     "CREATE TABLE c (id bigint PRIMARY KEY, f float8, g bigint GENERATED ALWAYS AS (f * 2) STORED)",
     "CREATE TABLE c (id bigint PRIMARY KEY, j jsonb, CONSTRAINT filled CHECK (j <> '{}'))",
     "ALTER TABLE t ADD COLUMN more bytea DEFAULT ''",
+    "CREATE VIEW v AS SELECT x / 2 AS half FROM (SELECT coalesce(f, 1) AS x FROM t) q",
+    "CREATE VIEW v AS SELECT (SELECT f FROM t UNION SELECT 1) / 2 AS half",
+    // These are words of SQLite's, but here they are names.
+    "CREATE TABLE c (code text PRIMARY KEY CHECK (code LIKE 'A%'), datetime timestamp, blob bytea)",
+    "CREATE TABLE c (strict boolean, virtual boolean CHECK (NOT virtual OR c.strict), k text PRIMARY KEY CHECK (k LIKE 'A%'))",
+    "ALTER TABLE t ADD COLUMN blob bytea DEFAULT ''",
+    "CREATE VIEW v AS SELECT sum(id) / 2 AS half, max(ts) AS datetime FROM t",
 ];
 const ALIKE: &[&str] = &[
     "CREATE VIEW v AS SELECT id / 2 AS a, f / 2 AS b, id / 2.0 AS c, 'n' || id AS e FROM t WHERE ok AND d > '2027-01-05'",
@@ -207,6 +252,7 @@ const ALIKE: &[&str] = &[
         ok boolean DEFAULT 'false', at timestamptz DEFAULT CURRENT_TIMESTAMP, d date DEFAULT CURRENT_DATE,
         j jsonb DEFAULT '{}', tags text[] DEFAULT '{}', g bigint GENERATED ALWAYS AS (n * 2) STORED)",
     "ALTER TABLE t ADD more bigint DEFAULT -1",
+    "CREATE VIEW v AS SELECT coalesce(sum(f), 0) AS total, sum(f) / count(*) AS mean, max(f / 2) AS half FROM t",
 ];
 
 #[tokio::test]
@@ -218,7 +264,15 @@ async fn ddl_is_refused_only_where_sqlite_would_read_it_otherwise() {
         let names_way_out = error.message().contains("SET meshrow.dialect = sqlite");
         assert!(error.code().code() == "0A000" && names_way_out, "{ddl}: {error}");
     }
-    for ddl in ALIKE {
+    let like = "k TEXT PRIMARY KEY CHECK (k LIKE 'a')";
+    let only_sqlites = [
+        format!("CREATE TABLE c ({like}, blob BLOB)"),
+        format!("CREATE TABLE c ({like}, at DATETIME)"),
+        format!("CREATE TABLE c ({like}, g TEXT AS (k) VIRTUAL)"),
+        format!("CREATE TABLE c ({like}) STRICT"),
+        "CREATE VIEW v AS SELECT CAST(tag AS BLOB) AS b FROM jobs WHERE tag LIKE 'a'".to_owned(),
+    ];
+    for ddl in ALIKE.iter().copied().chain(only_sqlites.iter().map(String::as_str)) {
         let outcome = client.batch_execute(&format!("BEGIN; {ddl}; ROLLBACK")).await;
         outcome.unwrap_or_else(|error| panic!("{ddl}: {error:?}"));
     }

@@ -104,10 +104,14 @@ async fn a_migrations_rows_are_in_series_with_the_other_writes_of_its_node() {
             let sql = format!("UPDATE accounts SET balance = balance + {one} WHERE id = 1");
             let mut count = 0;
             while !done.load(Relaxed) {
+                let sent = Instant::now();
                 match writer.batch_execute(&sql).await {
                     Ok(()) => count += 1,
                     // On a busy machine a vote can outlast a write's patience.
-                    refused => assert_eq!(state(refused), "57000"),
+                    refused => {
+                        assert_eq!(state(refused), "57000");
+                        assert!(sent.elapsed() >= Duration::from_secs(2), "it did not wait");
+                    }
                 }
             }
             count

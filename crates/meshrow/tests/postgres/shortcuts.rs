@@ -187,3 +187,11 @@ async fn what_an_error_showed_in_a_savepoint_is_checked() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_begin_that_is_refused_opens_no_block() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let late = client.batch_execute("SELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE").await;
+    assert_eq!(state(late), "25001");
+    assert_eq!(text(&client, "SHOW transaction_isolation").await, "read committed");
+}

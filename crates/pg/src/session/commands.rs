@@ -76,13 +76,14 @@ impl Session {
     fn control(&mut self, command: &Command) -> Result<&'static str> {
         Ok(match command {
             Command::Begin(modes) => {
+                self.begin().set_modes(*modes)?;
                 if std::mem::replace(&mut self.begin().explicit, true) {
                     self.warn(
                         state::ACTIVE_TRANSACTION,
                         "there is already a transaction in progress",
                     )?;
                 }
-                self.begin().set_modes(*modes).map(|()| "BEGIN")?
+                "BEGIN"
             }
             Command::SetTransaction(modes) => self.begin().set_modes(*modes).map(|()| "SET")?,
             Command::SetDefaultTransaction(modes) => {

@@ -9,6 +9,7 @@ use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with}
 use meshrow_schema::{Catalog, TypeName};
 
 use super::dialect::type_name;
+use super::lexer::starts_operand;
 use super::route::is_sqlites;
 use crate::error::{Result, fail};
 use crate::prepared::Request;
@@ -45,13 +46,14 @@ const PSEUDO_CONSTANTS: &[&str] = &[
 const CONSTRAINTS: &[&str] = &["CONSTRAINT", "PRIMARY", "CHECK", "UNIQUE", "FOREIGN"];
 /// Words of a table's definition that PostgreSQL would reject.
 const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL"];
+const BEFORE_NAME: &[&str] = &[".", "ADD", "AS", "COLUMN", "CONSTRAINT", "EXISTS", "TABLE", "VIEW"];
 /// What may stand between a column and the constants that it is compared with.
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
 
 pub(crate) fn check_ddl(request: Request) -> Result<()> {
     let (tokens, catalog) = (request.tokens, &request.schema.catalog);
-    if (1..tokens.len()).any(|at| tokens[at].is_any(SQLITES_WORDS) || is_sqlites(tokens, at)) {
+    if (1..tokens.len()).any(|at| is_sqlites_word(tokens, at) || is_sqlites(tokens, at)) {
         return Ok(());
     }
     let typed = typed_columns(tokens, catalog);
@@ -72,6 +74,14 @@ pub(crate) fn check_ddl(request: Request) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Whether one of [`SQLITES_WORDS`] stands here as a type or an option, and not as a name.
+fn is_sqlites_word(tokens: &[Token], at: usize) -> bool {
+    let (previous, word) = (&tokens[at - 1], &tokens[at]);
+    let ends_cast = previous.is("AS") && starts_with(&tokens[at + 1..], &[")"]);
+    let is_name = starts_operand(Some(previous)) || previous.is_any(BEFORE_NAME) && !ends_cast;
+    word.is_any(SQLITES_WORDS) && !is_name
 }
 
 /// What only the translator can find, since it depends on types or on the statement's structure.

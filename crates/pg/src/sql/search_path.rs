@@ -21,8 +21,7 @@ pub(crate) fn not_on_path(name: &str) -> Error {
     Error::new("42P01", message)
 }
 
-/// For a statement that is not translated, in a session that lacks `public`. Without the statement's
-/// structure, any bare name of a table counts.
+/// For a statement that is not translated, in a session that lacks `public`.
 pub(crate) fn check_qualified(command: &Command, tokens: &[Token], schema: &Catalog) -> Result<()> {
     let mut rest = tokens;
     if !matches!(
@@ -50,19 +49,33 @@ pub(crate) fn check_qualified(command: &Command, tokens: &[Token], schema: &Cata
             None => {}
         }
     }
-    let is_bare = |at: &usize| {
-        let (before, token) = (&rest[at - 1], &rest[*at]);
-        let is_name = token.is_name()
-            || token.kind == Kind::String && before.is_any(&["FROM", "JOIN", "INTO", "UPDATE"]);
-        is_name && !before.is_any(&[".", "AS"]) && !starts_with(&rest[at + 1..], &["."])
-    };
-    let is_table = |at: &usize| {
-        let name = rest[*at].unquoted();
+    let is_table = |name: &&Token| {
+        let name = name.unquoted();
         schema.table(&name).is_some()
             || schema.views.iter().any(|it| it.name.eq_ignore_ascii_case(&name))
     };
-    (1..rest.len())
-        .filter(is_bare)
-        .find(is_table)
-        .map_or(Ok(()), |at| Err(not_on_path(rest[at].text)))
+    bare_sources(rest).find(is_table).map_or(Ok(()), |name| Err(not_on_path(name.text)))
+}
+
+/// The words without a schema that stand where SQLite expects a table.
+fn bare_sources<'a, 't>(tokens: &'a [Token<'t>]) -> impl Iterator<Item = &'a Token<'t>> {
+    const OTHER_CLAUSES: &[&str] =
+        &["SELECT", "VALUES", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "SET", "RETURNING"];
+    // Whether a list of tables is open, here and outside each parenthesis.
+    let (mut is_in_from, mut outer, mut expects_table) = (false, Vec::new(), false);
+    tokens.iter().enumerate().filter_map(move |(at, token)| {
+        let is_source = expects_table && !starts_with(&tokens[at + 1..], &["."]);
+        match () {
+            () if token.is("(") => outer.push(std::mem::replace(&mut is_in_from, expects_table)),
+            () if token.is(")") => is_in_from = outer.pop().unwrap_or_default(),
+            () if token.is("FROM") => is_in_from = true,
+            () if token.is_any(OTHER_CLAUSES) => is_in_from = false,
+            () => {}
+        }
+        expects_table = token.is_any(&["FROM", "JOIN", "INTO", "UPDATE"])
+            || token.is("IN") && !starts_with(&tokens[at + 1..], &["("])
+            || is_in_from && token.is_any(&[",", "("])
+            || at >= 2 && starts_with(&tokens[at - 2..], &["UPDATE", "OR"]);
+        (is_source && (token.is_name() || token.kind == Kind::String)).then_some(token)
+    })
 }

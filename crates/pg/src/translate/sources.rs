@@ -368,7 +368,11 @@ impl Translator<'_> {
         let column = |(at, it): (usize, crate::schema::ViewColumn)| {
             let sql = format!("{alias}.{}", quote(&it.name));
             // SQLite cannot tell that it has computed a time, a UUID, a boolean or JSON.
-            let computed = kinds.get(at).and_then(|kind| kind.known()).filter(|&kind| {
+            let translated = kinds.get(at).and_then(|kind| kind.known());
+            // The normaliser reads all of SQLite's dialect, but takes any number for a boolean.
+            let traced =
+                || self.schema.stored.normaliser().type_of(name, at).filter(|&it| it != Type::Bool);
+            let computed = translated.or_else(traced).filter(|&kind| {
                 (kind.has_one_form() || kind.is_json())
                     && column_type(&it.declared_type) != Some(kind)
             });

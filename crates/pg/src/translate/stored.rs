@@ -211,9 +211,14 @@ impl<'a> Translator<'a> {
                 self.differs(|| "dividing the sum of a bigint, without a 1.0 * before it,".into());
             }
             "/" => {
-                let chooses =
-                    |it: &Term| ["coalesce(", "CASE "].iter().any(|word| it.sql.contains(word));
-                let is_real = |it: &Term| has_fraction(it) && !chooses(it);
+                let chooses = |it: &Term| {
+                    ["coalesce(", "CASE ", "UNION"].iter().any(|word| it.sql.contains(word))
+                };
+                // A subquery's column, which has no name in the translation, may be such a choice.
+                let is_float = |it: &Term| {
+                    it.is(Type::Float8) && !it.sql.contains(".c") && !it.sql.contains("SELECT")
+                };
+                let is_real = |it: &Term| (has_fraction(it) || is_float(it)) && !chooses(it);
                 audit.has_quotient |= !is_real(left) && !is_real(right);
             }
             _ => {}

@@ -15,7 +15,7 @@ mod rewrite;
 use std::collections::{HashMap, HashSet};
 
 use meshrow_api::{Params, Statement, Value};
-use meshrow_values::is_inexact_key;
+use meshrow_values::{Type, is_inexact_key};
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthContext, Authorization};
 
@@ -64,6 +64,12 @@ impl Normaliser {
             }
         }
         Self { relations, names, keys }
+    }
+
+    /// The type of a table's or a view's column, if all its values come from columns of that type.
+    pub fn type_of(&self, relation: &str, at: usize) -> Option<Type> {
+        let nature = self.relations.columns.get(&relation.to_ascii_lowercase())?.get(at)?.nature;
+        nature.kind().filter(|&kind| nature.fits(kind))
     }
 
     /// Whether [`apply`](Self::apply) may change the statement.

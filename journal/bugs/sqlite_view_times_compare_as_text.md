@@ -1,0 +1,13 @@
+# A computed time still compared as text in a view that only SQLite can read
+
+**Found by** an independent attempt to break the fix, run by a model.
+
+**How it showed.** As in [the first case](view_times_compare_as_text.md), a `DELETE` on the PostgreSQL port removed live rows through a view of `max(at)`. One `NATURAL JOIN`, named window, backquote, `iif` or `IS NOT 'x'` anywhere in the view was enough.
+
+**Cause.** The view's types came from the translator alone, which gives none for a query that it cannot read.
+
+**Fix.** Where the translator gives no type, the column takes the one that the normaliser has traced to it. That reads all of SQLite's dialect.
+
+**Test.** `a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read` in `crates/meshrow/tests/postgres/meanings.rs`.
+
+**Limit.** Booleans are left out, since the normaliser takes any number for one. So is a column that mixes times with other text.

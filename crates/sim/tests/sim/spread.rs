@@ -3,7 +3,7 @@
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
-use meshrow_sim::world::{Mode, Restore, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
 use crate::stage::{Outcome, Stage, play};
 
@@ -164,4 +164,31 @@ fn a_clone_that_boots_alone_does_not_speak_for_its_member() {
         assert_eq!((world.staleness(clone), reached.missing.contains(&member)), (None, true));
         Ok(())
     });
+}
+
+#[test]
+fn a_wait_reaches_a_region_that_only_a_third_can_reach() {
+    for seed in 0..4 {
+        let regions = meshrow_geo::regions()[..3].iter().flat_map(|region| [region; 2]);
+        let mut world = World::new(seed, Settings::default(), regions);
+        let mut history = || {
+            for (near, far) in [(0, 2), (2, 4), (4, 0)] {
+                world.run(10 * SECOND)?;
+                let cut = world.network.cut([near, near + 1].into(), [far, far + 1].into(), true);
+                for host in [near, near + 1, far, far + 1] {
+                    let write = world.commit(host, Upsert(1, 7))?;
+                    let all_hold =
+                        |it: &World| it.hosts().all(|host| it.disk(host).ledger.holds(write));
+                    world.until("spread", all_hold)?;
+                    world.await_spread(host);
+                    world.until("answered", |world| world.history.spread.last_wait.is_some())?;
+                    let (reached, _) = world.history.spread.last_wait.take().unwrap();
+                    assert!(reached.is_enough, "seed {seed}, host {host}: {reached:?}");
+                }
+                world.network.heal(cut);
+            }
+            world.settle()
+        };
+        history().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }

@@ -105,15 +105,22 @@ impl Engine {
     }
 
     fn ask_again(&mut self, wait: &Wait, group: &[MemberId]) {
-        let mut choices = self.alive(group);
-        // A member that has answered may reach those that this node cannot.
-        if wait.rounds % 3 == 2 && !wait.held.is_empty() {
-            choices = wait.held.iter().copied().collect();
-        }
-        choices.retain(|id| *id != self.member);
-        let choices = if choices.is_empty() { group } else { &choices };
-        let turn = (self.member.0 as usize).wrapping_add(wait.rounds) % choices.len();
-        self.ask_through(choices[turn], &wait.subject, group);
+        // Each way counts its own turns, or it would skip the choices that fall on the other's rounds.
+        let turn = |rounds: usize| (self.member.0 as usize).wrapping_add(rounds);
+        let detours = (wait.rounds + 1) / 3;
+        // A member that has answered may reach those that this node cannot. Links fail by region.
+        let answered = wait.held.iter().copied().filter(|id| *id != self.member);
+        let regions = if wait.rounds % 3 == 2 { self.by_region(answered) } else { BTreeMap::new() };
+        let gatherer = match regions.values().nth(turn(detours) % regions.len().max(1)) {
+            Some(members) => members[turn(detours) / regions.len() % members.len()],
+            None => {
+                let alive = self.alive(group);
+                let choices = if alive.is_empty() { group } else { &alive };
+                let is_only_way = wait.held.iter().all(|id| *id == self.member);
+                choices[turn(wait.rounds - if is_only_way { 0 } else { detours }) % choices.len()]
+            }
+        };
+        self.ask_through(gatherer, &wait.subject, group);
     }
 
     pub(super) fn ask_through(

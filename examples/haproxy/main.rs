@@ -153,8 +153,12 @@ pub async fn deploy(
     host: &str,
     backend: Option<SocketAddrV4>,
 ) -> anyhow::Result<()> {
+    /// A stale node counts as it did for an earlier deploy. The random digits keep the proxies' answers
+    /// to that one from passing for answers to this.
     const POINT: &str = "INSERT INTO sites (host, generation, backend)
-        SELECT ?1, coalesce(max(generation), 0) + 1, ?2 FROM sites WHERE host = ?1
+        SELECT ?1, (coalesce(max(generation), 0) / 1000000000 + 1) * 1000000000
+            + abs(random() % 1000000000), ?2
+        FROM sites WHERE host = ?1
         RETURNING generation";
     const TIDY: &str = "DELETE FROM sites
         WHERE host = ?1 AND generation < (SELECT max(generation) FROM sites WHERE host = ?1)";

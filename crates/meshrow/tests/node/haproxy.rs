@@ -216,3 +216,23 @@ fn a_deploy_through_a_stale_node_fails_and_a_site_can_be_taken_out_and_brought_b
     assert_eq!(get().body.trim(), "2");
     backends.into_iter().for_each(Backend::drain);
 }
+
+#[test]
+fn answers_to_an_earlier_deploy_of_the_same_backend_do_not_count() {
+    let (fleet, runtime) = (TestFleet::up(3, 1), Runtime::new().unwrap());
+    let node = &fleet.all()[0];
+    let client = Client::new(&node.url).unwrap();
+    node.migrate(&std::fs::read_to_string(format!("{EXAMPLE}/schema.sql")).unwrap()).ok();
+    let write = |sql: &str| drop(runtime.block_on(client.execute(&[sql.into()])).unwrap());
+    let (deployer, backend) = (client.clone(), Some("127.0.0.1:1".parse().unwrap()));
+    runtime.block_on(example::deploy(&client, HOST, backend)).unwrap();
+    // A node that missed this deploy meets the answers to it while it catches up.
+    write("INSERT INTO applied SELECT host, 'p', generation, backend FROM sites");
+    write("INSERT INTO proxies VALUES ('p')");
+    write("DELETE FROM sites");
+    let again = runtime.spawn(async move { example::deploy(&deployer, HOST, backend).await });
+    eventually("it is written", || node.rows("SELECT count(*) FROM sites")[0][0] == 1);
+    assert_eq!(node.rows("SELECT count(*) FROM sites NATURAL JOIN applied")[0][0], 0);
+    write("UPDATE applied SET generation = 1 << 60");
+    assert!(runtime.block_on(again).unwrap().unwrap_err().to_string().contains("overtaken"));
+}

@@ -25,6 +25,9 @@ pub enum QueryEvent {
         /// In a subscription, as on a boundary.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         behind: Option<f64>,
+        /// In a subscription, as on a boundary.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sent: Option<f64>,
     },
     /// In a subscription: what happened, to which row, its cells, and the change's id.
     Change(ChangeKind, u64, Vec<Value>, u64),
@@ -37,6 +40,10 @@ pub enum QueryEvent {
         /// Present unless the stream is current: the seconds since it was known to equal its node.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         behind: Option<f64>,
+        /// When the node wrote this line, in seconds since the reply began. `behind` is as of then,
+        /// so a client adds the time that the line has taken since, in buffers and on its way.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sent: Option<f64>,
     },
     /// In a stream of several queries: the columns, a row or a change of the one with this index.
     Of(usize, Box<QueryEvent>),

@@ -89,6 +89,7 @@ impl MockFleet {
             change_id: None,
             token: None,
             behind: None,
+            sent: None,
         };
         rows.chain([end]).map(|event| format!("{}\n", json!(event))).collect()
     }

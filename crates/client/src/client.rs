@@ -391,6 +391,10 @@ impl Client {
                 Ok(error) => {
                     Err(Error::Node { error, retry_after: retry_after.map(Duration::from_secs) })
                 }
+                // A proxy says so while the node behind it is down, slow or busy.
+                Err(_) if status.is_server_error() || matches!(status.as_u16(), 408 | 429) => {
+                    Err(Error::interrupted(&self.base, format!("HTTP status {status}")))
+                }
                 Err(_) => Err(Error::reply(&self.base, format!("HTTP status {status}"))),
             }
         };

@@ -4,8 +4,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::Error;
+
+/// A longer time might not fit in an `Instant`.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(1 << 30);
 
 #[derive(Debug)]
 pub(crate) struct Lines {
@@ -15,11 +19,13 @@ pub(crate) struct Lines {
     scanned: usize,
     /// How long the node may stay silent.
     patience: Duration,
+    /// When that runs out, while more is awaited. It outlasts a call that is cancelled.
+    deadline: Option<Instant>,
 }
 
 impl Lines {
     pub fn new(response: reqwest::Response, patience: Duration) -> Self {
-        Self { response, buffer: BytesMut::new(), scanned: 0, patience }
+        Self { response, buffer: BytesMut::new(), scanned: 0, patience, deadline: None }
     }
 
     pub fn url(&self) -> &reqwest::Url {
@@ -37,7 +43,11 @@ impl Lines {
                 return serde_json::from_slice(&line).map_err(|it| Error::reply(self.url(), it));
             }
             self.scanned = self.buffer.len();
-            match tokio::time::timeout(self.patience, self.response.chunk()).await {
+            let now = Instant::now();
+            let deadline = *self.deadline.get_or_insert(now + self.patience.min(LONGEST_PATIENCE));
+            let chunk = tokio::time::timeout_at(deadline, self.response.chunk()).await;
+            self.deadline = None;
+            match chunk {
                 Ok(Ok(Some(chunk))) => self.buffer.extend_from_slice(&chunk),
                 Ok(Ok(None)) => return Err(Error::interrupted(self.url(), "it was cut short")),
                 Ok(Err(error)) => return Err(Error::transport(self.url(), &error)),

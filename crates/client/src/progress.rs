@@ -10,27 +10,65 @@ use crate::{Client, Error};
 /// A node sends a boundary every 5 s, so a stream that has had none for this long is not current.
 const SILENCE: Duration = Duration::from_secs(7);
 
+/// A reader that lags by less than this counts as current, as it does for a node.
+const BEHIND: Duration = Duration::from_secs(1);
+/// Two machines' clocks may run apart by one part in this many.
+const DRIFT: u32 = 2000;
+
+/// Tells how long a stream's lines have waited on their way, with no need for clocks that agree.
+#[derive(Debug)]
+pub(crate) struct NodeClock {
+    /// A moment here, and the least that the node's time since the reply began was then.
+    known: (Instant, Duration),
+}
+
+impl NodeClock {
+    /// Call it when the reply's head has come.
+    pub fn start() -> Self {
+        Self { known: (Instant::now(), Duration::ZERO) }
+    }
+
+    /// The age of a line that is read now, and that the node `sent` so long after the reply began.
+    pub fn delay(&mut self, sent: Duration) -> Duration {
+        let (now, (then, time)) = (Instant::now(), self.known);
+        let passed = now - then;
+        let time = time.saturating_add(passed - passed / DRIFT).max(sent);
+        self.known = (now, time);
+        time - sent
+    }
+}
+
 /// A boundary in a subscription's stream.
 #[derive(Clone, Debug)]
 pub(crate) struct Place {
     /// The subscription's id. It is empty until there has been a result.
     pub stream: String,
     pub change_id: u64,
-    behind: Option<Duration>,
+    /// How long before it `came` it was known to equal its node.
+    age: Duration,
     came: Instant,
+    /// When the node sent the next step, once that has come.
+    outdated: Option<Instant>,
     /// The connection that brought it has ended.
     pub is_cut: bool,
 }
 
 impl Place {
-    pub fn new(stream: String, change_id: u64, behind: Option<Duration>) -> Self {
-        Self { stream, change_id, behind, came: Instant::now(), is_cut: false }
+    /// The node said that it was `behind`, and it then took `delay` to be read.
+    pub fn new(stream: String, change_id: u64, behind: Option<Duration>, delay: Duration) -> Self {
+        let (age, came) = (behind.unwrap_or_default().saturating_add(delay), Instant::now());
+        Self { stream, change_id, age, came, outdated: None, is_cut: false }
+    }
+
+    /// Notes that the next step has been read, after this `delay`.
+    pub fn note_next(&mut self, delay: Duration) {
+        self.outdated = Instant::now().checked_sub(delay);
     }
 }
 
 impl Default for Place {
     fn default() -> Self {
-        Self { is_cut: true, ..Self::new(String::new(), 0, None) }
+        Self { is_cut: true, ..Self::new(String::new(), 0, None, Duration::ZERO) }
     }
 }
 
@@ -67,10 +105,12 @@ impl Progress {
     }
 
     /// The time since the reader was known to equal its node, unless it is current. It is not
-    /// before its first result, nor while the node says so, is silent or cannot be reached.
+    /// before its first result, while it lags by a second or more, nor while the node is silent or
+    /// cannot be reached.
     pub fn behind(&self) -> Option<Duration> {
-        let Place { behind, came, is_cut, .. } = *self.applied.borrow();
-        let is_current = behind.is_none() && !is_cut && came.elapsed() < SILENCE;
-        (!is_current).then(|| behind.unwrap_or_default() + came.elapsed())
+        let Place { age, came, outdated, is_cut, .. } = *self.applied.borrow();
+        let lags = age >= BEHIND || outdated.is_some_and(|since| since.elapsed() >= BEHIND);
+        let is_current = !lags && !is_cut && came.elapsed() < SILENCE;
+        (!is_current).then(|| age.saturating_add(came.elapsed()))
     }
 }

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use meshrow_api::{ChangeKind, Code, QueryEvent, Statement, Value};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::lines::Lines;
-use crate::progress::Place;
+use crate::progress::{NodeClock, Place};
 use crate::{Client, Error, Progress};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Queries {
     One(Statement),
     Several(Vec<Statement>),
@@ -39,8 +40,9 @@ pub struct Subscription {
     queries: Queries,
     incremental: bool,
     after: Option<String>,
-    /// The stream's id, and its lines.
-    lines: Option<(String, Lines)>,
+    open: Option<Open>,
+    /// The attempt to connect, if one is under way. As a task, it outlasts a call that is cancelled.
+    opening: JoinSet<Result<Open, Error>>,
     /// The last change that the caller has been given.
     position: Option<u64>,
     token: Option<String>,
@@ -51,6 +53,14 @@ pub struct Subscription {
     coming: Vec<Coming>,
     /// How long to wait before connecting. Zero until a connection fails.
     pause: Duration,
+}
+
+#[derive(Debug)]
+struct Open {
+    /// The subscription's id.
+    stream: String,
+    lines: Lines,
+    clock: NodeClock,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -91,7 +101,8 @@ impl Subscription {
             queries,
             incremental: false,
             after: None,
-            lines: None,
+            open: None,
+            opening: JoinSet::new(),
             position: None,
             token: None,
             given: Place::default(),
@@ -123,8 +134,8 @@ impl Subscription {
         Progress { client: self.client.clone(), applied: self.applied.subscribe() }
     }
 
-    /// Waits for the next step. It fails only if the node refuses the query itself, and loses
-    /// nothing if it is cancelled.
+    /// Waits for the next step. It fails only if the node refuses the query itself, or if the
+    /// address has never answered as a node does. It loses nothing if it is cancelled.
     ///
     /// # Panics
     /// If the subscription has several queries. Use [`next_all`](Self::next_all) for those.
@@ -145,14 +156,14 @@ impl Subscription {
                 Ok(update) => return Ok(update),
                 Err(error) => error,
             };
-            self.lines = None;
+            self.open = None;
             self.given.is_cut = true;
             self.applied.send_replace(self.given.clone());
             self.coming.fill_with(Coming::default);
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
-            } else if error.is_retryable() || matches!(error, Error::Interrupted { .. }) {
+            } else if self.may_pass(&error) {
                 return Ok(vec![Update::Interrupted(error)]);
             } else {
                 return Err(error);
@@ -160,16 +171,44 @@ impl Subscription {
         }
     }
 
+    /// Whether another attempt may succeed.
+    fn may_pass(&self, error: &Error) -> bool {
+        match error {
+            Error::Interrupted { .. } => true,
+            // Where a node has answered before, this comes from what stands in for it.
+            Error::Reply { .. } | Error::Tls { .. } => !self.given.stream.is_empty(),
+            _ => error.is_retryable(),
+        }
+    }
+
+    async fn connect(&mut self) -> Result<Open, Error> {
+        loop {
+            match self.opening.join_next().await {
+                Some(Ok(open)) => return open,
+                Some(Err(error)) if error.is_panic() => {
+                    std::panic::resume_unwind(error.into_panic())
+                }
+                _ => {}
+            }
+            // The node keeps what it has shown, and an old token can expire.
+            let after = self.after.clone().filter(|_| self.token.is_none());
+            let (client, queries) = (self.client.clone(), self.queries.clone());
+            let Self { pause, position, incremental, .. } = *self;
+            self.opening.spawn(async move {
+                tokio::time::sleep(pause).await;
+                let open = client.listen(&queries, position, incremental, after.as_deref());
+                let (stream, lines) = open.await?;
+                Ok(Open { stream, lines, clock: NodeClock::start() })
+            });
+        }
+    }
+
     async fn step(&mut self) -> Result<Vec<Update>, Error> {
-        let (stream, lines) = match &mut self.lines {
+        let Open { stream, lines, clock } = match &mut self.open {
             Some(open) => open,
             None => {
-                tokio::time::sleep(self.pause).await;
-                // The node keeps what it has shown, and an old token can expire.
-                let after = self.after.as_deref().filter(|_| self.token.is_none());
-                let open =
-                    self.client.listen(&self.queries, self.position, self.incremental, after);
-                self.lines.insert(open.await?)
+                let open = self.connect().await?;
+                self.open.insert(open)
             }
         };
         loop {
@@ -179,12 +218,12 @@ impl Subscription {
             };
             let unknown = || Error::reply(lines.url(), "a line belongs to no query");
             let coming = self.coming.get_mut(query).ok_or_else(unknown)?;
-            let (is_reset, change_id, token, behind) = match event {
-                QueryEvent::EndOfQuery { change_id, token, behind, .. } => {
-                    (true, change_id, token, behind)
+            let (is_reset, change_id, token, behind, sent) = match event {
+                QueryEvent::EndOfQuery { change_id, token, behind, sent, .. } => {
+                    (true, change_id, token, behind, sent)
                 }
-                QueryEvent::Boundary { change_id, token, behind } => {
-                    (false, Some(change_id), token, behind)
+                QueryEvent::Boundary { change_id, token, behind, sent } => {
+                    (false, Some(change_id), token, behind, sent)
                 }
                 QueryEvent::Error(error) => return Err(Error::Query(error)),
                 event => {
@@ -192,9 +231,11 @@ impl Subscription {
                     continue;
                 }
             };
-            let behind = behind.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-            self.given = Place::new(stream.clone(), change_id.unwrap_or(0), behind);
+            let [behind, sent] = [behind, sent].map(|it| Duration::try_from_secs_f64(it?).ok());
+            let delay = sent.map(|sent| clock.delay(sent)).unwrap_or_default();
+            self.given = Place::new(stream.clone(), change_id.unwrap_or(0), behind, delay);
             if is_reset || self.coming.iter().any(|coming| !coming.changes.is_empty()) {
+                self.applied.send_modify(|applied| applied.note_next(delay));
                 (self.position, self.token, self.pause) = (change_id, token, Duration::ZERO);
                 return Ok(self.coming.iter_mut().map(|coming| coming.take(is_reset)).collect());
             }

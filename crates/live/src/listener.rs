@@ -48,7 +48,13 @@ pub struct Listener {
     /// The last change that it has been given, or that is in `ready`.
     last: u64,
     said_behind: bool,
+    /// When its reply began.
+    began: Instant,
     done: bool,
+}
+
+fn seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1000.0
 }
 
 impl Listener {
@@ -62,6 +68,7 @@ impl Listener {
             result_seconds: None,
             last: 0,
             said_behind: false,
+            began: Instant::now(),
             done: false,
         }
     }
@@ -94,6 +101,7 @@ impl Listener {
             Some(from) => self.last = self.log.borrow().after(from).map(|_| from)?,
             None => self.join(feed).await?,
         }
+        self.began = Instant::now();
         let refusal = self.refusal(&self.log.borrow());
         refusal.map_or(Ok(self), Err)
     }
@@ -130,12 +138,13 @@ impl Listener {
             return self.ready.pop_front();
         }
         if let Some(time) = self.result_seconds.take() {
-            let (change_id, behind) = (Some(self.last), self.say_behind());
+            let (change_id, behind, sent) = (Some(self.last), self.say_behind(), self.sent());
             return Some(self.with_token(|token| QueryEvent::EndOfQuery {
                 time,
                 change_id,
                 token,
                 behind,
+                sent,
             }));
         }
         let began = Instant::now();
@@ -176,12 +185,16 @@ impl Listener {
     }
 
     fn boundary(&mut self) -> Bytes {
-        let (change_id, behind) = (self.last, self.say_behind());
-        self.with_token(|token| QueryEvent::Boundary { change_id, token, behind })
+        let (change_id, behind, sent) = (self.last, self.say_behind(), self.sent());
+        self.with_token(|token| QueryEvent::Boundary { change_id, token, behind, sent })
+    }
+
+    fn sent(&self) -> Option<f64> {
+        Some(seconds(self.began.elapsed()))
     }
 
     fn say_behind(&mut self) -> Option<f64> {
-        let behind = self.behind().map(|time| time.as_millis() as f64 / 1000.0);
+        let behind = self.behind().map(seconds);
         self.said_behind = behind.is_some();
         behind
     }

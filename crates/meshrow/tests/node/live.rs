@@ -56,7 +56,11 @@ fn a_subscription_has_corrosions_shapes_and_resumes_until_its_node_restarts() {
     assert_eq!(change.unwrap(), json!({"change": ["delete", 1, [1, "b"], start + 2]}));
     let boundary = events.next().unwrap();
     let token = boundary["boundary"]["token"].as_str().unwrap();
-    assert_eq!(boundary, json!({"boundary": {"change_id": start + 2, "token": token}}));
+    let sent = boundary["boundary"]["sent"].as_f64().unwrap();
+    assert_eq!(
+        boundary,
+        json!({"boundary": {"change_id": start + 2, "token": token, "sent": sent}})
+    );
 
     fleet.stop("n1").unwrap();
     assert!(events.last().unwrap()["error"].as_str().unwrap().starts_with("start over"));

@@ -1,0 +1,102 @@
+//! A subscription against servers that fail, lag or stand in for a node.
+
+use std::time::Duration;
+
+use meshrow_client::{Client, Subscription, Update};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const RESULT: &str = "HTTP/1.1 200 OK\r\ncorro-query-id: a\r\n\r\n{\"columns\":[\"a\"]}\n\
+    {\"eoq\":{\"time\":0,\"change_id\":1,\"sent\":0}}\n";
+
+fn refusal(status: u16) -> String {
+    format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 7\r\n\r\n<html>\n")
+}
+
+/// Subscribes to a server that gives each connection the next reply, after `delay`. The last stays open.
+async fn subscribe(replies: Vec<String>, delay: Duration) -> Subscription {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(async move {
+        for (at, reply) in replies.iter().enumerate() {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.read_u8().await.unwrap();
+            sleep(delay).await;
+            socket.write_all(reply.as_bytes()).await.unwrap();
+            if at + 1 < replies.len() {
+                socket.shutdown().await.unwrap();
+            }
+            let _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    client.subscribe("SELECT a")
+}
+
+/// The next update, from calls that are each cancelled after 10 ms.
+async fn impatiently(subscription: &mut Subscription) -> Update {
+    let polling = async {
+        loop {
+            if let Ok(update) = timeout(Duration::from_millis(10), subscription.next()).await {
+                return update.unwrap();
+            }
+        }
+    };
+    timeout(PATIENCE, polling).await.expect("no update came")
+}
+
+#[tokio::test]
+async fn cancelled_calls_delay_neither_a_reconnect_nor_the_notice_of_silence() {
+    let replies = vec![String::new(), String::new(), RESULT.into()];
+    let mut subscription = subscribe(replies, Duration::from_millis(50)).await;
+    for _ in 0..2 {
+        assert!(matches!(impatiently(&mut subscription).await, Update::Interrupted(_)));
+    }
+    assert!(matches!(impatiently(&mut subscription).await, Update::Reset { .. }));
+    let update = impatiently(&mut subscription).await;
+    assert!(matches!(update, Update::Interrupted(cause) if cause.to_string().contains("silent")));
+}
+
+#[tokio::test]
+async fn what_a_balancer_says_in_a_nodes_place_only_interrupts() {
+    let change = "HTTP/1.1 200 OK\r\n\r\n{\"change\":[\"insert\",1,[1],2]}\n\
+        {\"boundary\":{\"change_id\":2}}\n";
+    let replies =
+        vec![refusal(503), RESULT.into(), refusal(502), refusal(404), refusal(200), change.into()];
+    let mut subscription = subscribe(replies, Duration::ZERO).await;
+    let mut kinds = String::new();
+    while !kinds.ends_with('C') {
+        kinds.push(match timeout(PATIENCE, subscription.next()).await.unwrap().unwrap() {
+            Update::Reset { .. } => 'R',
+            Update::Changes(_) => 'C',
+            Update::Interrupted(_) => 'i',
+        });
+    }
+    assert_eq!(kinds, "iRiiiiC");
+    assert!(subscribe(vec![refusal(404)], Duration::ZERO).await.next().await.is_err());
+}
+
+#[tokio::test]
+async fn a_reader_is_behind_by_the_time_that_its_lines_have_waited() {
+    let step = |id: u64, sent: u64| {
+        format!(
+            "{{\"change\":[\"insert\",{id},[1],{id}]}}\n\
+            {{\"boundary\":{{\"change_id\":{id},\"sent\":{sent}}}}}\n"
+        )
+    };
+    let reply = [RESULT.into(), step(2, 0), step(3, 0), step(4, 1000), step(5, 2000)].concat();
+    let mut subscription = subscribe(vec![reply], Duration::ZERO).await;
+    let (progress, lag) = (subscription.progress(), Duration::from_millis(1200));
+    for _ in 0..2 {
+        subscription.next().await.unwrap();
+    }
+    // First while it applies a step, and then because the next has waited meanwhile.
+    sleep(lag).await;
+    for _ in 0..3 {
+        assert!(progress.behind().is_some_and(|behind| behind >= Duration::from_secs(1)));
+        subscription.next().await.unwrap();
+    }
+    let _ = timeout(Duration::ZERO, subscription.next()).await;
+    assert_eq!(progress.behind(), None);
+}

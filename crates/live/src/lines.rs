@@ -106,6 +106,19 @@ impl Lines {
         })?)
     }
 
+    /// How far it has come, for [`rewind`](Self::rewind).
+    pub fn place(&self) -> (usize, u64) {
+        (self.spool.len(), self.count)
+    }
+
+    /// Takes back the lines after `place`, by copying the others to `spool`.
+    pub fn rewind(&mut self, (len, count): (usize, u64), spool: Spool) -> Result<()> {
+        let old = std::mem::replace(&mut self.spool, spool).finish()?;
+        self.count = count;
+        let mut pieces = old[..len].chunks(64 << 10);
+        Ok(pieces.try_for_each(|piece| self.spool.append(|out| out.extend_from_slice(piece)))?)
+    }
+
     pub fn finish(self) -> Result<Bytes> {
         let lines = self.spool.finish()?;
         // Small ones are kept in their thousands, and their buffers may be half empty.

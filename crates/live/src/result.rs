@@ -89,10 +89,20 @@ impl Rows {
     }
 
     /// Visits the rows in order of identity.
-    pub fn each(&mut self, mut visit: impl FnMut(Row<&[u8]>) -> Result<()>) -> Result<()> {
+    pub fn each(&mut self, visit: impl FnMut(Row<&[u8]>) -> Result<()>) -> Result<()> {
+        self.each_under(&[], visit)
+    }
+
+    /// The same for those whose identity starts with `prefix`.
+    pub fn each_under(
+        &mut self,
+        prefix: &[u8],
+        mut visit: impl FnMut(Row<&[u8]>) -> Result<()>,
+    ) -> Result<()> {
+        let end = [prefix, &[0xff]].concat();
         match &mut self.file {
-            Some(file) => file.retain(&[], &[0xff], |_, row| visit(row).map(|()| true)),
-            None => self.memory.values().map(Row::as_ref).try_for_each(visit),
+            Some(file) => file.retain(prefix, &end, |_, row| visit(row).map(|()| true)),
+            None => self.memory.range(prefix.to_vec()..end).try_for_each(|it| visit(it.1.as_ref())),
         }
     }
 

@@ -160,20 +160,6 @@ impl View {
         }
     }
 
-    /// Visits the rows of a statement that is not worth keeping, with `NULL` for its parameters.
-    pub fn each_once(
-        &self,
-        sql: &str,
-        mut visit: impl FnMut(&Row<'_>) -> Result<()>,
-    ) -> Result<()> {
-        let mut statement = self.conn.prepare(sql)?;
-        let mut rows = statement.raw_query();
-        while let Some(row) = rows.next()? {
-            budget::unconfined(|| visit(row))?;
-        }
-        Ok(())
-    }
-
     /// Visits a statement's rows. Parameters that it does not have are skipped.
     pub fn each<'v>(
         &self,

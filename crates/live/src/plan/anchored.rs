@@ -12,6 +12,7 @@ use meshrow_schema::{Column, Table, all_of, quote};
 use meshrow_store::{key_bytes, owned};
 
 use super::graph::{Anchor, Equality, Graph, Operand};
+use super::route::Route;
 use crate::changes::Changes;
 use crate::error::{Result, Stop};
 use crate::identity;
@@ -24,8 +25,8 @@ const MOST: usize = 200_000;
 pub struct Anchored {
     /// The part for the one anchor whose values follow the query's own parameters.
     pub sql: String,
-    /// A statement that SQLite plans like `sql`.
-    pub to_explain: String,
+    /// A table of which following a change may read far more than the rows that it reaches.
+    pub wide_read: Option<String>,
     part: usize,
     collations: String,
     /// Each anchor has few rows, as far as the schema shows.
@@ -70,13 +71,15 @@ impl Anchored {
         })
     }
 
+    /// SQLite plans `to_explain` as it does `sql`.
     pub fn plan(
         graph: &Graph,
         anchor: &Anchor,
         part: usize,
         sql: String,
-        to_explain: String,
-    ) -> Self {
+        to_explain: &str,
+        route: impl Fn(&str) -> Option<Route>,
+    ) -> Option<Self> {
         let steps = steps(graph, anchor);
         let hops = steps.iter().map(|step| {
             let table = graph.tables[step.source];
@@ -94,21 +97,18 @@ impl Anchored {
         });
         let detached = (0..graph.tables.len()).filter(|at| steps.iter().all(|it| it.source != *at));
         let first_key = graph.tables[anchor.source].key[0].column;
-        Self {
+        let (hops, links): (Vec<_>, _) = (hops.collect(), links(graph, anchor));
+        let statements = hops.iter().filter_map(|hop| Some(&*hop.parent.as_ref()?.1));
+        let routes = statements.chain([to_explain]).map(route).collect::<Option<Vec<_>>>()?;
+        Some(Self {
             sql,
-            to_explain,
+            wide_read: routes.iter().find_map(|it| it.wide_read(&links)).map(str::to_owned),
             part,
             collations: anchor.collations.join(" "),
             is_fine: anchor.columns.iter().any(|column| column.id == first_key),
-            hops: hops.collect(),
+            hops,
             detached: detached.map(|at| graph.tables[at].id).collect(),
-        }
-    }
-
-    /// The statements that following a change runs.
-    pub fn statements(&self) -> impl Iterator<Item = &str> {
-        let hops = self.hops.iter().filter_map(|hop| Some(&*hop.parent.as_ref()?.1));
-        hops.chain([&*self.to_explain])
+        })
     }
 
     /// The memos as of this snapshot.
@@ -190,6 +190,18 @@ impl Hop {
         }
         Ok(found)
     }
+}
+
+/// The names of the columns by which a search finds few rows: those of the anchor, those that lead from
+/// one table to another, and those that end a key.
+fn links(graph: &Graph, anchor: &Anchor) -> BTreeSet<String> {
+    let joined = graph.equalities.iter().filter_map(|Equality { place, operand }| {
+        let Operand::Column(other) = operand else { return None };
+        Some([place.column, other.column])
+    });
+    let keys = graph.tables.iter().filter_map(|table| table.key_columns().last());
+    let columns = joined.flatten().chain(keys).chain(anchor.columns.iter().copied());
+    columns.map(|column| column.name.clone()).collect()
 }
 
 fn names(columns: &[&Column]) -> String {

@@ -1,14 +1,16 @@
 //! The tables that one part of a query reads, at any depth, and the equalities that a row of each
 //! must meet to have any effect on the result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use meshrow_core::rows::Value;
 use meshrow_schema::lexer::{Kind, items, tokenize};
 use meshrow_schema::{Affinity, Column, Table};
+use meshrow_store::{bound, owned};
 use rusqlite::Connection;
 
+use super::order::{self, Order};
 use super::select::{Compound, Rows, Select, Shape, Tokens, conjuncts, enclosed, reference};
 
 /// A column of one use of a table.
@@ -63,8 +65,12 @@ pub struct Graph<'a> {
     /// A compound in `FROM` has a column whose arms differ in affinity. How that compares depends on
     /// SQLite's plan, so only the query as it was written gives the rows that a fresh one does.
     pub is_plan_dependent: bool,
+    pub order: Order,
+    /// How many subqueries in expressions enclose what is being read.
+    depth: usize,
     params: &'a [Value],
     conn: &'a Connection,
+    aggregates: &'a HashSet<String>,
 }
 
 /// For each column of a source or a result, the table's column that it shows, if any.
@@ -109,21 +115,29 @@ impl<'a> Scope<'_, 'a> {
 }
 
 impl<'a> Graph<'a> {
-    pub fn of(part: &Compound<'a>, params: &'a [Value], conn: &'a Connection) -> Self {
-        let mut graph = Self::empty(params, conn);
+    pub fn of(
+        part: &Compound<'a>,
+        params: &'a [Value],
+        conn: &'a Connection,
+        aggregates: &'a HashSet<String>,
+    ) -> Self {
+        let mut graph = Self::empty(params, conn, aggregates);
         graph.compound(part, None, false);
         graph
     }
 
-    fn empty(params: &'a [Value], conn: &'a Connection) -> Self {
+    fn empty(params: &'a [Value], conn: &'a Connection, aggregates: &'a HashSet<String>) -> Self {
         Self {
             tables: vec![],
             equalities: vec![],
             anchors: vec![],
             lookups: vec![],
             is_plan_dependent: false,
+            order: Order::default(),
+            depth: 0,
             params,
             conn,
+            aggregates,
         }
     }
 
@@ -136,12 +150,17 @@ impl<'a> Graph<'a> {
         // For each column, the rules of the tables' columns that the arms show there.
         let (mut shown, mut rules) = (Vec::new(), BTreeMap::<usize, Vec<_>>::new());
         for (at, arm) in compound.arms.iter().enumerate() {
-            let mut aside = Self::empty(self.params, self.conn);
+            let mut aside = Self::empty(self.params, self.conn, self.aggregates);
             let (graph, outer) = match compound.chosen {
                 Some(chosen) if chosen != at => (&mut aside, None),
                 _ => (&mut *self, outer),
             };
             let places = graph.select(arm, outer, compound.chosen == Some(at));
+            // `UNION` and its kin keep one of the rows that are equal.
+            let chooses = compound.arms.len() > 1 && !compound.is_sum;
+            if chooses && !places.iter().all(|place| place.is_some_and(|it| graph.is_exact(it))) {
+                graph.order.note(arm, graph.depth > 0);
+            }
             for (column, place) in places.iter().enumerate() {
                 rules.entry(column).or_default().extend(place.and_then(|it| graph.rules(it)));
             }
@@ -202,10 +221,16 @@ impl<'a> Graph<'a> {
         }
         self.conditions(&scope);
         for (offset, subquery) in &select.subqueries {
+            self.depth += 1;
             let shown = self.compound(subquery, Some(&scope), false);
+            self.depth -= 1;
             if let (Some(offset), [Some(listed)]) = (offset, &shown[..]) {
                 self.membership(&scope, *offset, &subquery.arms[0], *listed);
             }
+        }
+        let is_exact = |term: &str| scope.own(term).is_some_and(|place| self.is_exact(place));
+        if order::matters(select, self.aggregates, is_exact) {
+            self.order.note(select, self.depth > 0);
         }
 
         let groups = select.group_terms().into_iter().filter_map(|it| Some((scope.own(it)?, it)));
@@ -295,6 +320,16 @@ impl<'a> Graph<'a> {
     }
 
     fn constant(&self, tokens: Tokens<'_>) -> Option<Value> {
+        // So a statement is given a value in the stored form of a time, a UUID or a boolean.
+        if let [function, open, value, _, kind, _] = tokens
+            && function.is_any(&["pg_regular_if_valid", "pg_time_bound"])
+            && open.is("(")
+        {
+            let (value, sql) =
+                (self.constant(&[*value])?, format!("SELECT {}(?, {})", function.text, kind.text));
+            let converted = |row: &rusqlite::Row| row.get_ref(0).map(owned);
+            return self.conn.query_row(&sql, [bound(&value)], converted).ok();
+        }
         let [token] = tokens else { return None };
         match token.kind {
             Kind::String => Some(Value::Text(token.unquoted().into())),
@@ -359,6 +394,11 @@ impl<'a> Graph<'a> {
         });
         self.equalities.extend(is_plain.then_some(Equality { place, operand }));
         is_plain
+    }
+
+    /// Whether values of the column that are equal are the same, unlike `1` and `1.0`.
+    fn is_exact(&self, place: Place<'a>) -> bool {
+        self.rules(place).is_some_and(|it| it.0 != Affinity::None && it.1 == "BINARY")
     }
 
     /// What SQLite converts a value to before it compares it with a column, and the collation.

@@ -7,6 +7,7 @@ use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, Column, Table, quote};
 use meshrow_store::key_bytes;
+use rusqlite::StatementStatus;
 
 use super::graph::{Equality, Graph, Operand};
 use crate::error::{Result, Stop};
@@ -15,6 +16,9 @@ use crate::watches::{Watched, key_mark, value_mark};
 
 /// Rows and lookups in one table, past which watching them one by one is not worth it.
 const MOST: usize = 256;
+/// SQLite's instructions for finding them all. Lookups that take more lack a fitting index. Unlike a
+/// time, this is the same on any machine and under any load.
+const MOST_STEPS: i32 = 250_000;
 
 /// One lookup for each table, each after the one that gives it its values.
 pub struct Keyed(Vec<Lookup>);
@@ -63,13 +67,23 @@ impl Keyed {
     /// What to watch for, as of this snapshot. Too much gives [`Stop::OverBudget`].
     pub fn watch(&self, view: &View, watched: &mut Watched) -> Result<()> {
         let mut found: Vec<Vec<Vec<Value>>> = Vec::new();
+        let mut steps = 0_i32;
         for lookup in &self.0 {
+            let take_steps = || {
+                let statement = view.conn.prepare_cached(&lookup.sql);
+                statement.map(|it| it.reset_status(StatementStatus::VmStep))
+            };
+            take_steps()?;
             let table = view.catalog.table_by_id(lookup.table).ok_or(Stop::OverBudget)?;
             let mut rows = Vec::new();
             let parents = lookup.parent.map_or(&[Vec::new()][..], |at| &found[at]).to_vec();
             for values in lookup.tuples(&parents)? {
                 watched.marks.push(value_mark(table.id, &values));
                 rows.extend(view.rows(&lookup.sql, &values, MOST - rows.len())?);
+                steps = steps.saturating_add(take_steps()?);
+                if steps > MOST_STEPS {
+                    return Err(Stop::OverBudget);
+                }
             }
             let keys = rows.iter().map(|row| key_bytes(table, &row[..table.key.len()]));
             watched.marks.extend(keys.map(|key| key_mark(&key)));

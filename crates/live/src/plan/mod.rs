@@ -3,8 +3,10 @@
 mod anchored;
 mod graph;
 mod keyed;
+mod order;
 mod parse;
 mod rewrite;
+mod route;
 mod select;
 mod text;
 mod totals;
@@ -21,6 +23,7 @@ use self::graph::Graph;
 pub use self::keyed::Keyed;
 use self::parse::{Parsed, aggregate_calls, parse};
 use self::rewrite::{Extent, Rewrite};
+use self::route::Route;
 use self::select::Shape;
 use self::text::Inputs;
 pub use self::totals::Totals;
@@ -30,6 +33,9 @@ use crate::view::View;
 /// Planning takes time in the cube of the number of tables.
 const MAX_KEYED_TABLES: usize = 8;
 const MAX_TABLES: usize = 24;
+
+const DEPENDS_ON_ORDER: &str = "its values depend on the order in which SQLite meets rows, \
+    and a run for only some of them might meet those in another order";
 
 pub struct Plan {
     pub columns: Vec<String>,
@@ -43,6 +49,10 @@ pub struct Plan {
     pub totals: Option<(Totals, Vec<Part>)>,
     /// One for each part, if they all may depend on few rows.
     pub keyed: Option<Vec<Keyed>>,
+    /// Why it runs as it was written, although its shape would allow less.
+    pub doubt: Option<&'static str>,
+    /// The [`Part::identity`] of the query as it was written.
+    identity: Vec<usize>,
 }
 
 pub struct Part {
@@ -69,9 +79,10 @@ impl Plan {
         let mut inputs = Inputs::of(&statement.sql, &params, &view.catalog);
         // The `*` of a whole view reads only what the view does.
         inputs.columns = Inputs::of(&sql, &params, &view.catalog).columns;
-        let whole = Part::unanchored(sql.clone(), columns.len(), inputs.tables.clone());
-        let mut plan =
-            Self { columns, sql, params, inputs, parts: vec![whole], totals: None, keyed: None };
+        let (identity, parts) = ((0..columns.len()).collect(), Vec::new());
+        let (totals, keyed, doubt) = Default::default();
+        let mut plan = Self { columns, sql, params, inputs, parts, totals, keyed, doubt, identity };
+        plan.parts = vec![plan.whole()];
         let aggregates = aggregates(view)?;
         if let Some(parsed) = parse(&plan.sql, view, aggregates) {
             plan.refine(&parsed, view, aggregates);
@@ -80,38 +91,54 @@ impl Plan {
         view.check_limits().map(|()| plan)
     }
 
+    /// Whether it runs any statement but the query as it was written, to make the result.
+    pub fn is_rewritten(&self) -> bool {
+        self.totals.is_some() || self.parts.iter().any(|part| part.anchored.is_some())
+    }
+
+    pub fn run_as_written(&mut self, reason: &'static str) {
+        (self.parts, self.totals, self.doubt) = (vec![self.whole()], None, Some(reason));
+    }
+
+    fn whole(&self) -> Part {
+        let whole =
+            Part::unanchored(self.sql.clone(), self.columns.len(), self.inputs.tables.clone());
+        Part { identity: self.identity.clone(), ..whole }
+    }
+
     /// Whether the schema has changed in a way that bears on it.
     pub fn is_outdated(&self, statement: &Statement, catalog: &Catalog) -> bool {
         Inputs::of(&statement.sql, &self.params, catalog).schema != self.inputs.schema
     }
 
     fn refine(&mut self, parsed: &Parsed, view: &View, aggregates: &HashSet<String>) {
-        let Some(Cut { parts, keyed, tables }) =
-            cut(parsed, self.columns.len(), &self.params, view)
+        let Some(Cut { parts, doubt, keyed, tables }) = cut(parsed, self.columns.len(), self, view)
         else {
             return;
         };
-        self.parts[0].tables.clone_from(&tables);
-        (self.keyed, self.inputs.tables) = (keyed, tables);
+        (self.keyed, self.doubt, self.inputs.tables) = (keyed, doubt, tables);
         if let [select] = &parsed.body.arms[..]
             && select.shape != Shape::Plain
             && select.items.len() == self.columns.len()
         {
             let sums =
                 |at: &usize| aggregate_calls(&tokenize(&select.items[*at].expression), aggregates);
-            self.parts[0].identity.retain(|at| sums(at).is_empty());
+            self.identity.retain(|at| sums(at).is_empty());
         }
-        if let Some(parts) = parts {
-            self.parts = parts;
-        }
+        // Rows that show the clock cannot be put in order by a second run, so one run must give it.
+        let needs_one_run = self.inputs.ordered && self.inputs.volatile;
+        let parts = parts.filter(|parts| parts.len() == 1 || !needs_one_run);
+        self.parts = parts.unwrap_or_else(|| vec![self.whole()]);
         let is_fine = |it: &Anchored| it.is_fine && it.detached.is_empty();
-        if !self.parts.iter().all(|part| part.anchored.as_ref().is_some_and(is_fine)) {
+        if !needs_one_run
+            && !self.parts.iter().all(|part| part.anchored.as_ref().is_some_and(is_fine))
+        {
             self.totals = Totals::plan(parsed, &self.params, view, aggregates).and_then(|totals| {
                 let (input, width) = (
                     parse(&totals.input, view, aggregates)?,
                     totals.group_terms + totals.functions.len(),
                 );
-                let parts = cut(&input, width, &self.params, view)?.parts?;
+                let parts = cut(&input, width, self, view)?.parts?;
                 parts.iter().all(|part| part.obstacle(view).is_none()).then_some((totals, parts))
             });
         }
@@ -139,45 +166,29 @@ impl Part {
     }
 
     /// What following a change would read in full, if anything.
-    pub fn scan(&self, view: &View) -> Result<Option<String>> {
-        let mut found = None;
-        for sql in self.anchored.iter().flat_map(Anchored::statements) {
-            let mut subqueries = HashSet::from(["CONSTANT ROW".to_owned()]);
-            view.each_once(&format!("EXPLAIN QUERY PLAN {sql}"), |row| {
-                let step: String = row.get(3)?;
-                let made = step.strip_prefix("CO-ROUTINE ").or(step.strip_prefix("MATERIALIZE "));
-                subqueries.extend(made.map(str::to_owned));
-                let read = step.strip_prefix("SCAN ").or_else(|| {
-                    step.strip_prefix("SEARCH ")?.split_once(" USING AUTOMATIC").map(|it| it.0)
-                });
-                let is_table =
-                    |name: &&str| !subqueries.contains(*name) && !name.contains(" VIRTUAL TABLE");
-                if let Some(name) = read.filter(is_table).and_then(|it| it.split(" USING ").next())
-                {
-                    found.get_or_insert(format!(
-                        "each change reads all of {name}, which may need an index"
-                    ));
-                }
-                Ok(())
-            })?;
-        }
-        Ok(found)
+    pub fn scan(&self) -> Option<String> {
+        let name = self.anchored.as_ref()?.wide_read.as_ref()?;
+        Some(format!("each change may read all of {name}, which may need an index"))
     }
 }
 
 struct Cut {
-    /// Unless that would gain nothing over the whole query.
+    /// Unless that would gain nothing over the whole query, or might give other rows.
     parts: Option<Vec<Part>>,
+    doubt: Option<&'static str>,
     keyed: Option<Vec<Keyed>>,
     tables: BTreeSet<TableId>,
 }
 
-/// Cuts a query with `width` columns into parts, each with an anchor if it can have one.
-fn cut(parsed: &Parsed, width: usize, params: &[Value], view: &View) -> Option<Cut> {
+/// Cuts a query with `width` columns into parts, each with an anchor if it can have one. The query is
+/// that of `plan`, or the input of its totals.
+fn cut(parsed: &Parsed, width: usize, plan: &Plan, view: &View) -> Option<Cut> {
     let (mut parts, mut keyed, mut all_tables) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let (params, mut doubt) = (&plan.params, None);
+    let route = |sql: &str| Route::of(sql, params, &view.conn).ok();
     for (number, part) in parsed.body.parts(true)?.iter().enumerate() {
-        let graph =
-            Some(Graph::of(part, params, &view.conn)).filter(|it| it.tables.len() <= MAX_TABLES)?;
+        let graph = Graph::of(part, params, &view.conn, aggregates(view).ok()?);
+        let graph = Some(graph).filter(|it| it.tables.len() <= MAX_TABLES)?;
         let tables: BTreeSet<_> = graph.tables.iter().map(|table| table.id).collect();
         all_tables.extend(&tables);
         keyed.push(
@@ -186,33 +197,45 @@ fn cut(parsed: &Parsed, width: usize, params: &[Value], view: &View) -> Option<C
                 .flatten(),
         );
         let anchor = Anchored::choose(&graph);
-        let write = |extent| {
+        let write = |extent, prefers_links| {
             let rewrite = Rewrite {
                 part: number,
                 anchor,
                 lookups: &graph.lookups,
                 params: params.len(),
                 extent,
+                prefers_links,
             };
             rewrite.statement(&parsed.with, part)
         };
-        let checked = |extent| {
-            write(extent).filter(|sql| {
+        let mut checked = |extent, prefers_links| {
+            let sql = write(extent, prefers_links).filter(|sql| {
                 view.conn.prepare_cached(sql).is_ok_and(|it| it.column_count() == width + 1)
-            })
+            })?;
+            let keeps_order =
+                graph.order.is_free() || graph.order.is_kept(&route(&plan.sql)?, &route(&sql)?);
+            doubt = doubt.or((!keeps_order && anchor.is_some()).then_some(DEPENDS_ON_ORDER));
+            keeps_order.then_some(sql)
         };
-        parts.push(checked(Extent::AllRows).filter(|_| !graph.is_plan_dependent).and_then(|sql| {
+        let all_rows = checked(Extent::AllRows, false).filter(|_| !graph.is_plan_dependent);
+        parts.push(all_rows.and_then(|sql| {
             let mut part = Part::unanchored(sql, width, tables);
-            if let Some(anchor) = anchor {
-                let (sql, to_explain) = (checked(Extent::OneAnchor)?, write(Extent::ToExplain)?);
-                part.anchored = Some(Anchored::plan(&graph, anchor, number, sql, to_explain));
-            }
+            let Some(anchor) = anchor else { return Some(part) };
+            let mut anchored = |prefers_links| {
+                let sql = checked(Extent::OneAnchor, prefers_links)?;
+                let to_explain = write(Extent::ToExplain, prefers_links)?;
+                Anchored::plan(&graph, anchor, number, sql, &to_explain, route)
+            };
+            let plain = anchored(false)?;
+            let better = plain.wide_read.as_ref().and_then(|_| anchored(true));
+            part.anchored = Some(better.filter(|it| it.wide_read.is_none()).unwrap_or(plain));
             Some(part)
         }));
     }
     let parts = parts.into_iter().collect::<Option<Vec<_>>>();
     let parts = parts.filter(|parts| parts.iter().any(|part| part.anchored.is_some()));
-    Some(Cut { parts, keyed: keyed.into_iter().collect(), tables: all_tables })
+    let doubt = doubt.filter(|_| parts.is_none());
+    Some(Cut { parts, doubt, keyed: keyed.into_iter().collect(), tables: all_tables })
 }
 
 /// The query of the view, if `sql` is `SELECT * FROM` a view.

@@ -258,6 +258,18 @@ pub fn view_body<'t, 'a>(tokens: &'t [Token<'a>]) -> Option<&'t [Token<'a>]> {
     Some(&tokens[outermost(tokens).find(|(_, token)| token.is("AS"))?.0 + 1..])
 }
 
+fn ends_expression(token: &Token) -> bool {
+    const WANT_MORE: &[&str] = &[
+        "AND", "OR", "NOT", "IS", "IN", "FROM", "LIKE", "GLOB", "MATCH", "REGEXP", "ESCAPE",
+        "COLLATE", "OVER",
+    ];
+    token.is(")") || token.kind != Kind::Symbol && !token.is_any(WANT_MORE)
+}
+
+fn may_be_alias(token: &Token) -> bool {
+    (token.is_name() || token.kind == Kind::String) && !token.is_any(&["END", "ISNULL", "NOTNULL"])
+}
+
 /// The columns that one item of a `SELECT` gives.
 fn spell_out(item: Tokens<'_>, sources: &[Source]) -> Vec<Item> {
     let aliased = |expression: Tokens<'_>, alias: &Token| {
@@ -267,9 +279,7 @@ fn spell_out(item: Tokens<'_>, sources: &[Source]) -> Vec<Item> {
         [star] if star.is("*") => None,
         [alias, _, star] if star.is("*") => Some(alias.unquoted()),
         [expression @ .., word, alias] if word.is("AS") => return aliased(expression, alias),
-        [.., close, alias]
-            if close.is(")") && alias.is_name() && !alias.is_any(&["END", "ISNULL", "NOTNULL"]) =>
-        {
+        [.., last, alias] if ends_expression(last) && may_be_alias(alias) => {
             return aliased(&item[..item.len() - 1], alias);
         }
         _ => return vec![Item { expression: render(item), alias: None }],

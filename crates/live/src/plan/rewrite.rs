@@ -1,9 +1,12 @@
 //! Writes one part of a query as SQL, with each row's identity in a last column.
 
+use std::ops::Range;
+
+use meshrow_schema::lexer::{Kind, Token, render, tokenize};
 use meshrow_schema::{all_of, quote};
 
 use super::graph::{Anchor, Lookup};
-use super::select::{Compound, Rows, Select, Shape, Source};
+use super::select::{Compound, Rows, Select, Shape, Source, Tokens, conjuncts, reference};
 use crate::identity::{ANCHOR_FUNCTION, EXTEND_FUNCTION};
 
 const IDENTITY: &str = "_meshrow_identity";
@@ -24,6 +27,9 @@ pub struct Rewrite<'s> {
     /// How many parameters the query has.
     pub params: usize,
     pub extent: Extent,
+    /// Tells SQLite that comparisons with constants leave most rows. It knows nothing of the data, and
+    /// may else take an index on a status for as good as one on a link.
+    pub prefers_links: bool,
 }
 
 impl Rewrite<'_> {
@@ -47,13 +53,11 @@ impl Rewrite<'_> {
                 }
                 _ => {}
             }
-            joins += &source.sql(&rows);
+            joins += &Source { on: self.hinted(&source.on), ..source.clone() }.sql(&rows);
         }
         if select.shape == Shape::Grouped {
             others = select.group_terms().into_iter().map(str::to_owned).collect();
-            others.retain(|term| {
-                super::select::reference(&meshrow_schema::lexer::tokenize(term)).is_some()
-            });
+            others.retain(|term| reference(&tokenize(term)).is_some());
         }
         let mut terms = vec![self.condition(select)];
         if let Some(anchor) = self.anchor.filter(|anchor| anchor.select == select.number) {
@@ -97,8 +101,49 @@ impl Rewrite<'_> {
         for Lookup { range, sql, .. } in lookups.filter(|_| self.extent != Extent::AllRows) {
             select.filter.replace_range(range.clone(), sql);
         }
+        if self.extent != Extent::AllRows {
+            select.filter = self.hinted(&guarded(&select.filter));
+        }
         select.condition()
     }
+
+    fn hinted(&self, condition: &str) -> String {
+        let (tokens, mut sql) = (tokenize(condition), condition.to_owned());
+        for term in conjuncts(&tokens).into_iter().rev() {
+            if self.prefers_links && is_comparison(term) && !is_join(term) {
+                sql.replace_range(bytes_of(term), &format!(" likely({}) ", render(term)));
+            }
+        }
+        sql
+    }
+}
+
+/// The condition with its comparisons first, if it has terms that can fail. The query as written may
+/// rely on an index to keep those from some rows, as in `meta ->> 'port' = 80 AND kind = 'http'`.
+fn guarded(condition: &str) -> String {
+    let (tokens, mut sql, mut guards) = (tokenize(condition), condition.to_owned(), String::new());
+    let late = conjuncts(&tokens).into_iter().skip_while(|term| is_comparison(term));
+    for term in late.filter(|term| is_comparison(term)).collect::<Vec<_>>().into_iter().rev() {
+        guards.insert_str(0, &(render(term) + " AND "));
+        sql.replace_range(bytes_of(term), " 1 ");
+    }
+    guards + &sql
+}
+
+fn bytes_of(term: Tokens<'_>) -> Range<usize> {
+    term[0].offset..term[term.len() - 1].end()
+}
+
+/// Whether a term calls no function and has no subquery, and so cannot fail.
+fn is_comparison(term: Tokens<'_>) -> bool {
+    let calls = |pair: &[Token]| pair[1].is("(") && pair[0].is_name() && !pair[0].is("IN");
+    let may_fail = |token: &Token| token.is_any(&["SELECT", "->", "->>", "ESCAPE", "MATCH"]);
+    !term.is_empty() && !term.windows(2).any(calls) && !term.iter().any(may_fail)
+}
+
+fn is_join(term: Tokens<'_>) -> bool {
+    let at = term.iter().position(|token| token.kind == Kind::Symbol && token.is_any(&["=", "=="]));
+    at.is_some_and(|at| reference(&term[..at]).and(reference(&term[at + 1..])).is_some())
 }
 
 fn assemble(

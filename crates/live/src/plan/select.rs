@@ -1,6 +1,6 @@
 //! The shape of a `SELECT`: its joins, and the views, subqueries and compounds in it.
 
-use meshrow_schema::lexer::{Token, closing, outermost};
+use meshrow_schema::lexer::{Kind, Token, closing, outermost, render, tokenize};
 use meshrow_schema::{Table, quote};
 
 pub type Tokens<'a> = &'a [Token<'a>];
@@ -151,9 +151,23 @@ impl Select<'_> {
         })
     }
 
+    /// Its own columns that an expression names, as they are written there.
+    pub fn columns_in(&self, tokens: Tokens<'_>) -> Vec<String> {
+        let is = |at: usize, symbol: &str| tokens.get(at).is_some_and(|token| token.is(symbol));
+        let ends = (0..tokens.len()).filter(|at| !is(at + 1, "(") && !is(at + 1, "."));
+        let names =
+            ends.map(|at| &tokens[if at > 1 && is(at - 1, ".") { at - 2 } else { at }..=at]);
+        let is_own = |name: &Tokens<'_>| reference(name).is_some_and(|it| self.find(&it).is_some());
+        names.filter(is_own).map(render).collect()
+    }
+
+    pub fn is_grouped_by(&self, expression: &str) -> bool {
+        self.group_terms().iter().any(|term| is_same(self, term, expression))
+    }
+
     /// The expressions of `GROUP BY`, where it gives an item's number or alias too.
     pub fn group_terms(&self) -> Vec<&str> {
-        let item = |term: &str| match reference(&meshrow_schema::lexer::tokenize(term)) {
+        let item = |term: &str| match reference(&tokenize(term)) {
             Some(named @ (None, _)) if self.find(&named).is_none() => {
                 let is_named = |alias: &String| alias.eq_ignore_ascii_case(&named.1);
                 self.items.iter().find(|item| item.alias.as_ref().is_some_and(is_named))
@@ -204,6 +218,16 @@ pub fn reference(tokens: Tokens<'_>) -> Option<Reference> {
         [alias, dot, name] if dot.is(".") => Some((Some(alias.unquoted()), name.unquoted())),
         _ => None,
     }
+}
+
+pub fn is_same(select: &Select, one: &str, other: &str) -> bool {
+    let (one, other) = (tokenize(one), tokenize(other));
+    let column = |tokens: &[Token]| select.find(&reference(tokens)?);
+    let same = |(a, b): (&Token, &Token)| {
+        a.text == b.text || a.kind == Kind::Word && a.text.eq_ignore_ascii_case(b.text)
+    };
+    column(&one).is_some_and(|found| Some(found) == column(&other))
+        || one.len() == other.len() && one.iter().zip(&other).all(same)
 }
 
 /// What is inside the parentheses, if they enclose all of `tokens`.

@@ -4,10 +4,10 @@
 use std::collections::HashSet;
 
 use meshrow_core::rows::Value;
-use meshrow_schema::lexer::{Kind, Token, closing, render, tokenize};
+use meshrow_schema::lexer::{Token, closing, outermost, render, render_with, tokenize};
 
 use super::parse::{Parsed, aggregate_calls};
-use super::select::{Item, Select, Shape, reference};
+use super::select::{Item, Select, Shape, Tokens, enclosed, is_same, reference};
 use crate::totals::Function;
 use crate::view::View;
 
@@ -30,6 +30,8 @@ struct Splitter<'s> {
     /// The input's columns.
     terms: Vec<String>,
     functions: Vec<Function>,
+    /// The expressions whose values the totals compare with each other.
+    compared: Vec<String>,
     params: usize,
 }
 
@@ -46,31 +48,32 @@ impl Totals {
             (Shape::Plain, true) => select.items.iter().map(|item| &*item.expression).collect(),
             _ => return None,
         };
-        let terms = groups.iter().map(|term| (*term).to_owned()).collect();
+        let terms: Vec<_> = groups.iter().map(|term| (*term).to_owned()).collect();
+        let (functions, compared) = (Vec::new(), terms.clone());
         let mut splitter =
-            Splitter { select, aggregates, terms, functions: vec![], params: params.len() };
+            Splitter { select, aggregates, terms, functions, compared, params: params.len() };
         let items = select.items.iter().map(|item| {
             match groups.iter().position(|term| is_same(select, term, &item.expression)) {
                 // It loses its alias, through which `HAVING` would expect a column's affinity.
                 Some(at) => Some(format!("?{}", params.len() + at + 1)),
                 None => Some(
-                    Item { expression: splitter.split(&item.expression)?, ..item.clone() }.sql(),
+                    Item {
+                        expression: splitter.split(&tokenize(&item.expression))?,
+                        ..item.clone()
+                    }
+                    .sql(),
                 ),
             }
         });
         let mut output = format!("SELECT {}", items.collect::<Option<Vec<_>>>()?.join(", "));
         if !select.having.is_empty() {
-            output += &format!(" WHERE {}", splitter.split(&select.having)?);
+            output += &format!(" WHERE {}", splitter.split(&tokenize(&select.having))?);
         }
         view.conn.prepare(&output).ok()?;
 
-        let Splitter { terms, functions, .. } = splitter;
+        let Splitter { terms, functions, compared, .. } = splitter;
         let (with, joins) = (&parsed.with, select.joins());
-        let is_compared = |at: usize| {
-            at.checked_sub(groups.len())
-                .is_none_or(|at| matches!(functions[at], Function::Min | Function::Max))
-        };
-        for (_, term) in terms.iter().enumerate().filter(|(at, _)| is_compared(*at)) {
+        for term in compared {
             let samples: String =
                 SAMPLES.iter().map(|it| format!(" UNION SELECT '{it}'")).collect();
             let sql = format!("{with} SELECT {term}{joins} WHERE 0{samples}");
@@ -84,13 +87,24 @@ impl Totals {
 
 impl Splitter<'_> {
     /// The expression with a parameter for each aggregate, unless it reads anything else.
-    fn split(&mut self, expression: &str) -> Option<String> {
-        let (tokens, mut sql, mut done) = (tokenize(expression), String::new(), 0);
+    fn split(&mut self, tokens: Tokens<'_>) -> Option<String> {
+        let (mut sql, mut done) = (String::new(), 0);
         // An argument's collation would carry over to what its total is compared with.
         if tokens.iter().any(|token| token.is_any(&["SELECT", "COLLATE"])) {
             return None;
         }
-        for call in aggregate_calls(&tokens, self.aggregates) {
+        let calls = aggregate_calls(tokens, self.aggregates);
+        if let Some(inner) = enclosed(tokens) {
+            return Some(format!("({})", self.split(inner)?));
+        } else if let Some(at) = connective(tokens) {
+            let (left, right) = (self.split(&tokens[..at])?, self.split(&tokens[at + 1..])?);
+            return Some(format!("{left} {} {right}", tokens[at].text));
+        } else if let Some(term) = self.of_group(tokens).filter(|_| calls.is_empty()) {
+            // It has one value in a group, and only beside its table do its columns have affinities.
+            self.compared.push(term.clone());
+            return Some(self.add(Function::Max, term));
+        }
+        for call in calls {
             sql += &self.between(tokens.get(done..call.start)?)?;
             let argument = match &tokens[call.start + 2..call.end - 1] {
                 [] => "1".into(),
@@ -98,42 +112,60 @@ impl Splitter<'_> {
                 [word, ..] if word.is_any(&["DISTINCT", "ALL"]) => return None,
                 argument => render(argument),
             };
-            self.functions.push(Function::named(&tokens[call.start].unquoted())?);
+            let function = Function::named(&tokens[call.start].unquoted())?;
+            if matches!(function, Function::Min | Function::Max) {
+                self.compared.push(argument.clone());
+            }
             done = call.end;
             let mut term = argument;
             if let [filter, open, ..] = &tokens[done..]
                 && filter.is("FILTER")
                 && open.is("(")
             {
-                let end = closing(&tokens, done + 1)?;
-                // `CASE` would hide the argument's collation.
-                self.functions.last().filter(|it| !matches!(it, Function::Min | Function::Max))?;
+                let end = closing(tokens, done + 1)?;
                 term = format!("CASE WHEN {} THEN {term} END", render(&tokens[done + 3..end]));
                 done = end + 1;
             }
-            self.terms.push(term);
-            sql += &format!(" ?{} ", self.params + self.terms.len());
+            sql += &self.add(function, term);
         }
         Some(sql + &self.between(&tokens[done..])?)
     }
 
-    /// In the output, a column's name would fail or mean an alias.
-    fn between(&self, tokens: &[Token]) -> Option<String> {
-        let is_column = |at: usize| {
-            let is_called = tokens.get(at + 1).is_some_and(|next| next.is("("));
-            !is_called
-                && reference(&tokens[at..=at]).is_some_and(|it| self.select.find(&it).is_some())
+    /// Gives the parameter that stands for the total.
+    fn add(&mut self, function: Function, argument: String) -> String {
+        self.functions.push(function);
+        self.terms.push(argument);
+        format!(" ?{} ", self.params + self.terms.len())
+    }
+
+    /// The expression for the input, if it reads what the rows are grouped by and nothing else.
+    fn of_group(&self, tokens: Tokens<'_>) -> Option<String> {
+        let select = self.select;
+        let spelt_out = |token: &Token| {
+            let (_, name) = reference(&[*token]).filter(|it| select.find(it).is_none())?;
+            let is_named = |alias: &String| alias.eq_ignore_ascii_case(&name);
+            let item = select.items.iter().find(|it| it.alias.as_ref().is_some_and(is_named))?;
+            select.is_grouped_by(&item.expression).then(|| format!("({})", item.expression))
         };
-        (!(0..tokens.len()).any(is_column)).then(|| render(tokens))
+        let columns = select.columns_in(tokens);
+        let reads = !columns.is_empty() || tokens.iter().any(|token| spelt_out(token).is_some());
+        (reads && columns.iter().all(|column| select.is_grouped_by(column)))
+            .then(|| render_with(tokens, spelt_out))
+    }
+
+    /// In the output, a column's name would fail or mean an alias.
+    fn between(&self, tokens: Tokens<'_>) -> Option<String> {
+        self.select.columns_in(tokens).is_empty().then(|| render(tokens))
     }
 }
 
-fn is_same(select: &Select, one: &str, other: &str) -> bool {
-    let (one, other) = (tokenize(one), tokenize(other));
-    let column = |tokens: &[Token]| select.find(&reference(tokens)?);
-    let same = |(a, b): (&Token, &Token)| {
-        a.text == b.text || a.kind == Kind::Word && a.text.eq_ignore_ascii_case(b.text)
-    };
-    column(&one).is_some_and(|found| Some(found) == column(&other))
-        || one.len() == other.len() && one.iter().zip(&other).all(same)
+/// The first `AND` or `OR` that joins two terms of the expression.
+fn connective(tokens: Tokens<'_>) -> Option<usize> {
+    let mut betweens = 0;
+    let mut words = outermost(tokens).take_while(|(_, token)| !token.is("CASE"));
+    let found = words.find(|(_, token)| {
+        betweens += i32::from(token.is("BETWEEN")) - i32::from(token.is("AND"));
+        betweens < 0 || betweens == 0 && token.is("OR")
+    });
+    Some(found?.0)
 }

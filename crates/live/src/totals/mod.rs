@@ -13,6 +13,7 @@ use crate::changes::Changes;
 use crate::error::{Result, Stop};
 use crate::kept::{Differences, Kept};
 use crate::plan::{Plan, Totals};
+use crate::result::{Row, Rows};
 use crate::view::View;
 use crate::{identity, lines};
 
@@ -22,9 +23,14 @@ const MAX_BYTES: usize = 16 << 20;
 const OVERHEAD: usize = 128;
 /// The values that one query keeps ready to become a group's least or greatest.
 const CANDIDATES: usize = 16 << 10;
+/// So few groups have so many candidates each that they seldom run out.
+const FEW_GROUPS: usize = 16;
 
 pub struct Groups {
-    pub input: Kept,
+    input: Kept,
+    /// The input again, by group, so that new candidates for one are found without reading the others.
+    /// Present once there are many groups, and one has more values than candidates.
+    by_group: Option<Rows>,
     /// Why the totals cannot be kept, once that has turned out. The data decides it.
     pub failure: Option<&'static str>,
     sums: Sums,
@@ -50,13 +56,33 @@ fn identity_of(values: &[Value]) -> Vec<u8> {
     identity::closed(key_bytes_under(0, values, std::iter::repeat("BINARY")))
 }
 
+/// Where a row of the input goes among the rows by group.
+fn place_of(plan: &Totals, id: u64, row: &[u8]) -> Vec<u8> {
+    let values: Vec<_> = identity::unpack(row).take(plan.group_terms).map(owned).collect();
+    identity::extended(identity_of(&values), &id.to_be_bytes())
+}
+
+/// Copies the input, in the order of its groups.
+fn sort_by_group(plan: &Totals, input: &mut Kept, view: &View) -> Result<Rows> {
+    let (mut sorted, ignore) =
+        (Kept::packed(), &mut |_, _: Option<&[u8]>, _: Option<&[u8]>| Ok(()));
+    let mut pass = sorted.pass(view, ignore, None);
+    input.rows.each(|row| pass.add(&place_of(plan, row.id, row.cells), row.cells))?;
+    pass.finish(&[])?;
+    Ok(sorted.rows)
+}
+
 impl Groups {
     pub fn new() -> Self {
-        Self { input: Kept::packed(), failure: None, sums: Sums::default() }
+        Self { input: Kept::packed(), by_group: None, failure: None, sums: Sums::default() }
     }
 
     pub fn memory(&self) -> usize {
-        self.input.memory() + self.sums.bytes
+        self.input.memory() + self.by_group.as_ref().map_or(0, Rows::memory) + self.sums.bytes
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.input.is_on_disk() || self.by_group.as_ref().is_some_and(Rows::is_on_disk)
     }
 
     /// Brings `result` up to the snapshot: by following `changes`, or else by a full run.
@@ -69,12 +95,21 @@ impl Groups {
         differences: Differences,
     ) -> Result<()> {
         let (totals, parts) = plan.totals.as_ref().ok_or(Stop::OverBudget)?;
-        let Self { input, failure, sums } = self;
+        let Self { input, by_group, failure, sums } = self;
         let mut fail = |reason| {
             *failure = Some(reason);
             Stop::OverBudget
         };
-        let count = &mut |_, old: Option<&[u8]>, new: Option<&[u8]>| {
+        let count = &mut |id, old: Option<&[u8]>, new: Option<&[u8]>| {
+            if let Some(rows) = by_group {
+                if let Some(old) = old {
+                    rows.sweep(&place_of(totals, id, old), |_| false, |_| Ok(()))?;
+                }
+                if let Some(cells) = new {
+                    let place = place_of(totals, id, cells);
+                    rows.put(&place, None, Row { id, cells }, view.readers.dir())?;
+                }
+            }
             let rows =
                 [(old, -1), (new, 1)].into_iter().filter_map(|(row, sign)| Some((row?, sign)));
             rows.into_iter()
@@ -91,7 +126,10 @@ impl Groups {
         if totals.group_terms == 0 {
             sums.group(totals, &[]);
         }
-        sums.refill(totals, input)?;
+        if by_group.is_none() && sums.may_need_refills() {
+            *by_group = Some(sort_by_group(totals, input, view)?);
+        }
+        sums.refill(totals, input, by_group.as_mut())?;
 
         let mut output = |pass: &mut crate::kept::Pass, identity: &[u8], group: &Group| {
             let values =
@@ -173,8 +211,18 @@ impl Sums {
         if has_room { Ok(()) } else { Err("it has too many groups to keep their totals in memory") }
     }
 
+    fn may_need_refills(&self) -> bool {
+        let mut changed = self.changed.iter().filter_map(|identity| self.groups.get(identity));
+        self.groups.len() > FEW_GROUPS && changed.any(|it| it.totals.iter().any(Total::is_cut))
+    }
+
     /// Finds new candidates, in the kept input, for each least or greatest value that has run out.
-    fn refill(&mut self, plan: &Totals, input: &mut Kept) -> Result<()> {
+    fn refill(
+        &mut self,
+        plan: &Totals,
+        input: &mut Kept,
+        by_group: Option<&mut Rows>,
+    ) -> Result<()> {
         let mut emptied = BTreeMap::<_, Vec<_>>::new();
         for identity in &self.changed {
             let totals =
@@ -188,7 +236,7 @@ impl Sums {
             return Ok(());
         }
         let candidates = self.candidates();
-        input.rows.each(|row| {
+        let mut count = |row: Row<&[u8]>| {
             let values: Vec<_> = identity::unpack(row.cells).map(owned).collect();
             let identity = identity_of(&values[..plan.group_terms]);
             if let Some((totals, group)) =
@@ -202,7 +250,11 @@ impl Sums {
                 }
             }
             Ok(())
-        })
+        };
+        match by_group {
+            Some(rows) => emptied.keys().try_for_each(|group| rows.each_under(group, &mut count)),
+            None => input.rows.each(count),
+        }
     }
 }
 

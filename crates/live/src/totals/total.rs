@@ -85,6 +85,11 @@ impl Total {
         }
     }
 
+    /// Whether arguments beyond its candidates have been left out.
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
     /// Whether it must be made again from all its arguments.
     pub fn has_run_out(&self) -> bool {
         self.is_cut && self.candidates.is_empty()

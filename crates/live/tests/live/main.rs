@@ -1,5 +1,7 @@
 //! Subscriptions on real databases, without a node around them.
 
+mod as_written;
+mod costs;
 mod harness;
 mod incremental;
 mod members;

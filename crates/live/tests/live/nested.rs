@@ -33,6 +33,26 @@ impl Nested<'_> {
         Statement::new(sql, nested.params)
     }
 
+    /// One whose values depend on the order in which SQLite meets the rows.
+    pub fn order_dependent_query(random: &mut Random) -> Statement {
+        let mut nested = Nested { random, aliases: 0, params: Vec::new() };
+        let (body, own) = nested.body(&[], 1);
+        let (x, y, z) = (nested.column(&own), nested.column(&own), nested.column(&own));
+        let sql = match nested.odds(6) {
+            0 => format!("SELECT {y}, group_concat({x}) {body} GROUP BY {y}"),
+            1 => format!("SELECT group_concat(quote({x})) {body} GROUP BY {y} ORDER BY {y} DESC"),
+            2 => format!("SELECT {x}, max({z}) {body} GROUP BY {y}"),
+            3 => format!("SELECT min({x}), {y} {body} GROUP BY {y}, {z}"),
+            4 => format!(
+                "SELECT * FROM (SELECT {y} g, group_concat({x}) l {body} GROUP BY g) WHERE l <> ''"
+            ),
+            _ => format!(
+                "SELECT id, (SELECT group_concat(n) FROM b WHERE b_id = o.id) FROM (SELECT {x} id {body}) o"
+            ),
+        };
+        Statement::new(sql, nested.params)
+    }
+
     fn odds(&mut self, out_of: u8) -> u8 {
         self.random.0.u8(..out_of)
     }

@@ -93,6 +93,17 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[tokio::test]
 async fn so_do_views_subqueries_unions_and_totals() {
+    let (queries, incremental) = follow_nested(Nested::query).await;
+    assert!(incremental > queries / 5);
+}
+
+#[tokio::test]
+async fn so_do_values_that_depend_on_the_order_of_rows() {
+    follow_nested(Nested::order_dependent_query).await;
+}
+
+/// Gives the number of queries that it checked, and of the incremental ones among them.
+async fn follow_nested(make_query: fn(&mut Random) -> Statement) -> (usize, usize) {
     let (mut queries, mut incremental, mut boundaries) = (0, 0, 0);
     for seed in seeds() {
         let (mut random, mut sent) = (Random(fastrand::Rng::with_seed(seed)), Vec::new());
@@ -101,7 +112,7 @@ async fn so_do_views_subqueries_unions_and_totals() {
             let mut watched = Vec::new();
             for step in 0..60 {
                 if watched.len() < 15 {
-                    let query = Nested::query(&mut random);
+                    let query = make_query(&mut random);
                     let results = [node.query(&query)];
                     let client = node.subscribe(query.clone()).await;
                     assert_eq!(client.result(), results[0], "seed {seed}: {query:?}");
@@ -122,7 +133,8 @@ async fn so_do_views_subqueries_unions_and_totals() {
         }
     }
     println!("checked {boundaries} boundaries of {queries} queries, {incremental} incremental");
-    assert!(boundaries > 2 * queries && incremental > queries / 5);
+    assert!(boundaries > 2 * queries);
+    (queries, incremental)
 }
 
 #[tokio::test]

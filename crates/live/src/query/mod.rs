@@ -2,22 +2,23 @@
 
 use std::time::Duration;
 
-use meshrow_api::ChangeKind;
-use xxhash_rust::xxh3::xxh3_128;
+use meshrow_api::{ChangeKind, Code};
 
 use crate::changes::Changes;
 use crate::error::{Result, Stop};
 use crate::kept::{Differences, Kept};
-use crate::lines::{self, Lines};
+use crate::lines::Lines;
 use crate::plan::{Part, Plan};
 use crate::totals::Groups;
 use crate::view::{View, cpu_time};
 use crate::watches::Watched;
 
-/// For finding the few rows that a keyed query depends on.
-const WATCH_BUDGET: Duration = Duration::from_millis(3);
+mod listing;
+
 /// Following a change gets this, or as long as a full run takes if that is more.
 const LEAST_FOLLOW_BUDGET: Duration = Duration::from_millis(1);
+const REWRITE_FAILED: &str =
+    "one of its expressions fails on a row that only a run of the whole query leaves out";
 
 /// Takes each change to the result: its kind, its row's id, and the row's cells.
 pub type Report<'a> = &'a mut dyn FnMut(ChangeKind, u64, &[u8]) -> Result<()>;
@@ -57,7 +58,7 @@ impl Query {
     }
 
     pub fn is_on_disk(&self) -> bool {
-        self.result.is_on_disk() || self.groups.as_ref().is_some_and(|it| it.input.is_on_disk())
+        self.result.is_on_disk() || self.groups.as_ref().is_some_and(Groups::is_on_disk)
     }
 
     pub fn memory(&self) -> usize {
@@ -79,6 +80,26 @@ impl Query {
     /// Brings the result up to the snapshot, and says whether that took a full run. Without `changes`
     /// it does. It writes the rows to `listing`, in the query's order.
     pub fn advance(
+        &mut self,
+        view: &View,
+        changes: Option<&Changes>,
+        report: Report,
+        mut listing: Option<&mut Lines>,
+    ) -> Result<bool> {
+        let place = listing.as_deref().map(Lines::place);
+        let outcome = self.advance_by_plan(view, changes, report, listing.as_deref_mut());
+        if !(may_be_the_rewrites(&outcome) && self.plan.is_rewritten()) {
+            return outcome;
+        }
+        self.plan.run_as_written(REWRITE_FAILED);
+        (self.totals_failure, self.obstacle) = (None, None);
+        if let Some((listing, place)) = listing.as_deref_mut().zip(place) {
+            listing.rewind(place, view.readers.spool())?;
+        }
+        self.advance_by_plan(view, None, report, listing)
+    }
+
+    fn advance_by_plan(
         &mut self,
         view: &View,
         changes: Option<&Changes>,
@@ -136,7 +157,7 @@ impl Query {
         }
         self.cost = cpu_time() - started;
         if is_wide && self.obstacle.is_none() {
-            self.obstacle = Some(self.find_obstacle(view)?);
+            self.obstacle = Some(self.find_obstacle(view));
         }
         self.list(view, listing)
     }
@@ -145,11 +166,14 @@ impl Query {
     fn watch(&mut self, view: &View) -> Result<bool> {
         let tables: Vec<_> = self.plan.inputs.tables.iter().copied().collect();
         let mut watched = Watched { tables: tables.clone(), ..Watched::default() };
-        let narrowed = self.plan.keyed.as_ref().ok_or(Stop::OverBudget).and_then(|parts| {
-            view.within(WATCH_BUDGET, || {
-                parts.iter().try_for_each(|it| it.watch(view, &mut watched))
-            })
-        });
+        let narrowed = self
+            .plan
+            .keyed
+            .as_ref()
+            .ok_or(Stop::OverBudget)
+            .and_then(|parts| parts.iter().try_for_each(|it| it.watch(view, &mut watched)));
+        let narrowed =
+            if may_be_the_rewrites(&narrowed) { Err(Stop::OverBudget) } else { narrowed };
         self.watched = match narrowed {
             Err(Stop::OverBudget) => view.check_limits().map(|()| Watched::whole(tables))?,
             narrowed => narrowed.map(|()| watched)?,
@@ -175,48 +199,27 @@ impl Query {
         outcome.map(|()| true)
     }
 
-    fn find_obstacle(&self, view: &View) -> Result<Option<String>> {
+    fn find_obstacle(&self, view: &View) -> Option<String> {
         let parts: &[Part] = match &self.plan.totals {
             Some((_, parts)) if self.groups.is_some() => parts,
             _ => &self.plan.parts,
         };
         for part in parts {
-            if let Some(obstacle) = part.obstacle(view).or(part.scan(view)?) {
-                return Ok(Some(self.totals_failure.map_or(obstacle, str::to_owned)));
+            if let Some(obstacle) = part.obstacle(view).or_else(|| part.scan()) {
+                let cause =
+                    self.totals_failure.or(self.plan.doubt.filter(|_| self.groups.is_none()));
+                return Some(cause.map_or(obstacle, str::to_owned));
             }
         }
-        Ok(None)
+        None
     }
 
-    /// Writes the kept rows. If the query has an order, it runs to give that.
     fn list(&mut self, view: &View, listing: Option<&mut Lines>) -> Result<()> {
-        let (Some(listing), rows) = (listing, &mut self.result.rows) else { return Ok(()) };
-        if !self.plan.inputs.ordered {
-            return rows.each(|row| listing.row(row.id, row.cells));
-        }
-        // Rows with equal cells are next to each other here, and those that are listed come first.
-        let mut ids = Vec::with_capacity(rows.count);
-        rows.each(|row| {
-            ids.push((xxh3_128(row.cells), row.id, false));
-            Ok(())
-        })?;
-        ids.sort_unstable();
-        let mut cells = Vec::new();
-        view.each(&self.plan.sql, &self.plan.params, |row| {
-            lines::cells(&mut cells, (0..self.plan.columns.len()).map(|at| row.get_ref_unwrap(at)));
-            let hash = xxh3_128(&cells);
-            let at = ids
-                .partition_point(|(other, _, listed)| *other < hash || *other == hash && *listed);
-            let Some((_, id, listed)) = ids.get_mut(at).filter(|it| it.0 == hash) else {
-                return Ok(());
-            };
-            *listed = true;
-            listing.row(*id, &cells)
-        })?;
-        // A sum of reals may differ in its last digit.
-        rows.each(|row| match ids.binary_search(&(xxh3_128(row.cells), row.id, false)) {
-            Ok(_) => listing.row(row.id, row.cells),
-            Err(_) => Ok(()),
-        })
+        listing.map_or(Ok(()), |it| listing::write(&self.plan, &mut self.result.rows, view, it))
     }
+}
+
+/// A rewritten statement may meet a row that the query as written never reads, and fail on it.
+fn may_be_the_rewrites<T>(outcome: &Result<T>) -> bool {
+    matches!(outcome, Err(Stop::Failed(error)) if error.code == Code::BadSql)
 }

@@ -77,6 +77,7 @@ impl Engine {
             self.review_state(now);
             if self.is_ready() {
                 self.do_chores(steady);
+                self.tick_liveness(now);
             }
             // Until others are seated, the loss of this one disk would stop all joins.
             let awaits_seats =

@@ -38,6 +38,8 @@ struct Contact {
     answered: Option<Micros>,
     failed: Option<Micros>,
     accused: Option<Micros>,
+    /// It has been pinged as a neighbour or on a visit.
+    was_chosen: bool,
     chose_me: Option<Micros>,
     round_trip: Option<Micros>,
 }
@@ -126,6 +128,19 @@ impl Members {
         }
     }
 
+    pub fn probe(&mut self, now: Micros, addr: SocketAddr, out: &mut Outbox) -> bool {
+        self.now = now;
+        let may_answer = addr != self.directory.me() && !self.has_failed(addr);
+        if may_answer {
+            self.ping(addr, out);
+        }
+        may_answer
+    }
+
+    pub fn denials(&self, addr: SocketAddr) -> u32 {
+        self.rumours.denials(addr)
+    }
+
     pub fn on_ping(&mut self, wall: Micros, from: SocketAddr, ping: Ping, out: &mut Outbox) {
         let now = self.now;
         self.directory.welcome(now, from, &ping.region);
@@ -177,7 +192,7 @@ impl Members {
 
     /// Merges a peer's rumours, and returns those that it lacks.
     pub fn on_rumours(&mut self, counts: &[(SocketAddr, u32)]) -> Vec<(SocketAddr, u32)> {
-        self.rumours.merge(&self.directory, counts);
+        self.rumours.merge(self.now, &self.directory, counts);
         self.rumours.beyond(counts)
     }
 
@@ -265,6 +280,7 @@ impl Members {
         let contact = self.contacts.entry(to).or_default();
         contact.pinged = Some(self.now);
         contact.waiting_since.get_or_insert(self.now);
+        contact.was_chosen |= self.chosen.contains(&to);
         let ping = Ping {
             sent: self.now,
             region: self.directory.region().to_string(),
@@ -291,12 +307,16 @@ impl Members {
         let Some(connected) = self.connected else { return };
         for (addr, contact) in &mut self.contacts {
             let sure = |failed| failed > connected || now > connected + 2 * MEMORY;
+            // Nodes check a rumour, and those that cannot reach the peer must not start the next one.
+            let is_echo =
+                !contact.was_chosen && within(self.rumours.changed(*addr), ACCUSATION_GAP, now);
             if contact.failed.is_some_and(sure)
+                && !is_echo
                 && !within(contact.accused, ACCUSATION_GAP, now)
                 && self.directory.is_member(*addr)
             {
                 contact.accused = Some(now);
-                self.rumours.accuse(*addr);
+                self.rumours.accuse(now, *addr);
             }
         }
     }

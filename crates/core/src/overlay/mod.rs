@@ -246,6 +246,16 @@ impl Overlay {
         self.members.is_alive(addr)
     }
 
+    /// Pings a peer that may not be a neighbour, unless it has failed already. Says whether it did.
+    pub fn probe(&mut self, now: Micros, addr: SocketAddr) -> bool {
+        self.members.probe(now, addr, &mut self.out)
+    }
+
+    /// How often a member is known to have denied that it is down.
+    pub fn denials(&self, addr: SocketAddr) -> u32 {
+        self.members.denials(addr)
+    }
+
     pub fn clocks(&self) -> &Clocks {
         &self.members.clocks
     }

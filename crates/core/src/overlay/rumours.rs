@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::directory::{Directory, scatter};
+use crate::ids::Micros;
 
 /// A count for each member that was ever accused of being down, merged by maximum. An accusation
 /// makes it odd, and only the member itself makes it even again.
 #[derive(Default)]
 pub struct Rumours {
     counts: BTreeMap<SocketAddr, u32>,
+    /// When each count last rose.
+    changed: BTreeMap<SocketAddr, Micros>,
     digest: u32,
 }
 
@@ -18,8 +21,16 @@ impl Rumours {
         self.count(addr) % 2 == 1
     }
 
-    pub fn accuse(&mut self, addr: SocketAddr) {
-        self.raise(addr, self.count(addr) | 1);
+    pub fn denials(&self, addr: SocketAddr) -> u32 {
+        self.count(addr) / 2
+    }
+
+    pub fn changed(&self, addr: SocketAddr) -> Option<Micros> {
+        self.changed.get(&addr).copied()
+    }
+
+    pub fn accuse(&mut self, now: Micros, addr: SocketAddr) {
+        self.raise(now, addr, self.count(addr) | 1);
     }
 
     /// Equal on two nodes that know the same.
@@ -35,15 +46,16 @@ impl Rumours {
     }
 
     /// Takes in a peer's counts, and denies any that has this node down.
-    pub fn merge(&mut self, directory: &Directory, theirs: &[(SocketAddr, u32)]) {
+    pub fn merge(&mut self, now: Micros, directory: &Directory, theirs: &[(SocketAddr, u32)]) {
         for &(addr, count) in theirs.iter().filter(|(addr, _)| directory.is_member(*addr)) {
             let denial = if addr == directory.me() { count % 2 } else { 0 };
-            self.raise(addr, count.saturating_add(denial));
+            self.raise(now, addr, count.saturating_add(denial));
         }
     }
 
     pub fn forget_departed(&mut self, directory: &Directory) {
         self.counts.retain(|addr, _| directory.is_member(*addr));
+        self.changed.retain(|addr, _| directory.is_member(*addr));
         self.digest = self.counts.iter().fold(0, |sum, (addr, count)| sum ^ hash(*addr, *count));
     }
 
@@ -51,8 +63,9 @@ impl Rumours {
         self.counts.get(&addr).copied().unwrap_or(0)
     }
 
-    fn raise(&mut self, addr: SocketAddr, count: u32) {
+    fn raise(&mut self, now: Micros, addr: SocketAddr, count: u32) {
         if count > self.count(addr) {
+            self.changed.insert(addr, now);
             let old = self.counts.insert(addr, count);
             self.digest ^= old.map_or(0, |old| hash(addr, old)) ^ hash(addr, count);
         }

@@ -22,6 +22,7 @@ mod joining;
 mod large;
 mod limits;
 mod live;
+mod liveness;
 mod members;
 mod monitoring;
 mod moving_data;

@@ -205,29 +205,19 @@ fn holdings(ledger: &Ledger) -> String {
     format!("{:016x}", hasher.finish())
 }
 
-pub(super) fn members(running: &Running) -> Vec<Member> {
+fn members(running: &Running) -> Vec<Member> {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
-    let alive: HashSet<_> = status.peers.iter().filter(|p| p.alive).map(|p| p.addr).collect();
+    let alive = running.engine.running_members();
     let holding: HashSet<_> = status.holding_back.iter().map(|(id, _)| *id).collect();
-    // Of the members that have had one address, only the last to start can be the one there.
-    let mut tenants = HashMap::new();
-    for (_, member) in ledger.members() {
-        let started = tenants.entry(member.card.address).or_insert(member.started);
-        *started = member.started.max(*started);
-    }
-    let members = ledger.members().map(|(id, member)| {
-        let address = member.card.address;
-        Member {
-            id: id.to_string(),
-            name: member.card.name.clone(),
-            region: member.card.region.clone(),
-            address: address.to_string(),
-            voter: ledger.voters().contains(&id),
-            alive: id == running.member
-                || alive.contains(&address) && tenants[&address] == member.started,
-            last_report: ledger.last_heard(member),
-            holds_pruning: holding.contains(&id),
-        }
+    let members = ledger.members().map(|(id, member)| Member {
+        id: id.to_string(),
+        name: member.card.name.clone(),
+        region: member.card.region.clone(),
+        address: member.card.address.to_string(),
+        voter: ledger.voters().contains(&id),
+        alive: alive.contains(&id),
+        last_report: ledger.last_heard(member),
+        holds_pruning: holding.contains(&id),
     });
     members.collect()
 }

@@ -136,6 +136,12 @@ impl World {
         }
     }
 
+    /// What a running host's members table would say.
+    pub fn liveness(&mut self, host: Host) -> BTreeMap<MemberId, bool> {
+        let staleness = self.staleness(host);
+        self.run_mut(host).engine.liveness(staleness)
+    }
+
     pub fn staleness(&mut self, host: Host) -> Option<Micros> {
         let now = self.answers(host).then(|| self.clocks(host))?;
         self.run_mut(host).engine.staleness(now)

@@ -13,6 +13,7 @@ mod installs;
 mod jams;
 mod late_writes;
 mod latecomers;
+mod liveness;
 mod migrations;
 mod seats;
 mod seeds;

@@ -169,7 +169,7 @@ impl Engine {
     }
 
     /// The first live member of this node's group.
-    fn head_of_group(&self) -> Option<MemberId> {
+    pub(super) fn head_of_group(&self) -> Option<MemberId> {
         let region = self.durable.members().filter(|(_, it)| it.card.region == self.card.region);
         let region: Vec<_> = region.map(|(id, member)| (id, member.card.address)).collect();
         let group = region.chunks(GROUP).find(|it| it.iter().any(|it| it.0 == self.member))?;

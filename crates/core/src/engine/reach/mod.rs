@@ -4,14 +4,17 @@
 //! A member answers once it holds the token, so nobody polls. The asker repeats the question for those
 //! that it has not heard of.
 
+mod liveness;
 mod roll_call;
 mod routing;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use self::liveness::Liveness;
 use self::roll_call::RollCall;
 use self::routing::{Duty, Subject};
 use super::{Action, Engine};
@@ -69,6 +72,7 @@ pub struct Reach {
     questions: BTreeMap<(u64, Option<SocketAddr>), Question>,
     /// By ticket.
     roll_calls: BTreeMap<u64, RollCall>,
+    liveness: Liveness,
 }
 
 #[derive(Debug)]
@@ -211,6 +215,7 @@ impl Engine {
                     }
                 }
                 self.on_present(now, ticket, &by);
+                self.reach.liveness.on_present(now, ticket, &by);
                 self.count_holders(ticket, by, admission);
             }
         }

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::routing::Subject;
+use super::witnesses::Witnesses;
 use crate::control::Decree;
-use crate::council::{Refusal, majority};
+use crate::council::Refusal;
 use crate::engine::strict::strands_none;
 use crate::engine::upkeep::is_still_due;
 use crate::engine::{Action, CHORE, Engine};
@@ -17,10 +18,6 @@ use crate::ledger::Ledger;
 use crate::token::Token;
 
 const ROUND: Micros = 250 * MILLI;
-/// Long enough for a witness to dial across the world, with a loss.
-const SILENCE: Micros = 2500 * MILLI;
-/// A witness that gives no answer for this long may have missed the member's too.
-const LAPSE: Micros = 1500 * MILLI;
 const LIMIT: Micros = 8 * SECOND;
 /// How many peers are asked besides the voters: of the member's region, and as many of this node's nearest.
 const PEERS: usize = 16;
@@ -37,18 +34,12 @@ pub struct RollCall {
     /// One of them of which a transaction has come since the call began.
     has_written: Option<MemberId>,
     asked: BTreeSet<MemberId>,
-    /// Each witness's first and latest answer, with no lapse between them.
-    witnesses: BTreeMap<MemberId, (Micros, Micros)>,
+    witnesses: Witnesses,
     pub ask_at: Micros,
     expires: Micros,
 }
 
 impl RollCall {
-    fn note(&mut self, now: Micros, witness: MemberId) {
-        let unbroken = self.witnesses.get(&witness).filter(|(_, latest)| now < latest + LAPSE);
-        self.witnesses.insert(witness, (unbroken.map_or(now, |(first, _)| *first), now));
-    }
-
     fn verdict(&mut self, now: Micros, ledger: &Ledger) -> Option<Result<(), Refusal>> {
         let is_outdated =
             matches!(self.decree, Decree::Voters(_)) && self.voters != ledger.voters();
@@ -58,18 +49,12 @@ impl RollCall {
         for (member, newest) in &mut self.called {
             if std::mem::replace(newest, last_heard(ledger, *member)) != *newest {
                 self.has_written = Some(*member);
-                self.witnesses.clear();
+                self.witnesses = Witnesses::default();
             }
         }
-        let is_witness = |id: &MemberId| {
-            let span = self.witnesses.get(id);
-            span.is_some_and(|(first, latest)| first + SILENCE <= *latest && now < latest + LAPSE)
-        };
-        let voters = ledger.voters();
-        let silent: Vec<_> = voters.iter().copied().filter(|id| !is_witness(id)).collect();
-        if voters.len() - silent.len() >= majority(voters.len()) {
+        let Err(silent) = self.witnesses.prove_silence(now, ledger.voters()) else {
             return Some(Ok(()));
-        }
+        };
         let no_majority = || Refusal::NoMajority { silent, recovering: Vec::new() };
         (now >= self.expires)
             .then(|| Err(self.has_written.map_or_else(no_majority, Refusal::Running)))
@@ -107,7 +92,7 @@ impl Engine {
             asked: theirs.chain(ours).map(|(id, _)| id).chain(called.iter().copied()).collect(),
             called: called.into_iter().map(|id| (id, last_heard(ledger, id))).collect(),
             has_written: None,
-            witnesses: BTreeMap::new(),
+            witnesses: Witnesses::default(),
             ask_at: now,
             expires: now + LIMIT,
         };
@@ -122,7 +107,7 @@ impl Engine {
     pub(super) fn tick_roll_calls(&mut self, now: Micros) {
         let due = self.reach.roll_calls.extract_if(.., |_, call| call.ask_at <= now);
         for (ticket, mut call) in due.collect::<Vec<_>>() {
-            call.note(now, self.member);
+            call.witnesses.note(now, self.member);
             if let Some(verdict) = call.verdict(now, &self.durable) {
                 self.end_roll_call(now, call, verdict);
                 continue;
@@ -139,7 +124,7 @@ impl Engine {
 
     pub(super) fn on_present(&mut self, now: Micros, ticket: u64, present: &[MemberId]) {
         let Some(call) = self.reach.roll_calls.get_mut(&ticket) else { return };
-        present.iter().for_each(|member| call.note(now, *member));
+        present.iter().for_each(|member| call.witnesses.note(now, *member));
         if let Some(&member) = present.iter().find(|member| call.called.contains_key(member))
             && let Some(call) = self.reach.roll_calls.remove(&ticket)
         {

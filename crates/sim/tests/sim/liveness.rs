@@ -1,0 +1,126 @@
+//! Whom a node calls dead.
+
+use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::wire::{Envelope, Message};
+use meshrow_sim::network::Host;
+use meshrow_sim::world::{Settings, World};
+
+use crate::stage::{Outcome, Stage};
+
+const REGION: usize = 3;
+const REGIONS: usize = 12;
+
+/// Plays a history on fleets that are too large for a node to probe all its peers.
+fn play_abroad(history: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..3 {
+        let regions = meshrow_geo::regions()[..REGIONS].iter().flat_map(|it| [it; REGION]);
+        let mut world = World::new(seed, Settings::default(), regions);
+        let played = world.run(30 * SECOND).and_then(|()| history(&mut world));
+        played.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+fn region(index: usize) -> Vec<Host> {
+    (index * REGION..(index + 1) * REGION).collect()
+}
+
+fn all_but(world: &World, hosts: &[Host]) -> Vec<Host> {
+    world.hosts().filter(|host| !hosts.contains(host)).collect()
+}
+
+fn assert_none_dead(world: &mut World, readers: &[Host], of: &[Host], time: Micros) -> Outcome {
+    for _ in 0..time / (250 * MILLI) {
+        world.run(250 * MILLI)?;
+        for &reader in readers {
+            let liveness = world.liveness(reader);
+            let dead = of.iter().find(|it| liveness.get(&world.disk(**it).member) == Some(&false));
+            assert_eq!(dead, None, "in the view of n{reader} at {} µs", world.now());
+        }
+    }
+    Ok(())
+}
+
+fn assert_all_say(world: &mut World, readers: &[Host], of: &[Host], is_alive: bool) {
+    for &reader in readers {
+        let liveness = world.liveness(reader);
+        for &host in of {
+            let said = liveness.get(&world.disk(host).member);
+            assert_eq!(said, Some(&is_alive), "n{reader} of n{host}");
+        }
+    }
+}
+
+#[test]
+fn a_region_that_returns_gets_nobody_called_dead_on_either_side() {
+    play_abroad(|world| {
+        let (away, all) = (region(5), all_but(world, &[]));
+        let (others, cut) = (all_but(world, &away), world.isolate(&away));
+        assert_none_dead(world, &all, &others, 40 * SECOND)?;
+        assert_all_say(world, &others, &away, false);
+        world.network.heal(cut);
+        assert_none_dead(world, &all, &others, 15 * SECOND)?;
+        assert_all_say(world, &all, &all, true);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cut_between_two_regions_kills_nobody_and_hides_no_death_or_return() {
+    play_abroad(|world| {
+        world.network.cut(region(4).into_iter().collect(), region(5).into_iter().collect(), true);
+        let (all, victim) = (all_but(world, &[]), region(5)[1]);
+        assert_none_dead(world, &all, &all, 60 * SECOND)?;
+        world.crash(victim);
+        let others = all_but(world, &[victim]);
+        assert_none_dead(world, &others, &others, 15 * SECOND)?;
+        assert_all_say(world, &others, &[victim], false);
+        world.start(victim)?;
+        world.run(10 * SECOND)?;
+        assert_all_say(world, &all, &all, true);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_reaches_only_its_own_region_tells_the_dead_from_the_living() {
+    play_abroad(|world| {
+        let (home, victim) = (region(4), region(7)[0]);
+        let last = *home.iter().max_by_key(|host| world.disk(**host).member).unwrap();
+        world.network.cut([last].into(), all_but(world, &home).into_iter().collect(), true);
+        world.crash(victim);
+        let others = all_but(world, &[victim]);
+        assert_none_dead(world, &others, &others, 25 * SECOND)?;
+        assert_all_say(world, &others, &[victim], false);
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_frames_kill_nobody() {
+    play_abroad(|world| {
+        let all = all_but(world, &[]);
+        world.network.weather.loss = 0.2;
+        assert_none_dead(world, &all, &all, 60 * SECOND)
+    });
+}
+
+#[test]
+fn a_region_whose_first_node_has_lost_its_far_links_sees_a_death_and_then_asks_no_more() {
+    play_abroad(|world| {
+        let (home, victim) = (region(4), region(7)[0]);
+        let head = *home.iter().min_by_key(|host| world.disk(**host).member).unwrap();
+        world.network.cut([head].into(), all_but(world, &home).into_iter().collect(), true);
+        world.run(10 * SECOND)?;
+        world.crash(victim);
+        world.run(15 * SECOND)?;
+        assert_all_say(world, &all_but(world, &[head, victim]), &[victim], false);
+
+        world.network.heal_all();
+        world.run(20 * SECOND)?;
+        world.tap = Some(Vec::new());
+        world.run(5 * SECOND)?;
+        let asks = |frame| matches!(Envelope::decode(frame).unwrap().message, Message::Reach(_));
+        assert!(!world.tap.as_ref().unwrap().iter().any(|(_, frame)| asks(frame)));
+        Ok(())
+    });
+}

@@ -93,6 +93,8 @@ pub struct Fetch {
     /// What this node holds, while it would take an image of changes.
     pub held: Option<Base>,
     pub partial: Option<Partial>,
+    /// The last node that kept answering and made no offer. It is asked after the others.
+    pub stuck: Option<SocketAddr>,
     /// Whether any running node's image would do, since this node has nothing to keep.
     takes_any: bool,
     site: Site,
@@ -128,6 +130,7 @@ impl Fetch {
             outcast,
             held: None,
             partial: None,
+            stuck: None,
             takes_any,
             helpers: site.neighbours.iter().copied().take(MAX_DETOURS).collect(),
             site,
@@ -332,6 +335,9 @@ impl Fetch {
             Stage::Asking(c)
                 if now >= (c.heard_at + ASK_SILENCE).min(c.gained_at + ASK_PATIENCE) =>
             {
+                if now >= c.gained_at + ASK_PATIENCE {
+                    self.stuck = Some(c.to.address);
+                }
                 self.ask_next(now);
             }
             Stage::Downloading(contact) => {

@@ -117,6 +117,8 @@ pub struct Transfer {
     awaited: BTreeMap<TxnId, (Micros, u64)>,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
+    /// A donor that the last search waited for in vain.
+    stuck: Option<SocketAddr>,
     accusation: Option<Accusation>,
     /// As of the last search.
     neighbours: Vec<SocketAddr>,
@@ -138,6 +140,7 @@ impl Transfer {
             avoid: None,
             awaited: BTreeMap::new(),
             changes_failed: false,
+            stuck: None,
             accusation: None,
             neighbours: Vec::new(),
             pacer: Pacer::new(budget),
@@ -189,7 +192,7 @@ impl Transfer {
         // A running node was cut off, and may have much of its own to keep.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
         fetch.held = (self.state == State::Ready && takes_changes).then(|| held.base());
-        fetch.partial = self.partial.take();
+        (fetch.partial, fetch.stuck) = (self.partial.take(), self.stuck.take());
         self.fetch = Some(fetch);
         self.tick(now);
     }
@@ -440,7 +443,8 @@ impl Transfer {
 
     pub fn tick(&mut self, now: Micros) {
         let (avoid, out) = (self.avoid, &mut self.out);
-        if self.fetch.take_if(|fetch| !fetch.tick(now, avoid, out)).is_some() {
+        if let Some(failed) = self.fetch.take_if(|fetch| !fetch.tick(now, avoid, out)) {
+            self.stuck = failed.stuck;
             out.push_back(Output::Failed);
         }
         self.pacer.tick(now, out);

@@ -126,3 +126,23 @@ fn a_donor_that_never_finishes_an_image_holds_up_no_decree_and_pruning_only_for_
         world.prune(host)
     });
 }
+
+#[test]
+fn a_donor_that_never_made_its_image_is_not_the_first_to_be_asked_again() {
+    let settings = Settings { log_limit: 3, ..Settings::default() };
+    play_with(4, &settings, |world| {
+        world.until("joined", |world| world.divergence().is_none())?;
+        let (cut, others) =
+            (world.isolate(&[0]), world.network.cut([0].into(), [2, 3].into(), true));
+        (0..20).try_for_each(|key| world.commit(1, Upsert(1, key)).map(drop))?;
+        world.run(5 * SECOND)?;
+        world.settings.transfer = 1_000_000 * SECOND;
+        world.network.heal(cut);
+        world.run(15 * SECOND)?;
+        world.settings.transfer = settings.transfer;
+        world.network.heal(others);
+        world.run(130 * SECOND)?;
+        assert!(world.holders(19).contains(&0));
+        Ok(())
+    });
+}

@@ -34,7 +34,7 @@ impl Fetch {
             insist: false,
         });
         let mut all: Vec<_> = near.chain(donors).collect();
-        all.sort_by_key(|candidate| candidate.far);
+        all.sort_by_key(|candidate| (Some(candidate.address) == self.stuck, candidate.far));
         self.candidates = all.into();
         if let Some(Partial { source: address, .. }) = self.partial {
             let far = !self.site.neighbours.contains(&address);

@@ -1,7 +1,12 @@
 //! Decides whether a node may answer reads and take writes.
 
+use std::time::{Duration, Instant};
+
 use meshrow_api::{Health, State};
 use meshrow_core::engine;
+
+/// How long a new member's health waits for empty seats among the voters to be filled.
+const SEATING: Duration = Duration::from_secs(5);
 
 /// What the node's parts have said about themselves.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +22,8 @@ pub(crate) struct Gate {
     damage: Option<String>,
     /// No peer has been heard since the engine started.
     alone: bool,
+    is_joining: bool,
+    joined_at: Option<Instant>,
     stopping: bool,
 }
 
@@ -46,11 +53,23 @@ impl Gate {
 
     pub fn moved(&mut self, state: engine::State) {
         self.engine = Some(state);
+        if state == engine::State::Ready && std::mem::take(&mut self.is_joining) {
+            self.joined_at = Some(Instant::now());
+        }
         match state {
             engine::State::Ready => (self.caught_up, self.failure) = (true, None),
             engine::State::Outcast | engine::State::Joining => self.caught_up = false,
             engine::State::Waiting | engine::State::CatchingUp => {}
         }
+    }
+
+    /// Says whether the directory has yet to start as a member.
+    pub fn set_joining(&mut self, is_joining: bool) {
+        self.is_joining = is_joining;
+    }
+
+    pub fn has_just_joined(&self) -> bool {
+        self.joined_at.is_some_and(|at| at.elapsed() < SEATING)
     }
 
     pub fn set_damage(&mut self, damage: Option<String>) {

@@ -2,9 +2,16 @@
 
 use super::Ledger;
 use crate::control::Decree;
+use crate::council::MAX_VOTERS;
 use crate::ids::MemberId;
 
 impl Ledger {
+    /// Whether the fleet has members for more voters than it has. A fleet of two keeps one.
+    pub fn has_empty_seats(&self) -> bool {
+        let members = self.members().count();
+        members > 2 && self.voters().len() < members.min(MAX_VOTERS)
+    }
+
     /// The voters that there would be if this were the next decree.
     pub fn voters_after(&self, decree: &Decree) -> Vec<MemberId> {
         let mut voters = self.voters().to_vec();

@@ -318,3 +318,16 @@ fn nodes_that_join_through_a_cut_off_member_confirm_none_of_its_strict_writes() 
     fleet.all().iter().for_each(Http::await_health);
     insert(2, 90).ok();
 }
+
+#[test]
+fn a_new_fleet_has_seated_its_voters_once_every_node_is_healthy() {
+    for nodes in [3, 7] {
+        let dir = tempfile::tempdir().unwrap();
+        let options = meshrow_fleet::Options::new(crate::harness::BINARY, dir.path());
+        let fleet = meshrow_fleet::Fleet::up(options.size(nodes, 3)).unwrap();
+        let voters = |node: &meshrow_fleet::Node| {
+            Http::new(&node.http).members().iter().filter(|it| it["voter"] == true).count()
+        };
+        assert_eq!(fleet.nodes().unwrap().iter().map(voters).max(), Some(nodes));
+    }
+}

@@ -306,6 +306,7 @@ impl Host {
         self.node.use_readers(readers);
         self.node.change_gate(|gate| {
             gate.opened();
+            gate.set_joining(!ledger.has_started(member));
             gate.set_damage(rebuilding.as_ref().map(|it| it.reason.clone()));
         });
         let boot = Boot {

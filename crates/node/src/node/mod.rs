@@ -138,6 +138,14 @@ impl Node {
     /// The node's state, or the reason that it does not answer.
     pub fn health(&self) -> Result<Health, ApiError> {
         self.admit(Gate::admits_writes)?;
+        // An operator takes health to mean that the fleet can now spare another node.
+        let has_just_joined = self.0.gate.borrow().has_just_joined();
+        if has_just_joined && self.0.disk.with_ledger(|ledger| ledger.has_empty_seats()) {
+            return Err(ApiError::new(
+                Code::NotReady,
+                "it has joined, and the fleet is seating its voters",
+            ));
+        }
         match self.0.disk.stats().stuck {
             Some(cause) => Err(ApiError::new(Code::NotReady, cause)),
             None => {

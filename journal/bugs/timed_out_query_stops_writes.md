@@ -12,6 +12,6 @@
 
 **Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick.
 
-**What remains.** SQLite looks at the clock only at jumps. A statement with thousands of ordinary calls or JSON paths on one value of many megabytes can still keep its own thread and its snapshot for minutes or longer.
+**What remains.** SQLite looks at the clock only at jumps. A statement with thousands of ordinary calls or JSON paths on one value of many megabytes can still keep its own thread and its snapshot for minutes or longer. `known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_limit` shows that, and is expected to fail. A limit on calls times length would refuse ordinary long statements and still allow minutes.
 
 **Test.** `a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones` in `crates/meshrow/tests/node/stalls.rs`.

@@ -30,6 +30,10 @@ fn letters(count: usize) -> String {
     format!("printf('%.*c', {count}, 'a')")
 }
 
+fn long_document() -> String {
+    format!("{{{}\"\":0}}", "\"\":0,".repeat(2_000_000))
+}
+
 #[test]
 fn peers_are_no_longer_asked_about_strict_writes_whose_clients_have_gone() {
     const WRITES: u64 = 500;
@@ -160,7 +164,7 @@ fn a_query_that_was_quick_with_small_values_does_not_keep_the_accepting_thread_w
     (0..40).for_each(|_| drop(ask("{}")));
     let began = Instant::now();
     // That takes many seconds, and the time limit is kept by the thread that accepts.
-    ask(&format!("{{{}\"\":0}}", "\"\":0,".repeat(2_000_000))).refused(408, "timeout", "time");
+    ask(&long_document()).refused(408, "timeout", "time");
     assert!(began.elapsed() < Duration::from_secs(10));
 }
 
@@ -182,4 +186,21 @@ fn a_subscription_with_long_calls_keeps_no_other_from_starting() {
     }
     // Long values are still followed, on a thread of their own.
     assert_eq!(status_of(&mut subscribe(&format!("SELECT instr({whole} || 'b', 'b')"))), "200");
+}
+
+/// A known issue: SQLite looks at the clock only at jumps, and there is none among these calls.
+#[test]
+#[should_panic(expected = "the query still runs")]
+fn known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_limit() {
+    let node = Confined::start();
+    let calls = vec![format!("length(json_extract(?1{}))", ",?2".repeat(500)); 200].join(", ");
+    let query = json!([format!("SELECT {calls}"), [long_document(), "$.z"]]);
+    node.post("/v1/queries?timeout=2", query).refused(408, "timeout", "time");
+    let is_idle = |_: &_| {
+        std::thread::sleep(Duration::from_millis(100));
+        let threads = std::fs::read_dir(format!("/proc/{}/task", node.process.child.id())).unwrap();
+        let state = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat"));
+        !threads.flatten().flat_map(state).any(|state| state.contains("(clients) R"))
+    };
+    assert!((0..30).filter(is_idle).count() > 15, "the query still runs");
 }

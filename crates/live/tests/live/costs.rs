@@ -85,7 +85,7 @@ async fn pinned_rows_count_however_long_they_take_to_find() {
     // Each lookup takes a while, and few of SQLite's steps.
     node.migrate(
         "CREATE TABLE slow (id INTEGER PRIMARY KEY, app TEXT, n INTEGER,
-            link TEXT AS (substr(hex(zeroblob(200000)), 1, 1)));
+            link TEXT AS (substr(hex(zeroblob(200000 + id)), 1, 1)));
         CREATE INDEX slow_by_app ON slow (app)",
     );
     node.write(&format!(

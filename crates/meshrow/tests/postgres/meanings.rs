@@ -236,6 +236,12 @@ const DIFFERENT: &[&str] = &[
     "ALTER TABLE t ADD COLUMN more bytea DEFAULT ''",
     "CREATE VIEW v AS SELECT x / 2 AS half FROM (SELECT coalesce(f, 1) AS x FROM t) q",
     "CREATE VIEW v AS SELECT (SELECT f FROM t UNION SELECT 1) / 2 AS half",
+    "CREATE VIEW v AS SELECT 'v' || 1.50 AS label",
+    "CREATE VIEW v AS SELECT 'mean ' || avg(id) AS label FROM t",
+    "CREATE VIEW v AS SELECT 'n' || t.id - 10 AS label FROM t",
+    "CREATE VIEW v AS SELECT 2 * abs(id) || 'n' AS label FROM t",
+    "CREATE VIEW v AS SELECT 'v' || 1e3 AS label",
+    "CREATE VIEW v AS SELECT 1e3 < '42' AS less",
     // These are words of SQLite's, but here they are names.
     "CREATE TABLE c (code text PRIMARY KEY CHECK (code LIKE 'A%'), datetime timestamp, blob bytea)",
     "CREATE TABLE c (strict boolean, virtual boolean CHECK (NOT virtual OR c.strict), k text PRIMARY KEY CHECK (k LIKE 'A%'))",
@@ -252,6 +258,8 @@ const ALIKE: &[&str] = &[
         ok boolean DEFAULT 'false', at timestamptz DEFAULT CURRENT_TIMESTAMP, d date DEFAULT CURRENT_DATE,
         j jsonb DEFAULT '{}', tags text[] DEFAULT '{}', g bigint GENERATED ALWAYS AS (n * 2) STORED)",
     "ALTER TABLE t ADD more bigint DEFAULT -1",
+    "CREATE VIEW v AS SELECT 'n' || (t.id - 10) || 'n' AS label FROM t",
+    "CREATE VIEW v AS SELECT 'total ' || sum(id) AS label FROM t",
     "CREATE VIEW v AS SELECT coalesce(sum(f), 0) AS total, sum(f) / count(*) AS mean, max(f / 2) AS half FROM t",
 ];
 

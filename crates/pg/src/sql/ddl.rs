@@ -208,9 +208,6 @@ fn difference(
     }
     // SQLite binds `||` more tightly than arithmetic, and PostgreSQL less.
     let is_sum = |sign: Option<&Token>| sign.is_some_and(|it| it.is_any(ARITHMETIC));
-    if token.is("||") && (is_sum(before.iter().nth_back(1)) || is_sum(rest.get(1))) {
-        return Some("|| beside arithmetic without parentheses".into());
-    }
     if token.is("ORDER") {
         let mut depth = 0;
         let list = rest.iter().take_while(|it| {

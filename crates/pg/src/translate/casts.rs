@@ -119,7 +119,7 @@ impl Translator<'_> {
             let state = if context == Context::Explicit { "42846" } else { state::TYPE_MISMATCH };
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
-        self.audit_cast(from, to, context);
+        self.audit_cast(&term, from, to, context);
         let widens = from.is_integer() && (to == Type::WideInt4 || to.is_integer() && from < to);
         let is_same_text = matches!((from, to), (Type::Timestamp, Type::Timestamptz))
             && self.reading.zone_name == "UTC";

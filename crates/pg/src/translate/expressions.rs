@@ -7,7 +7,7 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, cast_target};
-use super::operators::{chains_tests, check_grouping, symbol};
+use super::operators::{check_grouping, sqlite_regroups, symbol};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, rejected, unqualified, unsupported};
 use crate::error::state;
@@ -43,7 +43,7 @@ pub(super) fn written_number(expr: &Expr) -> Option<String> {
 
 impl Translator<'_> {
     pub(super) fn term(&mut self, expr: &Expr) -> Result<Term> {
-        if self.audit.is_some() && chains_tests(expr) {
+        if self.audit.is_some() && sqlite_regroups(expr) {
             self.differs(|| format!("without more parentheses, {:.80}", expr.to_string()));
         }
         let depth = self.scopes.len();

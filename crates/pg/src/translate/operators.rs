@@ -97,11 +97,19 @@ pub(super) fn check_grouping(expr: &Expr) -> Result<()> {
     }
 }
 
-/// Whether one test is an operand of another without parentheses. SQLite groups those otherwise.
-pub(super) fn chains_tests(expr: &Expr) -> bool {
-    let test = |expr| shape(expr).filter(|it| (Binding::Is..=Binding::Like).contains(&it.0));
-    test(expr)
-        .is_some_and(|(_, left, right)| left.into_iter().chain(right).any(|it| test(it).is_some()))
+/// Whether SQLite would group its operands otherwise: a test within a test, or arithmetic within
+/// `||`, which binds tighter there.
+pub(super) fn sqlite_regroups(expr: &Expr) -> bool {
+    let Some((own, left, right)) = shape(expr) else { return false };
+    let is_test = |binding| (Binding::Is..=Binding::Like).contains(&binding);
+    let has_sign = |expr: &Expr, signs: &[&str]| match expr {
+        Expr::BinaryOp { op, .. } => symbol(op).is_some_and(|it| signs.contains(&it)),
+        _ => false,
+    };
+    left.into_iter().chain(right).any(|operand| {
+        is_test(own) && shape(operand).is_some_and(|it| is_test(it.0))
+            || has_sign(expr, &["||"]) && has_sign(operand, &["+", "-", "*", "/", "%", "&", "|"])
+    })
 }
 
 pub(super) fn no_operator<T>(left: &Term, sign: &str, right: &Term) -> Result<T> {

@@ -163,17 +163,21 @@ impl<'a> Translator<'a> {
             let value = meshrow_values::parse(text, kind, &self.reading.zone);
             value.is_ok_and(|value| value.as_str() == Some(text))
         };
-        if self.audit.is_some() && !kind.is_json() && (kind == Type::Interval || !is_stored_form())
-        {
+        let is_never_text = kind == Type::Interval || kind.is_number();
+        if self.audit.is_some() && !kind.is_json() && (is_never_text || !is_stored_form()) {
             self.differs(|| format!("the string '{text:.60}' as a {}", kind.name()));
         }
     }
 
     /// SQLite converts nothing unasked, and prints only some types as PostgreSQL does.
-    pub(super) fn audit_cast(&mut self, from: Type, to: Type, context: Context) {
+    pub(super) fn audit_cast(&mut self, term: &Term, from: Type, to: Type, context: Context) {
+        if self.audit.is_none() {
+            return;
+        }
         let differs = match to {
             Type::Text => {
                 from.is_float()
+                    || from == Type::Numeric && !(is_sum(term) && term.sql.contains("sum"))
                     || [Type::Bool, Type::Timestamptz, Type::Bytes, Type::Jsonb].contains(&from)
             }
             Type::Timestamptz if from == Type::Timestamp => self.reading.zone_name != "UTC",
@@ -196,13 +200,6 @@ impl<'a> Translator<'a> {
     pub(super) fn audit_operator(&mut self, left: &Term, sign: &str, right: &Term) {
         let Some(audit) = &mut self.audit else { return };
         let is_whole = |term: &Term| term.kind.known().is_some_and(Type::is_integer);
-        let has_fraction = |term: &Term| {
-            let mut triples = term.sql.as_bytes().windows(3);
-            triples.any(|it| it[1] == b'.' && it[0].is_ascii_digit() && it[2].is_ascii_digit())
-        };
-        let is_sum = |term: &Term| {
-            term.is(Type::Numeric) && !has_fraction(term) && !term.sql.contains("'/'")
-        };
         let is_truncated = |term: &Term| is_whole(term) || is_sum(term);
         match sign {
             _ if is_whole(left) && is_whole(right) => {}
@@ -254,6 +251,17 @@ impl Audit {
             }
         }
     }
+}
+
+/// Whether its translation has a constant with a decimal point.
+fn has_fraction(term: &Term) -> bool {
+    let mut triples = term.sql.as_bytes().windows(3);
+    triples.any(|it| it[1] == b'.' && it[0].is_ascii_digit() && it[2].is_ascii_digit())
+}
+
+/// Whether it is `numeric` to PostgreSQL and may be an integer to SQLite, as the sum of a `bigint` is.
+fn is_sum(term: &Term) -> bool {
+    term.is(Type::Numeric) && !has_fraction(term) && !term.sql.contains("'/'")
 }
 
 /// Replaces words that only SQLite has by PostgreSQL's that give the same types.

@@ -45,8 +45,10 @@ impl Ledger {
     /// Whether this holds every row change of `other` up to `point`. If `other` has pruned that far
     /// and this does not, as across a fork or a restore, nothing says which rows those changed.
     pub fn holds_writes_of(&self, other: &Self, point: Micros) -> bool {
+        let is_later = |origin| other.origins.get(&origin).is_some_and(|it| it.started > point);
         other
             .write_times()
+            .filter(|(origin, _)| !is_later(*origin))
             .all(|(origin, time)| self.holds(Stamp { time: time.min(point), origin }))
     }
 

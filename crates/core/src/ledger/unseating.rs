@@ -17,6 +17,11 @@ impl Decreed {
 }
 
 impl Ledger {
+    /// Names the latest use of force. The two sides of a fork never have the same.
+    pub fn lineage(&self) -> (u64, u32) {
+        self.decreed.forced
+    }
+
     /// The members that force may have unseated since the seal before last, with those decrees' numbers.
     pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
         let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));

@@ -15,6 +15,10 @@ const OTHER_FLEET: &str =
     "it was written in an earlier fleet, and this node does not know what has changed since";
 const UNPROVEN: &str = "it was read from a damaged file, so a value in it may be wrong";
 const UNKNOWN: &str = "this node cannot tell which table or columns it changed";
+const OTHER_NAMES: &str = "an earlier release kept it, and its table or a column is missing or has \
+                           another name now; undo a rename to replay it";
+const DROPPED: &str =
+    "an earlier release kept it, and its table or a column seems to have been dropped since";
 
 /// The fleet and the schema under which effects were written.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +26,8 @@ pub struct Basis {
     pub fleet: FleetId,
     /// The number and digest of a decree that left this schema, if one is known.
     pub decree: Option<(u64, u64)>,
+    /// See [`Ledger::lineage`].
+    pub lineage: Option<(u64, u32)>,
     pub catalog: Catalog,
     /// The effects were read from a damaged file, so any value may be wrong.
     #[serde(default)]
@@ -32,7 +38,8 @@ impl Basis {
     /// For a `catalog` that the decrees of `ledger` have made.
     pub fn new(catalog: Catalog, ledger: &Ledger) -> Self {
         let decree = Some((ledger.decree_number(), ledger.latest_digest()));
-        Self { fleet: ledger.fleet(), decree, catalog, is_unproven: false }
+        let (fleet, lineage) = (ledger.fleet(), Some(ledger.lineage()));
+        Self { fleet, decree, lineage, catalog, is_unproven: false }
     }
 }
 
@@ -71,18 +78,22 @@ impl Fitter<'_> {
             Source::Known(basis) if is_of_this_fleet && basis.decree.is_some_and(is_agreed) => {
                 Ok(Some(effect.clone()))
             }
-            Source::Known(basis) => self.by_name(&basis.catalog, effect),
+            Source::Known(basis) => {
+                let is_unforked = is_of_this_fleet && basis.lineage == Some(self.ledger.lineage());
+                self.by_name(&basis.catalog, effect, is_unforked)
+            }
             Source::Described { sql, .. } => self.by_description(sql, effect),
         }
     }
 
-    fn by_name(&self, then: &Catalog, effect: &Effect) -> Fit {
+    /// Unless the schema `is_unforked`, what the fleet has dropped may only have had the same id.
+    fn by_name(&self, then: &Catalog, effect: &Effect, is_unforked: bool) -> Fit {
         let Some(old) = then.table_by_id(effect.table) else {
             return if has_dropped(then, effect.table) { Ok(None) } else { Err(UNKNOWN.into()) };
         };
         let name = &old.name;
         let new = match self.catalog.table(name) {
-            None if has_dropped(self.catalog, old.id) => return Ok(None),
+            None if is_unforked && has_dropped(self.catalog, old.id) => return Ok(None),
             None => return Err(format!("the fleet has no table {name}")),
             Some(new) if new.id != old.id && !self.force => {
                 return Err(format!("the table {name} may have been created anew since"));
@@ -96,7 +107,8 @@ impl Fitter<'_> {
         }
         let mut cells = Vec::new();
         for (id, value) in &effect.cells {
-            cells.extend(self.column_for(old, new, *id)?.map(|id| (id, value.clone())));
+            cells
+                .extend(self.column_for(old, new, *id, is_unforked)?.map(|id| (id, value.clone())));
         }
         cells.sort_by_key(|(id, _)| *id);
         let is_void = effect.op == Op::Update && cells.is_empty();
@@ -104,7 +116,13 @@ impl Fitter<'_> {
     }
 
     /// The id in `new` of the column that had `id` in `old`.
-    fn column_for(&self, old: &Table, new: &Table, id: u32) -> Result<Option<u32>, String> {
+    fn column_for(
+        &self,
+        old: &Table,
+        new: &Table,
+        id: u32,
+        is_unforked: bool,
+    ) -> Result<Option<u32>, String> {
         let Some(column) = old.column_by_id(id) else {
             return if id < old.next_column_id { Ok(None) } else { Err(UNKNOWN.into()) };
         };
@@ -112,7 +130,7 @@ impl Fitter<'_> {
         let is_dropped =
             old.id == new.id && id < new.next_column_id && new.column_by_id(id).is_none();
         match new.column(&column.name) {
-            None if is_dropped => Ok(None),
+            None if is_unforked && is_dropped => Ok(None),
             None => Err(format!("the fleet has no column {name}")),
             Some(now) if !are_alike(column, now) => {
                 Err(format!("the fleet's column {name} has another type"))
@@ -124,16 +142,25 @@ impl Fitter<'_> {
         }
     }
 
-    /// Today's description must say what the old one did, though it lacks dropped columns.
+    /// Today's description must say what the old one did, though it lacks dropped columns. Nothing
+    /// says whether the fleet has forked since, so only force leaves out what the old one shows.
     fn by_description(&self, sql: &str, effect: &Effect) -> Fit {
         if has_dropped(self.catalog, effect.table) {
-            return Ok(None);
+            return if self.force || sql.starts_with("--") {
+                Ok(None)
+            } else {
+                Err(DROPPED.into())
+            };
         }
-        let table = self.catalog.table_by_id(effect.table).ok_or(UNKNOWN)?;
+        let table = self.catalog.table_by_id(effect.table).ok_or(OTHER_NAMES)?;
         let (mut then, now) = (words(sql), describe::effect(self.catalog, effect));
         let is_same = effect.cells.iter().all(|(id, _)| *id < table.next_column_id)
             && words(&now).all(|word| then.any(|old| old == word));
-        if is_same { Ok(Some(effect.clone())) } else { Err(UNKNOWN.into()) }
+        match is_same {
+            false => Err(OTHER_NAMES.into()),
+            true if now != sql && !self.force => Err(DROPPED.into()),
+            true => Ok(Some(effect.clone())),
+        }
     }
 }
 

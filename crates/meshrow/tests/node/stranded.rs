@@ -215,8 +215,8 @@ fn forget_bases(dir: &std::path::Path) {
     }
 }
 
-#[test]
-fn a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped() {
+/// Strands one transaction on two tables, while the fleet runs `ddl`.
+fn with_a_write_stranded_behind(ddl: &[&str]) -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     let (peer, node) = (fleet.n(0), fleet.n(2));
     peer.migrate("CREATE TABLE gone (id INTEGER PRIMARY KEY)").ok();
@@ -225,21 +225,47 @@ fn a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped() {
     let both =
         json!(["INSERT INTO items VALUES (1, 'kept', 'left out')", "INSERT INTO gone VALUES (1)"]);
     node.post("/v1/transactions", both).ok();
-    for ddl in [
+    for ddl in ddl {
+        peer.migrate(ddl).ok();
+    }
+    strand(&fleet, 1);
+    fleet
+}
+
+#[test]
+fn a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped() {
+    let fleet = with_a_write_stranded_behind(&[
         "ALTER TABLE items DROP COLUMN old",
         "ALTER TABLE items RENAME COLUMN value TO worth",
         "ALTER TABLE items RENAME TO things",
         "DROP TABLE gone",
         "CREATE TABLE gone (id INTEGER PRIMARY KEY)",
-    ] {
-        peer.migrate(ddl).ok();
-    }
-    strand(&fleet, 1);
+    ]);
+    let node = fleet.n(2);
     assert_eq!(replay(&node, false).0, 1);
     assert_eq!(
         node.rows("SELECT *, (SELECT count(*) FROM gone) FROM things"),
         json!([[1, "kept", 0]])
     );
+}
+
+#[test]
+fn what_was_dropped_is_left_out_long_afterwards_and_by_force_for_an_earlier_release() {
+    for is_of_earlier_release in [false, true] {
+        let fleet =
+            with_a_write_stranded_behind(&["ALTER TABLE items DROP COLUMN old", "DROP TABLE gone"]);
+        let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+        if is_of_earlier_release {
+            forget_bases(&dir);
+        } else {
+            // As if the fleet no longer remembered that decree.
+            let forget = "UPDATE bases SET basis = json_set(basis, '$.decree', NULL)";
+            let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
+            file.execute_batch(forget).unwrap();
+        }
+        assert_eq!(replay(&node, is_of_earlier_release).0, 1);
+        assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "kept"]]));
+    }
 }
 
 /// Forks n2 off by force, gives its next table and column the ids of others, and strands its writes.
@@ -290,6 +316,36 @@ fn the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql() {
     forget_bases(&fleet.node("n2").unwrap().dir);
     assert_eq!(replay(&fleet.n(2), true).0, 0);
     assert_eq!(fleet.n(2).rows(MISPLACED), json!([]));
+}
+
+#[test]
+fn the_writes_of_a_fork_do_not_go_with_what_the_other_side_has_dropped() {
+    let fleet = with_writes_of_a_fork();
+    let node = fleet.n(2);
+    node.await_health();
+    node.migrate("DROP TABLE allowed").ok();
+    node.migrate("ALTER TABLE items DROP COLUMN weight").ok();
+    assert_eq!((replay(&node, false).0, replay(&node, true).0), (0, 0));
+    forget_bases(&fleet.node("n2").unwrap().dir);
+    let (replayed, reasons) = replay(&node, false);
+    assert!(replayed == 0 && reasons.contains("seems to have been dropped"), "{reasons}");
+    assert_eq!(node.status()["stranded"], 2);
+}
+
+#[test]
+fn a_node_that_restarted_while_cut_off_is_not_taken_for_a_fork() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    node.write("DELETE FROM items").ok();
+    eventually("n2 has pruned", || node.status()["markers"] == 0);
+    fleet.partition("n2").unwrap();
+    fleet.kill("n2").unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    node.write("INSERT INTO items VALUES (2, 0)").ok();
+    strand(&fleet, 1);
+    assert!(!fleet.node("n2").unwrap().dir.join("set-aside").exists());
 }
 
 #[test]

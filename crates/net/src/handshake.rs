@@ -93,7 +93,7 @@ pub(crate) async fn initiate(
     shared: &Shared,
     secret: &Secret,
     hello: &Hello,
-) -> Result<(TransportState, Identity), HandshakeError> {
+) -> Result<(TransportState, Identity, PublicKey), HandshakeError> {
     let mut wire = Wire { stream, tally: &shared.tally };
     let mut noise = builder(secret, &shared.key)?.build_initiator()?;
     wire.write_opening(&noise_message(&mut noise, &[])?).await?;
@@ -106,7 +106,8 @@ pub(crate) async fn initiate(
     let length = noise.read_message(&answer, &mut payload)?;
     let peer = postcard::from_bytes(&payload[..length])?;
     wire.write(&with_length(&noise_message(&mut noise, &postcard::to_stdvec(hello)?)?)).await?;
-    Ok((noise.into_transport_mode()?, peer))
+    let key = proved_key(&noise)?;
+    Ok((noise.into_transport_mode()?, peer, key))
 }
 
 /// The listener's side. A refused dialler gets the preamble and an empty message, and nothing else.
@@ -128,9 +129,13 @@ pub(crate) async fn respond(
     let last = wire.read_message().await?;
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&last, &mut payload)?;
-    let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
-    let key = PublicKey(key.ok_or(HandshakeError::Malformed)?);
+    let key = proved_key(&noise)?;
     Ok((noise.into_transport_mode()?, postcard::from_bytes(&payload[..length])?, key))
+}
+
+fn proved_key(noise: &HandshakeState) -> Result<PublicKey, HandshakeError> {
+    let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
+    key.map(PublicKey).ok_or(HandshakeError::Malformed)
 }
 
 fn with_length(message: &[u8]) -> Vec<u8> {

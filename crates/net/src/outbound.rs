@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Lane, Shared,
+    Lane, PublicKey, Shared,
     datagram::Offer,
     handshake::{self, HandshakeError, Hello, Identity},
     lock,
@@ -28,9 +28,12 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const UNHURRIED: u32 = 3;
 /// Unsent bytes that the kernel may hold. The rest waits in the outbox, where the caller can see it.
 const KERNEL_BACKLOG: u32 = 128 << 10;
+/// How long a connection is used if its address is not the one under which its listener answers.
+/// A balancer may be there, which has better nodes to offer than this one.
+const ALIAS_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) {
-    let mut sender = Sender { shared: &shared, route, wake: &wake, path: None };
+    let mut sender = Sender { shared: &shared, route, wake: &wake, path: None, unconfirmed: None };
     let (mut backoff, mut redial_at) = (FIRST_BACKOFF, Instant::now());
     loop {
         if sender.wait_until_wanted(redial_at).await {
@@ -60,6 +63,8 @@ struct Sender<'a> {
     wake: &'a Notify,
     /// The shaped path to the peer that last answered at this address.
     path: Option<Path>,
+    /// The listener's key and when to look for it next, until it has called from this address.
+    unconfirmed: Option<(PublicKey, Instant)>,
 }
 
 impl Sender<'_> {
@@ -75,7 +80,8 @@ impl Sender<'_> {
         true
     }
 
-    /// Returns `Ok` once the connection has been idle for long enough to close, or its key is worn out.
+    /// Returns `Ok` once the connection has been idle for long enough to close, its key is worn out, or
+    /// its address has turned out to be an alias.
     async fn connect_and_send(&mut self) -> Result<(), HandshakeError> {
         let offer = (self.route.lane == Lane::Live).then(|| self.shared.datagrams.offer());
         let offer = offer.transpose()?;
@@ -115,7 +121,8 @@ impl Sender<'_> {
         if let Some(path) = &self.path {
             path.carry_connect(patience).await?;
         }
-        let (stream, cipher, peer) = self.dial(offer).await?;
+        let (stream, (cipher, peer, key)) = self.dial(offer).await?;
+        self.unconfirmed = Some((key, Instant::now() + ALIAS_LIFE));
         if let Some(path) = self.shared.path_to(&peer) {
             self.path.insert(path).carry_handshake(started, patience).await?;
         }
@@ -127,7 +134,7 @@ impl Sender<'_> {
     async fn dial(
         &self,
         datagrams: Option<Offer>,
-    ) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
+    ) -> Result<(TcpStream, (TransportState, Identity, PublicKey)), HandshakeError> {
         let Shared { timeouts, secrets, .. } = self.shared;
         let hello = Hello {
             advertised: self.shared.advertised,
@@ -144,7 +151,7 @@ impl Sender<'_> {
             );
             match handshake.await.map_err(io::Error::from)? {
                 Err(HandshakeError::WrongSecret) => {}
-                result => return result.map(|(cipher, peer)| (stream, cipher, peer)),
+                result => return result.map(|session| (stream, session)),
             }
         }
         Err(HandshakeError::WrongSecret)
@@ -176,7 +183,7 @@ impl Sender<'_> {
     async fn pump(&self, mut sink: Sink<'_>, mut cipher: TransportState) -> io::Result<()> {
         let Shared { outbox, tally, timeouts, .. } = self.shared;
         let mut idle = pin!(sleep(timeouts.idle));
-        let mut keepalive = None;
+        let (mut keepalive, mut unconfirmed) = (None, self.unconfirmed);
         loop {
             while let Some(batch) = keepalive.take().or_else(|| outbox.take(self.route)) {
                 let record =
@@ -194,6 +201,13 @@ impl Sender<'_> {
             if self.route.lane == Lane::Live && self.shared.datagrams.needs_new_key(self.route.to) {
                 return Ok(());
             }
+            if let Some((key, _)) = unconfirmed.take_if(|(_, at)| *at <= Instant::now()) {
+                match self.is_own_address_of(key) {
+                    Some(true) => {}
+                    Some(false) => return Ok(()),
+                    None => unconfirmed = Some((key, Instant::now() + ALIAS_LIFE)),
+                }
+            }
             tokio::select! {
                 biased;
                 () = self.wake.notified() => {}
@@ -203,6 +217,12 @@ impl Sender<'_> {
                 },
             }
         }
+    }
+
+    /// Whether the node with this key calls from the address that was dialled, if it has called.
+    fn is_own_address_of(&self, key: PublicKey) -> Option<bool> {
+        let callers = lock(&self.shared.peer_keys);
+        callers.values().filter(|it| it.1 == key).map(|it| it.0 == self.route.to).max()
     }
 
     /// Whether a connection that carried nothing for the idle time should stay.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::canvass::Canvass;
+use super::freight::is_large;
 use super::message::{Answer, Ballot};
 use super::{Outbox, majority};
 use crate::control::Decree;
@@ -51,6 +52,8 @@ pub(super) struct Attempt {
     forced: bool,
     /// Until then a forced attempt that is outbid bids again without another survey.
     rebid_until: Micros,
+    /// What a large decree adds to a phase.
+    pub delay: Micros,
 }
 
 impl Attempt {
@@ -72,6 +75,7 @@ impl Attempt {
             quorum,
             successors,
             forced: false,
+            delay: 0,
             rebid_until: 0,
         }
     }
@@ -93,6 +97,7 @@ impl Attempt {
             quorum,
             successors: BTreeSet::new(),
             forced: true,
+            delay: 0,
             rebid_until: 0,
         }
     }
@@ -224,8 +229,11 @@ impl Attempt {
             outbid
                 && answers.iter().filter(|(id, answer)| self.counts(id, answer)).count()
                     >= self.quorum
+        } else if !self.forced && question.value.as_ref().is_some_and(is_large) {
+            // Another ballot would only void the copies that are on their way.
+            outbid
         } else {
-            outbid || now >= started + PATIENCE
+            outbid || now >= started + PATIENCE + self.delay
         };
         if failed { Progress::Failed(highest.max(question.ballot)) } else { Progress::Waiting }
     }

@@ -13,6 +13,7 @@ mod attempt;
 mod barrier;
 mod canvass;
 mod choose;
+mod freight;
 mod message;
 mod outbox;
 mod refusal;
@@ -27,6 +28,7 @@ pub use message::{Message, Vote};
 pub use refusal::Refusal;
 
 use crate::control::Decree;
+use crate::engine::Lane;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 use attempt::{Attempt, Progress, seated_by};
@@ -48,7 +50,7 @@ pub const FORCE_TIMEOUT: Micros = 5 * attempt::SURVEY;
 /// What the host must do.
 #[derive(Debug)]
 pub enum Output {
-    Send(MemberId, Message),
+    Send(MemberId, Lane, Message),
     /// Replace the saved vote, sync, then call [`Council::on_vote_saved`]: once for each, in order.
     SaveVote(Vote),
     /// Author this decree as a transaction. Several nodes may publish the same one.
@@ -105,9 +107,18 @@ impl Council {
     /// `saved` is the last [`Output::SaveVote`]. `seed` must differ in each run.
     pub fn new(me: MemberId, saved: Option<Vote>, seed: u64, ledger: &Ledger) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let (outputs, to_self) = Default::default();
+        let (freight, outputs, to_self) = Default::default();
         Self {
-            out: Outbox { me, run: rng.u64(..), after: 0, addresses: 0, rng, outputs, to_self },
+            out: Outbox {
+                me,
+                run: rng.u64(..),
+                after: 0,
+                addresses: 0,
+                rng,
+                freight,
+                outputs,
+                to_self,
+            },
             slot: ledger.decree_number() + 1,
             voter: Voter::new(saved),
             requests: VecDeque::new(),
@@ -205,6 +216,7 @@ impl Council {
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
         self.follow(ledger);
+        self.out.freight.note(message.value_for(self.slot));
         // Such a message counts as lost, and is repeated. So whoever has accepted a migration holds
         // the writes that its rows follow, and those last as long as the votes do.
         if message.value_for(self.slot).is_none_or(|value| ledger.has_causes_of(value)) {
@@ -216,6 +228,7 @@ impl Council {
     /// Another directory answered a question under this voter's name and address.
     pub fn on_vacant(&mut self, now: Micros, voter: MemberId, nonce: u64, ledger: &Ledger) {
         self.voter.on_vacant(voter, nonce);
+        self.out.freight.on_vacant(voter);
         self.tick(now, ledger);
     }
 
@@ -292,8 +305,9 @@ impl Council {
         (self.out.after, self.out.addresses) = (ledger.latest_digest(), ledger.voters_digest());
         self.attempt.take_if(|attempt| self.out.has_outgrown(&attempt.canvass));
         if slot == decided {
-            return;
+            return self.out.freight.note(self.voter.vote.accepted());
         }
+        self.out.freight.enter_slot(|id| ledger.voters().contains(&id));
         (self.slot, self.finish_at, self.blocked) = (slot, None, false);
         (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
         self.end_requests(|request| match ledger.was_decreed(decided, &request.decree) {
@@ -356,9 +370,20 @@ impl Council {
             // It comes from the other side of a fork.
             Message::Ask(question)
                 if question.slot == self.slot && question.after != self.out.after => {}
+            Message::Ask(question)
+                if from != self.out.me
+                    && self.out.freight.is_repeat(now, from, &question, &self.voter.vote) => {}
             Message::Ask(question) => {
-                if question.slot == self.slot && question.ballot > self.voter.vote.promised {
+                // The long wait for a large decree is for others' attempts.
+                let gives_way = from != self.out.me || self.out.freight.delay() == 0;
+                if gives_way
+                    && question.slot == self.slot
+                    && question.ballot > self.voter.vote.promised
+                {
                     self.finish_at = None;
+                    if self.voter.vote.accepted.is_some() {
+                        self.out.freight.on_contest(now);
+                    }
                 }
                 self.voter.on_question(from, question, &mut self.out);
             }
@@ -368,6 +393,7 @@ impl Council {
 
     fn on_answer(&mut self, now: Micros, from: MemberId, answer: &Answer) {
         self.heard.insert(from, (now, answer.recovered));
+        self.out.freight.on_answer(from, answer, &mut self.out.rng);
         self.voter.on_answer(from, answer);
         self.barriers.iter_mut().for_each(|barrier| barrier.on_answer(from, answer));
         if let Some(attempt) = &mut self.attempt {
@@ -376,7 +402,13 @@ impl Council {
     }
 
     fn next_attempt(&self) -> Option<Micros> {
-        let wanted = if self.requests.is_empty() { self.finish_at? } else { 0 };
+        // A large value must pass first anyway, and another ballot would void its proposer's copies.
+        let holds_large = self.voter.vote.accepted().is_some_and(freight::is_large);
+        let wanted = match self.requests.front() {
+            None => self.finish_at?,
+            Some(request) if holds_large && !request.forced => self.finish_at.unwrap_or(0),
+            Some(_) => 0,
+        };
         Some(wanted.max(self.rest_until))
     }
 
@@ -385,10 +417,12 @@ impl Council {
         let vote = &self.voter.vote;
         let holds_value = vote.slot == self.slot && vote.accepted.is_some();
         if holds_value && self.finish_at.is_none() {
-            self.finish_at = Some(now + ORPHAN + self.out.rng.u64(..ORPHAN));
+            let quiet = ORPHAN + self.out.freight.delay();
+            self.finish_at = Some(now + quiet + self.out.rng.u64(..quiet));
         }
         let forcing = self.requests.front().is_some_and(|request| request.forced);
-        let wanted = holds_value || !self.requests.is_empty();
+        // Fetching a large value can outlast a request, and the next would have to begin again.
+        let wanted = holds_value || !self.requests.is_empty() || self.out.freight.delay() > 0;
         let own = self.requests.front();
         let successors = own.map(|it| seated_by(&it.decree, ledger)).unwrap_or_default();
         self.attempt.take_if(|attempt| {
@@ -412,6 +446,8 @@ impl Council {
     fn advance(&mut self, now: Micros, ledger: &Ledger) {
         let Some(attempt) = &mut self.attempt else { return };
         let own = self.requests.front().map(|request| &request.decree);
+        // A phase may have to wait for the copies of the one before.
+        attempt.delay = 3 * self.out.freight.delay();
         match attempt.step(now, own, ledger, &mut self.out) {
             Progress::Waiting => return,
             Progress::Offered(value) => {
@@ -433,10 +469,15 @@ impl Council {
             }
             Progress::Failed(highest) => {
                 self.highest = self.highest.max(highest);
+                self.out.freight.on_contest(now);
                 // The first failure usually just tells us where the ballots stand.
-                let window = (100 * MILLI) << self.failures.min(4);
+                // Whoever outbid an offer of a large decree needs time to finish.
+                let is_first = self.failures == 0
+                    && !attempt.canvass.question.value.as_ref().is_some_and(freight::is_large);
+                let window =
+                    ((100 * MILLI) << self.failures.min(4)) + 2 * self.out.freight.copy_time();
                 self.rest_until =
-                    now + if self.failures == 0 { 0 } else { self.out.rng.u64(window / 4..window) };
+                    now + if is_first { 0 } else { self.out.rng.u64(window / 4..window) };
                 self.failures += 1;
             }
             Progress::NothingToDo => self.rest_until = now + ORPHAN,

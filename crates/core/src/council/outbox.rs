@@ -4,8 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Output;
 use super::canvass::Canvass;
+use super::freight::Freight;
 use super::message::{Ballot, Message, Question};
 use crate::control::Decree;
+use crate::engine::Lane;
 use crate::ids::{MemberId, Micros};
 
 #[derive(Debug)]
@@ -17,6 +19,7 @@ pub(super) struct Outbox {
     /// The digest of the voters' addresses.
     pub addresses: u64,
     pub rng: fastrand::Rng,
+    pub freight: Freight,
     pub outputs: VecDeque<Output>,
     pub to_self: VecDeque<Message>,
 }
@@ -30,13 +33,18 @@ impl Outbox {
         if to == self.me {
             self.to_self.push_back(message);
         } else {
-            self.push(Output::Send(to, message));
+            self.push(Output::Send(to, Lane::Live, message));
         }
     }
 
     pub fn ask(&mut self, now: Micros, canvass: &mut Canvass) {
         for member in canvass.due(now) {
-            self.send(member, Message::Ask(canvass.question.clone()));
+            if member == self.me {
+                self.to_self.push_back(Message::Ask(canvass.question.clone()));
+            } else {
+                let (question, lane) = self.freight.ask(member, &canvass.question, &mut self.rng);
+                self.push(Output::Send(member, lane, Message::Ask(question)));
+            }
         }
     }
 

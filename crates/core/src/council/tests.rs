@@ -192,7 +192,7 @@ impl Fleet {
         }
         for output in std::iter::from_fn(|| council.poll()).collect::<Vec<_>>() {
             match output {
-                Output::Send(to, message) => {
+                Output::Send(to, _, message) => {
                     let copies = if self.rng.f64() < self.loss {
                         [0, 0, 0, 2][self.rng.usize(..4)]
                     } else {

@@ -65,12 +65,12 @@ impl Voter {
     }
 
     pub fn on_question(&mut self, from: MemberId, question: Question, out: &mut Outbox) {
-        let Question { nonce, slot, ballot, value, .. } = question;
+        let Question { nonce, slot, ballot, .. } = question;
         if slot == self.vote.slot && ballot >= self.vote.promised {
-            self.raise(ballot, value.map(|value| (ballot, value)).as_ref(), out);
+            self.raise(ballot, question.value.clone().map(|value| (ballot, value)).as_ref(), out);
         }
         let vote = if slot == self.vote.slot {
-            self.vote.clone()
+            question.view_of(&self.vote)
         } else {
             Vote { slot: self.vote.slot, ..Vote::default() }
         };

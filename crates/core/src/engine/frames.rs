@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::inbox::Way;
-use super::{Action, Engine, Now, State, surroundings};
+use super::{Action, Engine, Lane, Now, State, surroundings};
 use crate::ids::{FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
 use crate::txn::Piece;
@@ -167,10 +167,16 @@ impl Engine {
     }
 
     /// If this node runs under the voter's name and address, the voter's directory is not there.
-    pub(super) fn send_to_voter(&mut self, now: Micros, to: MemberId, message: council::Message) {
+    pub(super) fn send_to_voter(
+        &mut self,
+        now: Micros,
+        to: MemberId,
+        lane: Lane,
+        message: council::Message,
+    ) {
         let Some(card) = self.durable.member(to).map(|voter| &voter.card) else { return };
         if card.address != self.card.address {
-            self.out.send(card.address, Message::Council { to, message });
+            self.out.send_on(lane, card.address, Message::Council { to, message });
         } else if let Some(nonce) = message.nonce().filter(|_| card.name == self.card.name) {
             self.council.on_vacant(now, to, nonce, &self.durable);
         }

@@ -543,7 +543,9 @@ impl Engine {
         }
         while let Some(output) = self.council.poll() {
             match output {
-                council::Output::Send(to, message) => self.send_to_voter(now, to, message),
+                council::Output::Send(to, lane, message) => {
+                    self.send_to_voter(now, to, lane, message)
+                }
                 council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));

@@ -176,19 +176,27 @@ impl World {
     /// Asks for a random schema change. The reply comes in [`World::outcomes`].
     pub fn change_schema(&mut self, host: Host) -> Option<u64> {
         let nonce = self.next_serial();
-        self.migrate(host, nonce, nonce.is_multiple_of(3))
+        let padding = if nonce.is_multiple_of(4) { 20_000 } else { 0 };
+        self.migrate(host, nonce, nonce.is_multiple_of(3), padding)
     }
 
     /// The same, with rows in any case.
     pub fn change_schema_and_rows(&mut self, host: Host) -> Option<u64> {
         let nonce = self.next_serial();
-        self.migrate(host, nonce, true)
+        self.migrate(host, nonce, true, 0)
     }
 
-    fn migrate(&mut self, host: Host, nonce: u64, has_rows: bool) -> Option<u64> {
+    /// The same, in a decree of about so many bytes.
+    pub fn change_schema_at_length(&mut self, host: Host, bytes: usize) -> Option<u64> {
+        let nonce = self.next_serial();
+        self.migrate(host, nonce, true, bytes)
+    }
+
+    fn migrate(&mut self, host: Host, nonce: u64, has_rows: bool, padding: usize) -> Option<u64> {
         let disk = self.machines[host].disk.as_ref()?;
-        let change =
+        let mut change =
             postcard::to_stdvec(&(nonce, disk.schema.random_change(&mut self.rng))).ok()?;
+        change.resize(change.len() + padding, 0);
         let (base, change) = (disk.ledger.schema_number(), change.into());
         let rows = has_rows.then(|| self.migration_rows(host));
         self.propose(

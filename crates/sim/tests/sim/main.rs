@@ -11,6 +11,7 @@ mod histories;
 mod holders;
 mod installs;
 mod jams;
+mod large_decrees;
 mod late_writes;
 mod latecomers;
 mod liveness;

@@ -24,4 +24,14 @@ that are cut off would have left the cut between two regions.
 **Cost.** A real death shows about 2 s later. Each node asks each voter about six times for one death, or for 16 at once. An idle fleet sends nothing more.
 A member that this node cannot reach, but others can, is now alive in its table. A fleet of up to 13 used to call it dead.
 
+One run of each, with 120 nodes in 20 regions on a busy machine. A wrong removal is one node dropping one live member's service.
+
+| | Before | After |
+|---|---|---|
+| Wrong removals in 30 s of a cut between two other regions | 717 | 0 |
+| Wrong removals when a region returns | 1,938 | 0 |
+| Wrong removals in 70 s at 10% loss, with 40 nodes | 3 | 0 |
+| Until a killed member shows as dead: median and slowest node | 2.3 s, 3.8 s | 3.9 s, 5.8 s |
+| The same for a member that is cut off | 6.4 s, 7.8 s | 8.5 s, 9.5 s |
+
 **Tests.** `liveness::*` in the simulator's suite. They fail when the table is given the overlay's word.

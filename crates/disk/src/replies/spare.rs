@@ -3,6 +3,7 @@
 //! No peer has a node's idempotency keys. Without this copy, a node that rebuilds a damaged `data.db`
 //! would run their retries again.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -112,16 +113,40 @@ pub fn restore(db: &mut Database, fleet: FleetId, old: Old) -> Result<(), Error>
         })?;
     }
     let Old::Damaged(old) = old else { return Ok(()) };
-    // Only the keys are taken, since a wrong one does no harm. The file has each of them three times.
-    for order in ["NOT INDEXED ORDER BY number DESC", "NOT INDEXED ORDER BY number", "ORDER BY key"]
-    {
-        let sql = format!("SELECT key FROM _meshrow_replies {order}");
-        add_older(db, old, &sql, |row| Ok((row.get(0)?, Vec::new())))?;
+    // Only the keys are taken, since nothing vouches for a reply.
+    readable_keys(old).into_iter().try_for_each(|key| add_oldest(db, (key, Vec::new())))
+}
+
+/// A damaged file's keys, newest first. It has each three times, and a copy that the other two
+/// outvote is left out: it would refuse a write that was never sent.
+fn readable_keys(old: &Connection) -> Vec<String> {
+    const IN_NOTE: usize = 2;
+    let mut copies = BTreeMap::<i64, [Option<String>; 3]>::new();
+    for (copy, column, order) in [
+        (0, "key", "NOT INDEXED ORDER BY number DESC"),
+        (0, "key", "NOT INDEXED ORDER BY number"),
+        (1, "key", "ORDER BY key"),
+        (IN_NOTE, "note", "ORDER BY number DESC"),
+    ] {
+        let sql = format!("SELECT number, {column} FROM _meshrow_replies {order}");
+        let Ok(mut select) = old.prepare(&sql) else { continue };
+        let mut rows = select.raw_query();
+        while let Ok(Some(row)) = rows.next() {
+            let in_note =
+                |note: Vec<u8>| Some(postcard::take_from_bytes::<Key>(&note).ok()?.0.text);
+            let key =
+                if copy == IN_NOTE { row.get(1).ok().and_then(in_note) } else { row.get(1).ok() };
+            if let (Ok(number), Some(_)) = (row.get(0), &key) {
+                copies.entry(number).or_default()[copy] = key;
+            }
+        }
     }
-    add_older(db, old, "SELECT note FROM _meshrow_replies ORDER BY number DESC", |row| {
-        let key = postcard::take_from_bytes::<Key>(row.get_ref(0)?.as_blob()?);
-        Ok((key.map_err(|_| rusqlite::Error::QueryReturnedNoRows)?.0.text, Vec::new()))
-    })
+    let believed = |[a, b, c]: [Option<String>; 3]| match () {
+        () if a.is_some() && (a == b || a == c) => [a, None, None],
+        () if b.is_some() && b == c => [b, None, None],
+        () => [a, b, c],
+    };
+    copies.into_values().rev().flat_map(believed).flatten().collect()
 }
 
 /// Adds each reply that can be read, if its key is unknown, as older than all before it.
@@ -134,12 +159,16 @@ fn add_older(
     let Ok(mut select) = from.prepare(sql) else { return Ok(()) };
     let mut rows = select.raw_query();
     while let Ok(Some(row)) = rows.next() {
-        let Ok((key, note)) = read(row) else { continue };
-        db.execute(
-            "INSERT OR IGNORE INTO _meshrow_replies
-             VALUES (coalesce((SELECT min(number) FROM _meshrow_replies), 1) - 1, ?, ?)",
-            vec![key.into(), Value::Blob(note)],
-        )?;
+        read(row).map_or(Ok(()), |reply| add_oldest(db, reply))?;
     }
+    Ok(())
+}
+
+fn add_oldest(db: &mut Database, (key, note): Reply) -> Result<(), Error> {
+    db.execute(
+        "INSERT OR IGNORE INTO _meshrow_replies
+         VALUES (coalesce((SELECT min(number) FROM _meshrow_replies), 1) - 1, ?, ?)",
+        vec![key.into(), Value::Blob(note)],
+    )?;
     Ok(())
 }

@@ -106,6 +106,33 @@ fn a_retry_does_not_run_again_after_a_rebuild_though_its_write_had_left_the_log(
     }
 }
 
+#[test]
+fn a_flipped_key_refuses_no_write_that_was_never_sent() {
+    const DEPOSIT: &str = "UPDATE items SET value = value + 100 WHERE id = 1";
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    let keys = |last| ["a", "b", "c"].map(|name| format!("order-{name}{last}"));
+    keys(2).iter().for_each(|key| drop(node.write_keyed(key, "", DEPOSIT).ok()));
+    write_until_the_log_is_cut(&node, &dir);
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir.join("replies.db")).ok();
+    // Each key loses another of its three copies.
+    let mut file = fs::read(dir.join("data.db")).unwrap();
+    for (copy, key) in keys(2).iter().enumerate() {
+        let mut places = (0..file.len()).filter(|at| file[*at..].starts_with(key.as_bytes()));
+        let at = places.nth(copy).unwrap();
+        file[at + key.len() - 1] ^= 1;
+    }
+    fs::write(dir.join("data.db"), file).unwrap();
+    come_back(&fleet);
+    for (sent, new) in keys(2).iter().zip(keys(3)) {
+        node.write_keyed(sent, "", DEPOSIT).refused(409, "conflict", "committed already");
+        node.write_keyed(&new, "", DEPOSIT).ok();
+    }
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([[600]]));
+}
+
 /// Retires `n2`, which is cut off, and waits until it is back with its writes stranded.
 fn strand(fleet: &TestFleet) {
     let (peer, before) = (fleet.n(0), fleet.n(0).status()["prune_point"].clone());

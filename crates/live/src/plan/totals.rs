@@ -7,7 +7,7 @@ use meshrow_core::rows::Value;
 use meshrow_schema::lexer::{Token, closing, outermost, render, render_with, tokenize};
 
 use super::parse::{Parsed, aggregate_calls};
-use super::select::{Item, Select, Shape, Tokens, enclosed, is_same, reference};
+use super::select::{Item, Rows, Select, Shape, Tokens, enclosed, is_same, reference};
 use crate::totals::Function;
 use crate::view::View;
 
@@ -32,6 +32,8 @@ struct Splitter<'s> {
     functions: Vec<Function>,
     /// The expressions whose values the totals compare with each other.
     compared: Vec<String>,
+    /// A `min` or `max` may give what a JSON function gave it.
+    may_choose_json: bool,
     params: usize,
 }
 
@@ -49,20 +51,25 @@ impl Totals {
             _ => return None,
         };
         let terms: Vec<_> = groups.iter().map(|term| (*term).to_owned()).collect();
-        let (functions, compared) = (Vec::new(), terms.clone());
-        let mut splitter =
-            Splitter { select, aggregates, terms, functions, compared, params: params.len() };
+        let mut splitter = Splitter {
+            select,
+            aggregates,
+            compared: terms.clone(),
+            terms,
+            functions: Vec::new(),
+            may_choose_json: false,
+            params: params.len(),
+        };
         let items = select.items.iter().map(|item| {
             match groups.iter().position(|term| is_same(select, term, &item.expression)) {
                 // It loses its alias, through which `HAVING` would expect a column's affinity.
                 Some(at) => Some(format!("?{}", params.len() + at + 1)),
-                None => Some(
-                    Item {
-                        expression: splitter.split(&tokenize(&item.expression))?,
-                        ..item.clone()
-                    }
-                    .sql(),
-                ),
+                None => {
+                    let tokens = tokenize(&item.expression);
+                    // So does one that is worked out from the group's columns.
+                    let alias = item.alias.clone().filter(|_| !splitter.is_of_group(&tokens));
+                    Some(Item { expression: splitter.split(&tokens)?, alias }.sql())
+                }
             }
         });
         let mut output = format!("SELECT {}", items.collect::<Option<Vec<_>>>()?.join(", "));
@@ -70,6 +77,10 @@ impl Totals {
             output += &format!(" WHERE {}", splitter.split(&tokenize(&select.having))?);
         }
         view.conn.prepare(&output).ok()?;
+        // A parameter lacks the mark by which JSON functions tell JSON from text.
+        if splitter.may_choose_json && handles_json(&tokenize(&output)) {
+            return None;
+        }
 
         let Splitter { terms, functions, compared, .. } = splitter;
         let (with, joins) = (&parsed.with, select.joins());
@@ -115,6 +126,8 @@ impl Splitter<'_> {
             let function = Function::named(&tokens[call.start].unquoted())?;
             if matches!(function, Function::Min | Function::Max) {
                 self.compared.push(argument.clone());
+                self.may_choose_json |= handles_json(&tokens[call.clone()])
+                    || self.select.sources.iter().any(|it| !matches!(it.rows, Rows::Table(..)));
             }
             done = call.end;
             let mut term = argument;
@@ -138,6 +151,14 @@ impl Splitter<'_> {
         format!(" ?{} ", self.params + self.terms.len())
     }
 
+    /// Whether an item has no aggregate, and reads only what the rows are grouped by.
+    fn is_of_group(&self, item: Tokens<'_>) -> bool {
+        let columns = self.select.columns_in(item);
+        !columns.is_empty()
+            && columns.iter().all(|column| self.select.is_grouped_by(column))
+            && aggregate_calls(item, self.aggregates).is_empty()
+    }
+
     /// The expression for the input, if it reads what the rows are grouped by and nothing else.
     fn of_group(&self, tokens: Tokens<'_>) -> Option<String> {
         let select = self.select;
@@ -145,7 +166,9 @@ impl Splitter<'_> {
             let (_, name) = reference(&[*token]).filter(|it| select.find(it).is_none())?;
             let is_named = |alias: &String| alias.eq_ignore_ascii_case(&name);
             let item = select.items.iter().find(|it| it.alias.as_ref().is_some_and(is_named))?;
-            select.is_grouped_by(&item.expression).then(|| format!("({})", item.expression))
+            let expression = &item.expression;
+            (select.is_grouped_by(expression) || self.is_of_group(&tokenize(expression)))
+                .then(|| format!("({expression})"))
         };
         let columns = select.columns_in(tokens);
         let reads = !columns.is_empty() || tokens.iter().any(|token| spelt_out(token).is_some());
@@ -159,10 +182,20 @@ impl Splitter<'_> {
     }
 }
 
-/// The first `AND` or `OR` that joins two terms of the expression.
+fn handles_json(tokens: Tokens<'_>) -> bool {
+    tokens.iter().any(|token| {
+        token.is_any(&["->", "->>"]) || token.unquoted().to_ascii_lowercase().starts_with("json")
+    })
+}
+
+/// The first `AND` or `OR` that joins two terms of the expression. After a column named `end` it may
+/// be one inside a `CASE`, but half of a `CASE` compiles in no statement.
 fn connective(tokens: Tokens<'_>) -> Option<usize> {
-    let mut betweens = 0;
-    let mut words = outermost(tokens).take_while(|(_, token)| !token.is("CASE"));
+    let (mut betweens, mut cases) = (0, 0_usize);
+    let mut words = outermost(tokens).filter(|(_, token)| {
+        cases = (cases + usize::from(token.is("CASE"))).saturating_sub(token.is("END").into());
+        cases == 0
+    });
     let found = words.find(|(_, token)| {
         betweens += i32::from(token.is("BETWEEN")) - i32::from(token.is("AND"));
         betweens < 0 || betweens == 0 && token.is("OR")

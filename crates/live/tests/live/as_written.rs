@@ -89,6 +89,54 @@ async fn an_error_that_the_query_does_not_give_ends_no_stream() {
     assert_eq!(error.err().unwrap().code, Code::BadSql);
 }
 
+/// Follows each query through a write. Those that are marked must be incremental.
+async fn follow_totals(queries: &[(&str, bool)]) {
+    let mut node =
+        Node::new(1, "CREATE TABLE t (id INTEGER PRIMARY KEY, part INTEGER, end INTEGER)");
+    node.write(&format!("{} INSERT INTO t SELECT i, i % 10, i % 2 FROM n", numbers(1000)));
+    for (sql, is_incremental) in queries {
+        let mut client = node.subscribe(*sql).await;
+        node.write("INSERT INTO t SELECT max(id) + 1, 7, 1 FROM t");
+        settle(&node, &mut client, sql).await;
+        assert!(client.listener.is_incremental() || !is_incremental, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn terms_after_a_case_keep_their_precedence() {
+    let having = |it| format!("SELECT part, count(*) FROM t GROUP BY part, end HAVING {it}");
+    follow_totals(&[
+        (&having("count(*) > 500 AND CASE part WHEN 1 THEN 1 END OR part = 7"), true),
+        (&having("count(*) > 5 AND CASE WHEN part = 1 OR part = 7 THEN 1 END"), true),
+        (&having("count(*) > 500 AND CASE WHEN end AND part THEN 1 END OR part = 7"), false),
+        (&having("CASE WHEN end OR part = 2 THEN count(*) END > 500 AND end OR part = 7"), false),
+        ("SELECT count(*) > 500 AND CASE part WHEN 1 THEN 1 END OR part = 7 FROM t GROUP BY part, end", true),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn an_alias_in_having_keeps_its_affinity() {
+    let sql = |item, it| format!("SELECT {item} AS x, count(*) FROM t GROUP BY part HAVING {it}");
+    follow_totals(&[
+        (&sql("CAST(part AS TEXT)", "x = 7"), true),
+        (&sql("(part)", "x = '7' AND count(*) > 1"), true),
+        (&sql("json_array(part)", "json_array(x) = '[[7]]'"), true),
+        (&sql("CAST(part AS TEXT)", "count(*) > x"), false),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn json_stays_json_through_min_and_max() {
+    follow_totals(&[
+        ("SELECT json_object('top', max(json_array(id))) FROM t GROUP BY part", false),
+        ("SELECT json_array(min(j)) FROM (SELECT json_array(id) AS j FROM t)", false),
+        ("SELECT json_object('top', max(id)) FROM t GROUP BY part", true),
+    ])
+    .await;
+}
+
 /// The first cells of the first result, in the order in which they come.
 async fn first_cells(node: &Node, sql: &str) -> Vec<Value> {
     let (mut client, mut firsts) = (node.listen(sql, BOUNDARIES).await.unwrap(), Vec::new());

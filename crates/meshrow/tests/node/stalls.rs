@@ -138,6 +138,8 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
         format!("ltrim({whole}, {half})"),
         format!("unhex({whole}, {half})"),
         format!("json_patch({object}, {object})"),
+        format!("json_patch('{{}}', {object})"),
+        format!("jsonb_patch('{{}}', jsonb(json_object('inner', json({object}))))"),
         format!("pg_json_contains({object}, {object})"),
         format!("{whole} LIKE '%' || {} || 'b'", letters(40_000)),
         format!("{whole} GLOB '*' || {} || 'b'", letters(40_000)),
@@ -151,6 +153,21 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
     assert_eq!(node.rows(&short), json!([[16_000_000, 1, ""]]));
     assert_eq!(node.rows(&format!("SELECT {0} LIKE {0}", letters(40_000))), json!([[1]]));
     node.assert_unharmed();
+}
+
+#[test]
+fn long_documents_with_few_members_in_each_object_are_patched() {
+    let node = Confined::start();
+    let hosts = format!("SELECT json_group_object(i, {}) FROM n", letters(1500));
+    let groups = "SELECT json_group_object(part, json(members)) FROM \
+        (SELECT i / 300 AS part, json_group_object(i, i) AS members FROM n GROUP BY part)";
+    for (count, document, target) in [(400, &*hosts, "it"), (90_000, groups, "'{}'")] {
+        let sql = format!(
+            "{}, patch(it) AS ({document}) SELECT json_patch({target}, it) = it FROM patch",
+            numbers(count)
+        );
+        assert_eq!(node.rows(&sql), json!([[1]]));
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use meshrow_api::{ApiError, Code};
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi};
 
 use super::statement::reserve_for_call;
@@ -172,18 +173,43 @@ unsafe extern "C" fn call(
             ffi::SQLITE_TEXT | ffi::SQLITE_BLOB => ffi::sqlite3_value_bytes(value) as usize,
             _ => 0,
         };
-        if !is_allowed([length(values[0]), length(values[1])], BOUNDED[index].stride) {
-            return ffi::sqlite3_result_error(context, TOO_LONG.as_ptr(), -1);
-        }
+        let (function, first, second) = (&BOUNDED[index], length(values[0]), length(values[1]));
+        // A patch is also sought in what it has added so far.
+        let is_patch = function.name.to_bytes().ends_with(b"patch");
+        let is_short =
+            is_allowed([first + if is_patch { second } else { 0 }, second], function.stride);
         ORIGINALS.with_borrow_mut(|originals| {
             if originals.is_none() {
                 *originals = unconfined(Originals::open);
             }
             match originals {
-                Some(originals) => originals.pass_on(index, context, values),
+                Some(originals) => {
+                    if is_short || is_patch && originals.may_patch(first, contents(values[1])) {
+                        originals.pass_on(index, context, values)
+                    } else {
+                        ffi::sqlite3_result_error(context, TOO_LONG.as_ptr(), -1)
+                    }
+                }
                 None => ffi::sqlite3_result_error_nomem(context),
             }
         });
+    }
+}
+
+/// # Safety
+/// The value is text or a blob, and stays as it is while the result is used.
+unsafe fn contents<'a>(value: *mut ffi::sqlite3_value) -> ValueRef<'a> {
+    // SAFETY: by the caller's promise. A null pointer gives no bytes.
+    unsafe {
+        let is_text = ffi::sqlite3_value_type(value) == ffi::SQLITE_TEXT;
+        let start = if is_text {
+            ffi::sqlite3_value_text(value)
+        } else {
+            ffi::sqlite3_value_blob(value).cast()
+        };
+        let bytes = ptr::slice_from_raw_parts(start, ffi::sqlite3_value_bytes(value) as usize);
+        let bytes = bytes.as_ref().unwrap_or_default();
+        if is_text { ValueRef::Text(bytes) } else { ValueRef::Blob(bytes) }
     }
 }
 
@@ -199,6 +225,34 @@ impl Originals {
             }
         }
         originals.statements.iter().all(|it| !it.is_null()).then_some(originals)
+    }
+
+    /// Judges a long patch by its members. Each is sought in the target, of `target` bytes, and among
+    /// the earlier members of its own object.
+    fn may_patch(&self, target: usize, patch: ValueRef) -> bool {
+        /// What a member takes beside its label, and how many bytes of search a step covers.
+        const MEMBER_BYTES: usize = 4;
+        const MEMBERS: &str =
+            "SELECT parent, octet_length(key) FROM json_tree(?) WHERE typeof(key) = 'text'";
+        let judge = || -> rusqlite::Result<bool> {
+            let mut members = self.conn.prepare(MEMBERS)?;
+            let mut members = members.query([patch])?;
+            // Objects that may have further members, outermost first, with the bytes of those so far.
+            let (mut open, mut searched) = (Vec::<(u32, usize)>::new(), 0);
+            while let Some(member) = members.next()? {
+                let (object, label): (u32, u32) = (member.get(0)?, member.get(1)?);
+                while open.pop_if(|it| it.0 > object).is_some() {}
+                let earlier = open.pop_if(|it| it.0 == object).map_or(0, |it| it.1);
+                open.push((object, earlier + label as usize + MEMBER_BYTES));
+                searched += target + earlier;
+                if !is_allowed([searched, 1], MEMBER_BYTES as u64) {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        // A patch that is not JSON fails in the call, with SQLite's own words.
+        judge().unwrap_or_else(|error| error.to_string() == "malformed JSON")
     }
 
     /// # Safety

@@ -14,12 +14,18 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tower_service::Service;
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A minute's worth.
 const TRIES: u32 = 240;
+
+tokio::task_local! {
+    /// It is closed when the request ends.
+    static REQUEST: watch::Receiver<()>;
+}
 
 #[derive(Clone)]
 pub(crate) struct Connector;
@@ -34,20 +40,40 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
+        let mut request = REQUEST.get();
         Box::pin(async move {
-            let mut tcp = HttpConnector::new();
-            tcp.set_nodelay(true);
-            for _ in 0..TRIES {
-                let mut stream = tcp.call(uri.clone()).await.map_err(io::Error::other)?;
-                if is_kept(stream.inner_mut(), &uri).await.unwrap_or(false) {
-                    return Ok(stream);
-                }
-                drop(stream);
+            let unwanted = async {
+                let _ = request.changed().await;
                 sleep(PAUSE).await;
+            };
+            tokio::select! {
+                stream = connect(uri) => stream,
+                () = unwanted => Err(io::Error::other("the request has ended")),
             }
-            Err(io::Error::other("the node has no room for another connection"))
         })
     }
+}
+
+/// Every request must be sent through this. One that finds no idle connection begins a new one, and
+/// takes whichever comes first. The attempt ends soon after the request, or a full node would leave
+/// the driver with one for each request that it has served.
+pub(crate) async fn as_request<T>(work: impl Future<Output = T>) -> T {
+    let (_lasts, request) = watch::channel(());
+    REQUEST.scope(request, work).await
+}
+
+async fn connect(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+    let mut tcp = HttpConnector::new();
+    tcp.set_nodelay(true);
+    for _ in 0..TRIES {
+        let mut stream = tcp.call(uri.clone()).await.map_err(io::Error::other)?;
+        if is_kept(stream.inner_mut(), &uri).await.unwrap_or(false) {
+            return Ok(stream);
+        }
+        drop(stream);
+        sleep(PAUSE).await;
+    }
+    Err(io::Error::other("the node has no room for another connection"))
 }
 
 async fn is_kept(stream: &mut TcpStream, uri: &Uri) -> io::Result<bool> {
@@ -62,4 +88,41 @@ async fn is_kept(stream: &mut TcpStream, uri: &Uri) -> io::Result<bool> {
         }
     }
     Ok(!String::from_utf8_lossy(&head).to_ascii_lowercase().contains("\nconnection: close"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::http::Endpoint;
+
+    async fn answer(stream: &mut TcpStream) {
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap());
+        }
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn an_attempt_ends_once_its_request_has_gone_over_another_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let full_node = async {
+            let (mut served, _) = listener.accept().await.unwrap();
+            let (ignored, _) = listener.accept().await.unwrap();
+            // The connection's own question, and both requests.
+            for _ in 0..3 {
+                answer(&mut served).await;
+            }
+            ignored
+        };
+        let (first, second, mut ignored) =
+            tokio::join!(node.is_healthy(), node.is_healthy(), full_node);
+        assert!(first && second);
+        let mut heard = Vec::new();
+        let closed = tokio::time::timeout(Duration::from_secs(30), ignored.read_to_end(&mut heard));
+        closed.await.expect("the attempt goes on").unwrap();
+    }
 }

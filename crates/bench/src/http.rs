@@ -15,7 +15,7 @@ use meshrow_workload::Statement;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connect::Connector;
+use crate::connect::{Connector, as_request};
 
 /// How long a reply may take. A paused node holds its requests until it is resumed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -106,7 +106,7 @@ impl Endpoint {
                 .headers_mut()
                 .insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
-        Ok(self.client.request(request).await?)
+        Ok(as_request(self.client.request(request)).await?)
     }
 
     pub async fn send(&self, route: Route, body: Bytes) -> Result<Reply> {

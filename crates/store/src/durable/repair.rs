@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -147,12 +147,14 @@ fn bring_back(
     }
     let in_wal: Vec<_> = frames.iter().map(|frame| checksum(frame.bytes)).collect();
 
-    let (hashes, mut found) = (last_hashes(&records), State::scan(main, page_size)?);
+    let hashes = last_hashes(&records);
+    let is_named = |page: usize| hashes.get(page).is_some_and(Option::is_some);
+    let (mut found, lost) = State::scan(main, page_size, is_named)?;
     let named: Vec<_> = (0..).zip(&hashes).filter_map(|(page, it)| Some((page, (*it)?))).collect();
     let mut journalled = found.clone();
     named.iter().for_each(|(page, hash)| journalled.set(*page, checksums::from_hash(*hash)));
     if journalled.get(1) != found.get(1) {
-        journalled.first = mended(main, &[1], &records, &hashes, page_size)?;
+        journalled.first = mended(Some(main), &[1], &records, &hashes, page_size)?;
     }
     let state = |Choice { mended, with_wal }| {
         let frames = if with_wal { &frames[..] } else { &[] };
@@ -160,8 +162,23 @@ fn bring_back(
     };
     let unsealed = || unsealed_choice(wal.as_ref(), &frames, &records, &found, &journalled);
     let choice = newest_whole(|choice| state(choice).verdict())
-        .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed))
-        .ok_or_else(broken)?;
+        .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed));
+    if let Some(page) = lost.first() {
+        if !choice.is_some_and(|it| it.mended) || !blank(main, &lost, &records, &hashes, page_size)?
+        {
+            return Err(unreadable(path, *page));
+        }
+        // The disk lacks more than these, and the kernel may drop the rest from its cache too.
+        let pages = named.iter().map(|(page, _)| u64::from(page - 1) * page_size as u64);
+        let mut copy = vec![0; page_size];
+        for at in pages {
+            if main.file().read_exact_at(&mut copy, at).is_ok() {
+                main.file().write_all_at(&copy, at)?;
+            }
+        }
+        return bring_back(path, main, fence, size, purpose);
+    }
+    let choice = choice.ok_or_else(broken)?;
     let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });
     let first = latest.first.as_deref().ok_or_else(broken)?;
     if fence.frames_shown() as usize > kept && seal::is_sealed(first) {
@@ -181,7 +198,7 @@ fn bring_back(
     let is_wrong = |page: &u32| !in_frames[*page as usize] && found.get(*page) != latest.get(*page);
     let wrong: Vec<_> = named.iter().map(|(page, _)| *page).filter(is_wrong).collect();
     for lot in wrong.chunks(MEND_BYTES / page_size) {
-        let pages = mended(main, lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
+        let pages = mended(Some(main), lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
         for (page, bytes) in lot.iter().zip(pages.chunks(page_size)) {
             main.file().write_all_at(bytes, u64::from(page - 1) * page_size as u64)?;
             found.set(*page, latest.get(*page));
@@ -358,9 +375,39 @@ fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
     hashes
 }
 
-/// These pages, which are in order, with their patches. Gives `None` unless all come out right.
-fn mended(
+/// After a failed sync, reads of the blocks that it could not write may fail until they are written
+/// whole. This fills the blocks of the `lost` pages with zeros, if the journals alone hold all that
+/// was in them, and says whether they do.
+fn blank(
     main: &Mapped,
+    lost: &[u32],
+    records: &[Record<'_>],
+    hashes: &[Option<u64>],
+    page_size: usize,
+) -> io::Result<bool> {
+    let metadata = main.file().metadata()?;
+    let (len, block) = (metadata.len(), (metadata.blksize() as usize).next_multiple_of(page_size));
+    let (each, last) = ((block / page_size) as u32, (len / page_size as u64) as u32);
+    let mut blocks: Vec<_> = lost.iter().map(|page| (page - 1) / each).collect();
+    blocks.dedup();
+    let pages = blocks.iter().flat_map(|it| it * each + 1..=last.min((it + 1) * each));
+    for lot in pages.collect::<Vec<_>>().chunks(MEND_BYTES / page_size) {
+        if mended(None, lot, records, hashes, page_size)?.is_none() {
+            return Ok(false);
+        }
+    }
+    let zeros = vec![0; block];
+    for number in blocks {
+        main.file().write_all_at(&zeros, u64::from(number) * block as u64)?;
+    }
+    main.shrink(len as usize, || main.file().set_len(len))?;
+    Ok(true)
+}
+
+/// These pages, which are in order, with their patches. With no file they start as zeros. Gives `None`
+/// unless all come out right.
+fn mended(
+    main: Option<&Mapped>,
     pages: &[u32],
     records: &[Record<'_>],
     hashes: &[Option<u64>],
@@ -369,8 +416,8 @@ fn mended(
     let mut buffer = vec![0; pages.len() * page_size];
     let mut copies: Vec<_> = buffer.chunks_exact_mut(page_size).collect();
     for (page, copy) in pages.iter().zip(&mut copies) {
-        let bytes = main.bytes((*page as usize - 1) * page_size, page_size)?;
-        bytes.inspect(|bytes| copy.copy_from_slice(bytes));
+        let bytes = main.map(|main| main.bytes((*page as usize - 1) * page_size, page_size));
+        bytes.transpose()?.flatten().inspect(|bytes| copy.copy_from_slice(bytes));
     }
     let range = pages[0]..=pages[pages.len() - 1];
     for patch in patches(records).filter(|patch| range.contains(&patch.page)) {
@@ -381,8 +428,18 @@ fn mended(
         }
     }
     let mut pairs = pages.iter().zip(&copies);
-    let are_right = pairs.all(|(page, copy)| Some(checksums::hash(copy)) == hashes[*page as usize]);
+    let are_right =
+        pairs.all(|(page, copy)| hashes.get(*page as usize) == Some(&Some(checksums::hash(copy))));
     Ok(are_right.then_some(buffer))
+}
+
+/// It is not called damage, since the disk may yet give the page back.
+fn unreadable(path: &Path, page: u32) -> Error {
+    Error::Storage(format!(
+        "cannot read page {page} of {}. If this lasts, move the data directory away and start the \
+         node empty, on a sound disk",
+        path.display()
+    ))
 }
 
 fn broken() -> Error {

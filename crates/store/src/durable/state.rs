@@ -2,6 +2,9 @@
 
 use std::io;
 use std::num::NonZero;
+use std::os::unix::fs::FileExt;
+
+use parking_lot::Mutex;
 
 use super::wal::Frame;
 use crate::checksums::{self, Checksum, checksum};
@@ -33,33 +36,50 @@ pub(super) enum Verdict {
 }
 
 impl State {
-    /// The file's own pages, without its log.
-    pub fn scan(main: &Mapped, page_size: usize) -> io::Result<Self> {
+    /// The file's own pages, without its log. It also lists, in order, the pages that cannot be read
+    /// among those that `may_be_lost`.
+    pub fn scan(
+        main: &Mapped,
+        page_size: usize,
+        may_be_lost: impl Fn(usize) -> bool + Sync,
+    ) -> io::Result<(Self, Vec<u32>)> {
         let pages = main.file().metadata()?.len() as usize / page_size;
         let bytes = main.bytes(0, pages * page_size)?.unwrap_or_default();
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let each = pages.div_ceil(cores.min(MAX_THREADS)).max(PAGES_PER_THREAD);
-        let mut checksums = vec![0; pages + 1];
+        let (mut checksums, lost) = (vec![0; pages + 1], Mutex::new(Vec::new()));
         std::thread::scope(|scope| {
             for (sums, start) in
                 checksums[1..].chunks_mut(each).zip((0..).step_by(each * page_size))
             {
                 let part = &bytes[start..][..sums.len() * page_size];
+                let (may_be_lost, lost) = (&may_be_lost, &lost);
                 let work = move || {
-                    let mut asked = 0;
+                    let (mut asked, mut copy) = (0, vec![0; page_size]);
                     for (at, sum) in (0..).step_by(page_size).zip(sums) {
                         while asked < part.len().min(at + READ_AHEAD) {
                             ask_for(main, start + asked);
                             asked += READ_BYTES;
                         }
-                        *sum = checksum(&part[at..][..page_size]);
+                        let page = (start + at) / page_size + 1;
+                        // The map would report a failure by a signal.
+                        if !may_be_lost(page) {
+                            *sum = checksum(&part[at..][..page_size]);
+                        } else if main.file().read_exact_at(&mut copy, (start + at) as u64).is_ok()
+                        {
+                            *sum = checksum(&copy);
+                        } else {
+                            lost.lock().push(page as u32);
+                        }
                     }
                 };
                 std::thread::Builder::new().name("scan".into()).spawn_scoped(scope, work)?;
             }
             io::Result::Ok(())
         })?;
-        Ok(Self { checksums, first: bytes.get(..page_size).map(<[u8]>::to_vec) })
+        let mut lost = lost.into_inner();
+        lost.sort_unstable();
+        Ok((Self { checksums, first: bytes.get(..page_size).map(<[u8]>::to_vec) }, lost))
     }
 
     pub fn get(&self, page: u32) -> Checksum {

@@ -10,7 +10,7 @@ use serde_json::json;
 use tempfile::tempdir;
 
 use super::Program;
-use super::volume::{Volume, run, unmount};
+use super::volume::{Volume, keep_cached, run, unmount};
 use crate::harness::{ITEMS, StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::{Process, meshrow};
 
@@ -283,6 +283,21 @@ fn a_connection_fails_once_its_file_is_set_aside_and_the_inode_shows_a_wipe() {
 #[test]
 #[ignore = "needs root, to mount a disk"]
 fn a_sync_that_fails_at_a_stop_is_reported_and_not_forgotten() {
+    outlives_a_failed_sync(keep_cached);
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn pages_that_a_sync_could_not_write_are_mended_once_the_kernel_has_dropped_them() {
+    for from in [0, 20 << 20] {
+        outlives_a_failed_sync(|file| {
+            rustix::fs::fadvise(file, from, None, rustix::fs::Advice::DontNeed).unwrap();
+        });
+    }
+}
+
+/// `settle_cache` decides what the kernel keeps of the pages that the disk did not take.
+fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     let pool = tempdir().unwrap();
     run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=300m", "none"]).arg(pool.path()));
     let volume = Volume::new(pool.path());
@@ -307,7 +322,9 @@ fn a_sync_that_fails_at_a_stop_is_reported_and_not_forgotten() {
     assert!(node.log.take().unwrap().join().unwrap().contains("could not be synced"));
 
     fs::remove_file(ballast).unwrap();
+    let cache = settle_cache(&fs::File::open(dir.join("data.db")).unwrap());
     assert!(start(dir).terminate().success());
+    drop(cache);
     volume.remount();
     let node = start(dir);
     assert_whole(dir, &node, state);

@@ -57,6 +57,8 @@ struct Stop {
     /// The running members that have said that they hold what is owed.
     takers: BTreeSet<MemberId>,
     ask_at: Micros,
+    /// What it held when it last told its peers, and when it may tell them again.
+    told: (Option<Position>, Micros),
     stay_until: Micros,
     hope_until: Micros,
     safe_since: Option<Micros>,
@@ -71,11 +73,14 @@ struct Owed {
     position: Position,
 }
 
-/// Whether every member is known to hold all the rows and the schema that a ledger does.
+/// Whether a seal shows that enough members hold all the rows and the schema that a ledger does.
 pub fn owes_nothing(ledger: &Ledger) -> bool {
+    // One that has yet to start came after the seal, and may still be fetching.
+    let started = ledger.members().filter(|it| it.1.started.is_some()).count();
     let has_reported_schema =
         ledger.members().all(|it| it.1.report().decree >= ledger.schema_number());
     ledger.position().is_sealed()
+        && started >= ledger.members().count().min(STRICT_COPIES + 1)
         && (has_reported_schema || ledger.schema_stamp().time <= ledger.prune_point())
 }
 
@@ -173,10 +178,9 @@ impl Engine {
         if !takes_writes && stop.owed.is_none() {
             stop.owed = Some(self.handover.owed(&self.durable));
             (stop.ticket, stop.ask_at, stop.hope_until) = (self.rng.u64(..), now, now + HOPE);
-            // Peers that stop later cannot ask this node what it holds, so it says so now.
-            for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
-                self.send_summary(peer, None, None);
-            }
+        }
+        if stop.owed.is_some() {
+            self.tell_holdings(now, &mut stop);
         }
         let is_done = self.review_handover(now, &mut stop);
         stop.progress.is_over = is_done && (self.circle.is_empty() || now >= stop.stay_until);
@@ -191,6 +195,18 @@ impl Engine {
             }
         }
         self.handover.stop = Some(stop);
+    }
+
+    /// Peers that stop later cannot ask this node what it holds, so it says so now, and again as
+    /// their last writes come in.
+    fn tell_holdings(&mut self, now: Micros, stop: &mut Stop) {
+        let position = Some(self.durable.position());
+        if now >= stop.told.1 && position != stop.told.0 {
+            stop.told = (position, now + ROUND);
+            for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
+                self.send_summary(peer, None, None);
+            }
+        }
     }
 
     /// Says whether the node has got all that it can from its peers.

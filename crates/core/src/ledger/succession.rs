@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use super::{Ledger, Origin};
 use crate::control::{Control, digest};
-use crate::ids::{MemberId, OriginId, Stamp};
+use crate::ids::{MemberId, Micros, OriginId, Stamp};
 use crate::txn::Txn;
 
 /// What keeps a peer from having all that a new member's directory came with.
@@ -83,9 +83,22 @@ impl Ledger {
         let mut unknown = self.origins.iter().filter(|(origin, _)| donor.version(**origin) == 0);
         self.has_ended_origins()
             && unknown.any(|(&origin, held)| {
-                donor.is_superseded(held.member, Stamp { time: held.started, origin })
-                    || donor.last_of(held.member).is_some_and(|last| !self.holds(last))
+                let (member, start) = (held.member, Stamp { time: held.started, origin });
+                let is_apart = donor.last_of(member).is_some_and(|last| !self.holds(last));
+                let is_overtaken =
+                    donor.members.get(&member).is_some_and(|it| it.started > Some(start));
+                // A retired member may simply have rebooted while it was cut off.
+                let is_stale = donor.is_retired(member)
+                    && (donor.is_sealed_away(member)
+                        || !self.has_heard(member, donor.prune_point()));
+                is_apart || is_overtaken || is_stale
             })
+    }
+
+    /// Whether a member's last run has reported that it holds every write up to `point`. A run of a
+    /// rolled-back disk may not have known of deletes whose markers are gone.
+    fn has_heard(&self, member: MemberId, point: Micros) -> bool {
+        self.members.get(&member).map_or(0, |it| it.report().heard) >= point
     }
 
     /// What a report must depend on: where each ended origin or replaced member stops, and the
@@ -157,11 +170,9 @@ impl Ledger {
                 earlier.iter().all(|(held, it)| it.is_none_or(|it| it >= held.version))
                     && line.windows(2).all(|pair| pair[0].0.time < pair[1].0.started)
                     && (!has_new_run || version <= first.version);
-            // A run of a rolled-back disk may not have known of deletes whose markers are gone.
-            let report = self.members.get(&member).map(|it| it.report()).unwrap_or_default();
             match (is_in_line, self.is_retired(member), has_new_run) {
                 (false, ..) => Hindrance::Branch,
-                (_, true, true) if report.heard < self.prune_point() => Hindrance::Branch,
+                (_, true, true) if !self.has_heard(member, self.prune_point()) => Hindrance::Branch,
                 (_, true, _) => Hindrance::None,
                 (.., true) if known.is_some() && version < first.version => Hindrance::Backlog,
                 (.., true) => Hindrance::Start,

@@ -129,6 +129,55 @@ fn a_strict_write_survives_on_one_retired_disk_while_its_third_holder_is_missing
 }
 
 #[test]
+fn a_strict_write_survives_on_a_retired_disk_that_rebooted_while_it_was_cut_off() {
+    for (survivor, log_limit) in [(4, 1000), (5, 1000), (4, 5), (5, 5)] {
+        play_with(7, &Settings { log_limit, ..Settings::default() }, |world| {
+            world.commit(0, Upsert(1, 1))?;
+            world.prune(0)?;
+            world.run(10 * SECOND)?;
+            let cut = world.isolate(&[4, 5, 6]);
+            assert!(world.commit_strict(4, Upsert(1, 7))?);
+            reboot(world, survivor)?;
+            world.run(SECOND / 2)?;
+            (4..7).for_each(|host| world.crash(host));
+            (10..30).try_for_each(|key| world.commit(0, Upsert(1, key)).map(drop))?;
+            for host in [4, 5] {
+                world.must_retire(0, world.disk(host).member)?;
+            }
+            (4..7).filter(|host| *host != survivor).for_each(|host| drop(world.destroy(host)));
+            world.network.heal(cut);
+            world.boot(survivor);
+            assert_everywhere(world, 7)
+        });
+    }
+}
+
+#[test]
+fn a_retired_image_from_before_a_delete_does_not_rejoin_with_its_update() {
+    play(7, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.run(10 * SECOND)?;
+        let image = world.disk(4).clone();
+        world.commit(0, Delete(1, 1))?;
+        world.prune(0)?;
+        let cut = world.isolate(&[4, 5, 6]);
+        (4..7).for_each(|host| world.crash(host));
+        world.restore(4, image, Restore::Undetected);
+        world.boot(4);
+        world.run(10 * SECOND)?;
+        world.write(4, vec![Upsert(1, 1)], Mode::Local);
+        world.run(10 * SECOND)?;
+        let retired = world.disk(4).member;
+        world.must_retire(0, retired)?;
+        world.network.heal(cut);
+        world.until("back", |world| world.disk(4).member != retired && world.answers(4))?;
+        world.run(10 * SECOND)?;
+        assert_eq!(world.holders(1), []);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_a_late_write() {
     play_with(5, &Settings { log_limit: 5, ..Settings::default() }, |world| {
         world.run(10 * SECOND)?;

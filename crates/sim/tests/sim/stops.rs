@@ -56,3 +56,36 @@ fn a_fleet_that_is_stopped_one_node_at_a_time_is_spared_though_the_rest_go_on_re
         });
     }
 }
+
+#[test]
+fn what_was_sealed_before_a_member_joined_is_not_taken_to_be_on_it() {
+    for is_spared in [true, false] {
+        play(2, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.prune(0)?;
+            let old = world.disk(1).member;
+            world.settings.transfer = 10 * SECOND;
+            world.wipe(1);
+            world.boot(1);
+            world.until("replaced", |world| world.disk(0).ledger.is_replaced(old))?;
+            if !is_spared {
+                world.crash(1);
+            }
+            assert_eq!(stop(world, &[0])? == [0], is_spared);
+            assert_eq!(world.holders(7).contains(&1), is_spared);
+            world.settings.transfer = SECOND;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_stopping_node_tells_its_peers_of_writes_that_reach_it_before_it_leaves() {
+    play(3, |world| {
+        world.write(2, vec![Upsert(1, 7)], Mode::Local);
+        for host in world.hosts() {
+            assert_eq!(stop(world, &[host])?, [host]);
+        }
+        Ok(())
+    });
+}

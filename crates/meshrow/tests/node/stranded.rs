@@ -433,3 +433,14 @@ fn the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept() {
     );
     assert_eq!(value.unwrap(), "only on this side");
 }
+
+#[test]
+#[should_panic = "the write was skipped"]
+fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename() {
+    let fleet = with_n2_cut_off();
+    fleet.n(2).write("INSERT INTO items VALUES (11, 1)").ok();
+    strand(&fleet, 1);
+    forget_bases(&fleet.node("n2").unwrap().dir);
+    fleet.n(2).migrate("ALTER TABLE items RENAME TO things").ok();
+    assert_eq!(replay(&fleet.n(2), true).0, 1, "the write was skipped");
+}

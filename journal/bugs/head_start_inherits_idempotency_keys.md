@@ -9,3 +9,5 @@
 **Fix.** `restore` drops them, unless the directory's own log continues the backup. A damaged directory's own keys come back from what it set aside.
 
 **Test.** `a_node_that_starts_from_anothers_backup_knows_none_of_its_keys`.
+
+**The fix broke** the restore of a backup of 0.1.0, which lacks one of the tables that it empties. The test of released backups caught that.

@@ -18,3 +18,6 @@ reading, were waiting. A smaller send buffer does not help, since the lines have
 **Cost.** About 14 bytes on each boundary, and a new field in two variants of `QueryEvent`.
 
 **Test.** `a_reader_is_behind_by_the_time_that_its_lines_have_waited` in `crates/client/tests/subscriptions.rs`.
+
+**Still open** for a client that reads only `behind`. An independent attempt to break the fix, run by a model, judged that `sent` narrows the promise
+and does not keep it. `known-issues/slow_reader_is_told_it_is_current.py` shows that, and is expected to fail.

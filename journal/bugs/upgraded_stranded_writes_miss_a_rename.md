@@ -12,3 +12,4 @@ skipped it, and did not say why. The old release would have replayed it.
 to undo the rename for the replay. Replaying before the upgrade avoids it.
 
 **Test.** `stranded::the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql` shows why it must refuse.
+`stranded::known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename` is expected to fail.

@@ -114,9 +114,10 @@ impl Directory {
         }
         let continued = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks));
         // This seals it, so that no change goes unnoticed before the node starts.
-        let db = Database::open(&staged)?;
+        let mut db = Database::open(&staged)?;
         if continued.is_none() {
             // They may be another node's. This directory's own come back from what it set aside.
+            replies::create_table(&mut db)?;
             replies::forget_all(db.connection())?;
         }
         db.close()?;

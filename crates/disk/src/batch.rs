@@ -333,8 +333,9 @@ impl<'a> Batch<'a> {
         Ok(Done::Written(written, Some(txn)))
     }
 
-    fn publish(&self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
+    fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
         self.shared.stats.lock().rows_applied += self.rows;
+        self.shared.count_markers(&mut self.replica.db);
         if !txns.is_empty() {
             self.shared.advance(|ledger| {
                 txns.iter().for_each(|txn| _ = ledger.apply(txn));

@@ -144,6 +144,13 @@ impl Shared {
             let _ = waiter.send(());
         }
     }
+
+    /// Call it after a commit and before anyone is told of that, so that a client's next status has it.
+    pub fn count_markers(&self, db: &mut meshrow_store::Database) {
+        let mut stats = self.stats.lock();
+        stats.markers = db.markers();
+        stats.lost_inserts += db.take_lost_inserts();
+    }
 }
 
 impl meshrow_store::Rivals for Shared {

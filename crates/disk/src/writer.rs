@@ -86,7 +86,6 @@ impl<'a> Writer<'a> {
                 let Self { shared, origin, replica, author, room, .. } = self;
                 Batch::new(shared, *origin, replica, author, room).run()?;
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
-                self.count_markers();
             }
             let task = self.shared.queue.lock().tasks.pop_front();
             task.map(|task| task(self)).transpose()?;
@@ -131,12 +130,6 @@ impl<'a> Writer<'a> {
         queue.failure.take().map_or(Ok(queue.schedule.has_next()), Err)
     }
 
-    fn count_markers(&mut self) {
-        let mut stats = self.shared.stats.lock();
-        stats.markers = self.replica.db.markers();
-        stats.lost_inserts += self.replica.db.take_lost_inserts();
-    }
-
     fn next_pruning(&self) -> Option<Instant> {
         let db = &self.replica.db;
         (db.needs_pruning(self.prunable) && !db.is_preparing()).then_some(self.prune_at)
@@ -155,7 +148,7 @@ impl<'a> Writer<'a> {
             self.replica.db.prune_step(self.prunable, PRUNE_STEP)?;
             self.replica.commit()?;
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
-            self.count_markers();
+            self.shared.count_markers(&mut self.replica.db);
         }
         if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_ledger()?;

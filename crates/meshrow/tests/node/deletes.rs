@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{Http, TestFleet, eventually, numbers};
 
 fn upsert(id: u32, value: &str) -> String {
     format!(
@@ -80,4 +80,17 @@ fn a_fast_clock_does_not_let_an_insert_undo_a_delete() {
     insert_and_delete_on_n0(&fleet, 1);
     fleet.heal().unwrap();
     assert_all_have(&fleet, json!([]));
+}
+
+#[test]
+fn the_status_after_a_deletes_reply_counts_its_marker() {
+    let fleet = TestFleet::up(2, 1);
+    // With a member away, nothing is pruned.
+    fleet.kill("n1").unwrap();
+    let node = fleet.n(0);
+    node.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(500))).ok();
+    for id in 1..=500 {
+        node.write(&format!("DELETE FROM items WHERE id = {id}")).ok();
+        assert_eq!(node.status()["markers"], id);
+    }
 }

@@ -251,12 +251,20 @@ fn a_region_of_empty_nodes_takes_one_copy_from_abroad() {
     let fleet = TestFleet::up_with(8, 2, &["--snapshot-wan-mbit", "60"]);
     write_much(&fleet.n(0), 0, 28);
     fleet.converge();
+    // Either region may get four of the seven seats, and its loss would leave no majority to admit anyone.
+    let voters =
+        || Vec::from_iter(fleet.n(0).members().into_iter().filter(|it| it["voter"] == true));
+    eventually("seven vote", || voters().len() == 7);
+    let home = fleet.node("n0").unwrap().region;
+    let seats_at_home = voters().iter().filter(|it| it["region"] == *home).count();
+    let (even, odd) = ([0, 2, 4, 6], [1, 3, 5, 7]);
+    let (abroad, wiped) = if seats_at_home >= 4 { (even, odd) } else { (odd, even) };
     let sent_from_abroad = || -> u64 {
-        [0, 2, 4, 6].map(|index| counter(&fleet.n(index), "snapshot_bytes_out")).iter().sum()
+        abroad.map(|index| counter(&fleet.n(index), "snapshot_bytes_out")).iter().sum()
     };
     let before = sent_from_abroad();
-    fleet.wipe("n1,n3,n5,n7").unwrap();
-    for index in [1, 3, 5, 7] {
+    fleet.wipe(&wiped.map(|index| format!("n{index}")).join(",")).unwrap();
+    for index in wiped {
         fleet.n(index).await_health();
         assert_eq!(fleet.n(index).count(), 2800);
     }

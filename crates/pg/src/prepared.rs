@@ -6,7 +6,7 @@ use meshrow_api::Statement;
 use meshrow_schema::lexer::{Token, outermost, starts_with};
 use meshrow_store::Description;
 
-use crate::catalog;
+use crate::catalog::{self, array_types};
 use crate::error::{Error, Result, fail};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
@@ -39,6 +39,8 @@ pub(crate) struct Prepared {
     pub copies: bool,
     /// It says `FOR UPDATE` or the like, perhaps in a subquery.
     pub locking: bool,
+    /// How many rows it may lock without changing them.
+    pub locks_rows: u64,
     /// It says `OR ROLLBACK`, so its failure takes earlier statements with it.
     pub rolls_back: bool,
     /// The [`Schema::id`] and the settings that all this holds for.
@@ -76,6 +78,7 @@ impl Prepared {
             computes: false,
             copies: false,
             locking: false,
+            locks_rows: 0,
             rolls_back: false,
             schema: schema.id,
             reading: reading.clone(),
@@ -91,7 +94,13 @@ impl Prepared {
                     && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
                 prepared.copies = copies(tokens);
                 prepared.locking = sql::locking_clauses(tokens).next().is_some();
+                prepared.locks_rows = rows_of_conditional_upsert(tokens).unwrap_or(0);
                 prepared.rolls_back = has(&["ROLLBACK"]);
+            }
+            Command::Catalog if array_types::is_asked_by(tokens) => {
+                let (sql, fields) = array_types::query();
+                (prepared.sql, prepared.fields) = (sql, fields.into());
+                (prepared.parameters, prepared.bound) = (vec![array_types::PARAMETER], 1);
             }
             Command::Catalog => {
                 prepared.sql = catalog::translate(source, tokens);
@@ -221,4 +230,14 @@ fn copies(tokens: &[Token]) -> bool {
     let values = &rest[..end.map_or(rest.len(), |(at, _)| at)];
     values.iter().any(|token| token.is("SELECT"))
         || outermost(values).any(|(at, it)| it.is("FROM") && !values[at - 1].is("DISTINCT"))
+}
+
+/// The most rows that an `INSERT … DO UPDATE … WHERE` offers. `None` for any other statement.
+fn rows_of_conditional_upsert(tokens: &[Token]) -> Option<u64> {
+    let (end, _) =
+        outermost(tokens).find(|(at, _)| starts_with(&tokens[*at..], &["DO", "UPDATE"]))?;
+    outermost(&tokens[end..]).find(|(_, token)| token.is("WHERE"))?;
+    let count = |words: &[&str]| outermost(&tokens[..end]).filter(|it| it.1.is_any(words)).count();
+    let is_list = count(&["VALUES", "SELECT"]) == 1 && count(&["SELECT", "WITH"]) == 0;
+    Some(if is_list { 1 + count(&[","]) as u64 } else { u64::MAX })
 }

@@ -163,6 +163,17 @@ async fn a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read() {
     }
 }
 
+#[tokio::test]
+async fn a_views_columns_keep_their_types_where_sqlite_orders_a_joins_columns_otherwise() {
+    let (_cluster, client) = start().await;
+    let view = "SET meshrow.dialect = sqlite;
+        CREATE VIEW v AS SELECT * FROM (SELECT max(at) AS t, host FROM beats GROUP BY host) a
+            JOIN (SELECT 'dead' AS host) b USING (host); RESET ALL";
+    client.batch_execute(view).await.unwrap();
+    let found = text(&client, "SELECT * FROM v WHERE host = 'dead'").await;
+    assert_eq!(found, "2027-01-05 07:00:00+00|dead");
+}
+
 /// Without an index each takes billions of steps, and runs into the node's time limit.
 #[tokio::test]
 async fn delete_using_finds_its_rows_by_an_index() {
@@ -204,6 +215,21 @@ async fn an_array_parameter_is_stored_in_the_notation_of_postgresql() {
     assert_eq!(both.unwrap_err().state, "0A000");
 }
 
+/// The two questions of asyncpg before it sends an array. The second is cut down.
+#[tokio::test]
+async fn a_driver_can_ask_what_an_array_type_holds() {
+    let (_cluster, client) = start().await;
+    let jit = |to| format!("SELECT current_setting('jit'), set_config('jit', '{to}', false)");
+    assert_eq!(text(&client, &jit("off")).await, "off|off");
+    client.batch_execute(&jit("on")).await.unwrap_err();
+    let ask = "WITH RECURSIVE typeinfo_tree AS (
+        SELECT * FROM pg_catalog.pg_type WHERE oid = any($1::oid[])) SELECT * FROM typeinfo_tree";
+    let rows = client.query(ask, &[&vec![Type::INT8_ARRAY.oid()]]).await.unwrap();
+    let found = |row: &tokio_postgres::Row| (row.get("oid"), row.get("name"), row.get("elemtype"));
+    let found: Vec<(i64, String, i64)> = rows.iter().map(found).collect();
+    assert_eq!(found, [(20, "int8".into(), 0), (1016, "_int8".into(), 20)]);
+}
+
 #[tokio::test]
 async fn a_bytea_parameter_is_not_taken_for_json() {
     let (_cluster, client) = start().await;
@@ -242,6 +268,17 @@ const DIFFERENT: &[&str] = &[
     "CREATE VIEW v AS SELECT 2 * abs(id) || 'n' AS label FROM t",
     "CREATE VIEW v AS SELECT 'v' || 1e3 AS label",
     "CREATE VIEW v AS SELECT 1e3 < '42' AS less",
+    "CREATE VIEW v AS SELECT id FROM t WHERE +id > '0'",
+    "CREATE VIEW v AS SELECT id FROM t WHERE id + 0 IN ('1', '2')",
+    "CREATE VIEW v AS SELECT id FROM t WHERE '1' IN (id)",
+    "CREATE VIEW v AS SELECT id FROM t WHERE f < 'Infinity'",
+    "CREATE VIEW v AS SELECT nullif(id, '0') FROM t",
+    "CREATE VIEW v AS SELECT n FROM (SELECT count(*) AS n FROM t) q WHERE n > '0'",
+    "CREATE VIEW v AS SELECT rank() OVER w FROM t WINDOW w AS (ORDER BY f)",
+    "CREATE VIEW v AS SELECT rank() OVER w FROM t WINDOW w AS (PARTITION BY ts > d)",
+    "CREATE VIEW v AS SELECT x.id FROM t x, t y NATURAL JOIN jobs",
+    "CREATE VIEW v AS SELECT * FROM beats NATURAL JOIN (SELECT id AS n FROM jobs) q",
+    "CREATE VIEW v AS SELECT * FROM beats JOIN (SELECT id AS n FROM jobs) q USING (n)",
     // These are words of SQLite's, but here they are names.
     "CREATE TABLE c (code text PRIMARY KEY CHECK (code LIKE 'A%'), datetime timestamp, blob bytea)",
     "CREATE TABLE c (strict boolean, virtual boolean CHECK (NOT virtual OR c.strict), k text PRIMARY KEY CHECK (k LIKE 'A%'))",
@@ -258,6 +295,11 @@ const ALIKE: &[&str] = &[
         ok boolean DEFAULT 'false', at timestamptz DEFAULT CURRENT_TIMESTAMP, d date DEFAULT CURRENT_DATE,
         j jsonb DEFAULT '{}', tags text[] DEFAULT '{}', g bigint GENERATED ALWAYS AS (n * 2) STORED)",
     "ALTER TABLE t ADD more bigint DEFAULT -1",
+    "CREATE TABLE c (n integer PRIMARY KEY CHECK (n > '0' AND '9' >= n), f float8 CHECK (f BETWEEN '-1.5' AND '2'))",
+    "CREATE VIEW v AS SELECT id FROM t WHERE t.id IN ('1', 2) OR id IN ('3') OR '4' = id",
+    "CREATE VIEW v AS SELECT count(*) OVER w AS a, rank() OVER (w ORDER BY id NULLS LAST) AS b FROM jobs WINDOW w AS (PARTITION BY shard)",
+    "CREATE VIEW v AS SELECT * FROM t NATURAL LEFT JOIN jobs",
+    "CREATE VIEW v AS SELECT n, at FROM beats NATURAL JOIN (SELECT id AS n FROM jobs) q",
     "CREATE VIEW v AS SELECT 'n' || (t.id - 10) || 'n' AS label FROM t",
     "CREATE VIEW v AS SELECT 'total ' || sum(id) AS label FROM t",
     "CREATE VIEW v AS SELECT coalesce(sum(f), 0) AS total, sum(f) / count(*) AS mean, max(f / 2) AS half FROM t",

@@ -195,3 +195,49 @@ async fn a_begin_that_is_refused_opens_no_block() {
     assert_eq!(state(late), "25001");
     assert_eq!(text(&client, "SHOW transaction_isolation").await, "read committed");
 }
+
+#[tokio::test]
+async fn a_schema_change_can_be_rolled_back_past_reads_that_it_did_not_touch() {
+    let (_cluster, client, other) = start().await;
+    let (create, back) =
+        ("SAVEPOINT a; CREATE TABLE more (id INTEGER PRIMARY KEY)", "ROLLBACK TO a");
+    let again = "CREATE VIEW one AS SELECT 1; DELETE FROM routes";
+    for lock in [LOCK, TOUCH] {
+        for inner in [COUNT, &format!("{COUNT}; {again}; {COUNT}")] {
+            let block = format!("BEGIN; {lock}; {create}; {inner}; {back}; DELETE FROM routes");
+            send(&client, &format!("{block}; COMMIT")).await;
+            assert_eq!(state(client.batch_execute("SELECT * FROM more").await), "42P01");
+            // What the read showed is still checked.
+            send(&client, &block).await;
+            send(&other, &format!("BEGIN; {TOUCH}; INSERT INTO seats VALUES (1, 1); COMMIT")).await;
+            assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{block}");
+            send(&other, "DELETE FROM seats WHERE team = 1").await;
+        }
+        for read in ["SELECT * FROM more", "SELECT name FROM sqlite_schema"] {
+            send(&client, &format!("BEGIN; {lock}; {create}; {read}")).await;
+            assert_eq!(state(client.batch_execute(back).await), "0A000", "{read}");
+            send(&client, "ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_upsert_locks_a_row_that_its_condition_leaves_as_it_is() {
+    let (_cluster, client, other) = start().await;
+    for rows in ["VALUES (1, 0)", "VALUES (2, 0), (1, 0)", "SELECT id, 0 FROM teams WHERE id = 1"] {
+        let lock = format!(
+            "INSERT INTO teams {rows} ON CONFLICT (id) DO UPDATE SET touched = 0 WHERE false"
+        );
+        let take = |seat| format!("BEGIN; {lock}; {COUNT}; INSERT INTO seats VALUES ({seat}, 1)");
+        send(&other, "INSERT INTO teams VALUES (2, 0) ON CONFLICT DO NOTHING").await;
+        send(&client, &take(1)).await;
+        send(&other, &format!("{}; COMMIT", take(2))).await;
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{rows}");
+        send(&other, "DELETE FROM seats WHERE team = 1").await;
+        // It is also the rival of an update, even when it comes with its commit.
+        send(&client, &format!("BEGIN; {TOUCH}; {COUNT}; INSERT INTO seats VALUES (1, 1)")).await;
+        other.batch_execute(&format!("{lock}; INSERT INTO seats VALUES (2, 1)")).await.unwrap();
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{rows}");
+        send(&other, "DELETE FROM seats WHERE team = 1").await;
+    }
+}

@@ -71,6 +71,15 @@ pub(super) fn install(
             Ok(value.clone())
         })?;
     }
+    // A query cannot change the session, but asyncpg's sets `jit` to what it is.
+    let current = settings.clone();
+    conn.create_scalar_function("set_config", 3, FunctionFlags::SQLITE_UTF8, move |call| {
+        let (name, value): (String, String) = (call.get(0)?, call.get(1)?);
+        let refusal = "set_config can change a setting only in a SELECT of its own";
+        let unchanged = current.get(&name).ok().filter(|it| *it == value && name == "jit");
+        unchanged.ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
+    })?;
+    define(conn, "pg_array_of", |call| Some(Type::of_oid(call.get(0).ok()?)?.array_oid().into()))?;
     define(conn, "current_setting", move |call| Some(settings.get(text(call)?).ok()?.into()))?;
     define(conn, "quote_ident", |call| Some(quote_if_needed(text(call)?).into()))?;
     define(conn, "pg_get_expr", |call| Some(text(call)?.to_owned().into()))?;

@@ -2,6 +2,7 @@
 //!
 //! Each query gets a small SQLite database in memory, filled from the schema.
 
+pub(crate) mod array_types;
 mod fill;
 mod functions;
 mod rewrite;

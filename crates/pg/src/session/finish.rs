@@ -74,6 +74,10 @@ impl Session {
                 let command = Command::parse(tokens, &schema.catalog)?;
                 let (statement, values) = self.prepare_simple(command, (text, tokens), schema)?;
                 self.enter(&statement, false)?;
+                // Which rows an upsert leaves alone, and so locks unwritten, shows only at the commit.
+                if statement.locks_rows > 0 && last.len() > 1 {
+                    self.begin().locks.tables.extend(statement.writes.clone());
+                }
                 lines.push(Arc::new(self.line(&statement, values)));
                 prepared.push(statement);
                 Ok::<_, Error>(())

@@ -55,7 +55,11 @@ impl Held {
 
 impl Locks {
     /// `before` is the node's committed time from before the write ran.
-    pub fn on_write(&mut self, write: &Prepared, before: Micros) {
+    pub fn on_write(&mut self, write: &Prepared, changed: u64, before: Micros) {
+        // An upsert locks the rows that its condition leaves alone too, and no write shows that.
+        if changed < write.locks_rows {
+            self.on_locking_read(write);
+        }
         if write.computes || write.command == Command::Write("DELETE") {
             self.held.since.get_or_insert(before);
         }
@@ -72,6 +76,10 @@ impl Locks {
 
     pub fn guarded(&self) -> usize {
         self.guarded.len()
+    }
+
+    pub fn guarded_from(&self, first: usize) -> impl Iterator<Item = &Step> {
+        self.guarded[first..].iter().map(|guarded| &guarded.step)
     }
 
     /// Takes out the `steps` from `first` on, and among them the guarded ones from `first_guarded` on.

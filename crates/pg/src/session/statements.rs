@@ -165,7 +165,7 @@ impl Session {
         let before = self.server.node.committed_time();
         match Box::pin(self.rehearse(Some(&line))).await? {
             Ok((result, seen)) => {
-                self.begin().locks.on_write(prepared, before);
+                self.begin().locks.on_write(prepared, result.rows_affected, before);
                 self.begin().note_write(prepared);
                 self.begin().remember(line, seen).map(|()| result)
             }

@@ -11,6 +11,7 @@ use std::time::SystemTime;
 
 use meshrow_node::WriteOptions;
 use meshrow_node::block_in_place;
+use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::{Catalog, Change, Draft};
 use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 
@@ -86,6 +87,8 @@ struct Savepoint {
     read_only: bool,
     writes: usize,
     ddl: usize,
+    /// The schema with that much of the DDL, if there was any.
+    schema: Option<Arc<Schema>>,
     settings: Settings,
     settings_after: Settings,
 }
@@ -304,6 +307,7 @@ impl Transaction {
             read_only: self.read_only,
             writes: self.writes,
             ddl: self.ddl.len(),
+            schema: self.schema().cloned(),
             settings: settings.clone(),
             settings_after: self.settings_after.clone(),
         });
@@ -322,17 +326,24 @@ impl Transaction {
         let at = self.find(name)?;
         let Savepoint { place, held, read_only, writes, ddl, .. } = self.savepoints[at];
         let is_serializable = self.isolation == Isolation::Serializable;
-        // What followed the DDL cannot be checked without it.
+        // What depends on the DDL cannot be checked without it.
         if let Some(&before) = self.before_ddl.get(ddl) {
             let followed = self.steps[before.steps..].iter().any(|it| matches!(it, Step::Line(..)));
-            if is_serializable && followed || held.check().is_some() && before.reads < self.reads {
+            let is_checked = held.check().is_some() && before.reads < self.reads;
+            if is_serializable && followed || is_checked && !self.holds_at(at, before) {
                 fail!(
                     NOT_SUPPORTED,
                     "a transaction that is serializable or holds locks cannot roll back a schema \
                      change that other statements have followed: ROLLBACK all of it"
                 );
             }
-            self.forget(before);
+            if is_checked {
+                let mut steps = self.cut(before);
+                steps.retain(|step| !matches!(step, Step::Stage(_)));
+                Arc::make_mut(&mut self.steps).extend(steps);
+            } else {
+                self.forget(before);
+            }
         }
         if !is_serializable || writes < self.writes {
             self.undo(place, held);
@@ -351,6 +362,26 @@ impl Transaction {
         self.savepoints[at].place = self.place();
         self.settings_after = self.savepoints[at].settings_after.clone();
         Ok(self.savepoints[at].settings.clone())
+    }
+
+    /// Whether the statements since `from` name only what is the same in the savepoint's schema.
+    fn holds_at(&self, savepoint: usize, from: Place) -> bool {
+        let base = self.draft.as_ref().map(|drafted| &drafted.base);
+        let Some(earlier) = self.savepoints[savepoint].schema.as_ref().or(base) else {
+            return false;
+        };
+        let holds = |line: &Line| {
+            let tokens = tokenize(&line.statement.sql);
+            let reads_schema = |token: &Token| {
+                let name = token.unquoted().to_ascii_lowercase();
+                name.starts_with("sqlite_") || name.starts_with("pragma")
+            };
+            let named = line.made_for.as_ref().map(|schema| schema.catalog().named_in(&tokens));
+            !tokens.iter().any(reads_schema) && named == Some(earlier.catalog.named_in(&tokens))
+        };
+        let mut steps =
+            self.steps[from.steps..].iter().chain(self.locks.guarded_from(from.guarded));
+        steps.all(|step| if let Step::Line(line, _) = step { holds(line) } else { true })
     }
 
     fn place(&self) -> Place {

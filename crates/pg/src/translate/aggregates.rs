@@ -2,7 +2,7 @@
 
 use sqlparser::ast::{
     DuplicateTreatment, Function, FunctionArgumentClause, FunctionArguments, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowType,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 
 use super::comparisons::check_comparable;
@@ -111,10 +111,16 @@ impl Translator<'_> {
     }
 
     fn window(&mut self, window: &WindowType) -> Result<String> {
-        let spec = match window {
-            WindowType::WindowSpec(spec) if spec.window_name.is_none() => spec,
-            _ => return unsupported("a named window"),
-        };
+        // An audit needs no translation, and reads a named window where it is defined.
+        let is_audit = self.audit.is_some();
+        match window {
+            WindowType::WindowSpec(it) if is_audit || it.window_name.is_none() => self.over(it),
+            WindowType::NamedWindow(_) if is_audit => Ok(String::new()),
+            _ => unsupported("a named window"),
+        }
+    }
+
+    pub(super) fn over(&mut self, spec: &WindowSpec) -> Result<String> {
         let keys = self.terms(&spec.partition_by)?;
         keys.iter().try_for_each(check_comparable)?;
         let partition = match super::term::list(&keys, Term::collated) {

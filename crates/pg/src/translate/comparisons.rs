@@ -109,7 +109,9 @@ impl Translator<'_> {
                     Type::Bool,
                 ));
             }
-            return self.compare(left.remove(0), sign, right.remove(0));
+            let right = self.beside_column(&left[0], right.remove(0));
+            let left = self.beside_column(&right, left.remove(0));
+            return self.compare(left, sign, right);
         }
         let pairs = left.into_iter().zip(right).map(|(left, right)| self.pair(left, sign, right));
         let (left, right): (Vec<_>, Vec<_>) = pairs.collect::<Result<_>>()?;
@@ -124,11 +126,18 @@ impl Translator<'_> {
                 [] => rejected(state::SYNTAX, "syntax error: IN needs a value"),
                 [only] => match bare(only) {
                     Expr::Subquery(query) => self.is_in_query(subject, query),
+                    // To SQLite the items of a list are bare values, even if they are columns.
+                    _ if self.audit.is_some() && matches!(bare(subject), Expr::Value(_)) => {
+                        let (subject, only) = (self.term(subject)?, self.term(only)?);
+                        self.compare(subject, "=", only)
+                    }
                     _ => self.comparison(subject, "=", only),
                 },
                 _ if parts(subject).len() > 1 => self.is_in_rows(subject, items),
                 _ => {
                     let (subject, items) = (self.term(subject)?, self.terms(items)?);
+                    let items = items.into_iter().map(|it| self.beside_column(&subject, it));
+                    let items = items.collect();
                     self.is_in_list(subject, items)
                 }
             },

@@ -234,7 +234,7 @@ impl Translator<'_> {
         refuse_any(&[
             (matches!(select.distinct, Some(Distinct::On(_))), "DISTINCT ON"),
             (select.into.is_some(), "SELECT INTO"),
-            (!select.named_window.is_empty(), "a named window"),
+            (!select.named_window.is_empty() && self.audit.is_none(), "a named window"),
             (select.projection.is_empty(), "a SELECT of no columns"),
             (select.top.is_some() || select.qualify.is_some(), "TOP or QUALIFY"),
             (select.prewhere.is_some() || !select.connect_by.is_empty(), "PREWHERE or CONNECT BY"),
@@ -253,6 +253,12 @@ impl Translator<'_> {
             tail += &format!(" GROUP BY {}", group_keys.join(", "));
         }
         tail += &self.clause("HAVING", select.having.as_ref())?;
+        for window in &select.named_window {
+            match &window.1 {
+                ast::NamedWindowExpr::WindowSpec(spec) => self.over(spec)?,
+                ast::NamedWindowExpr::NamedWindow(_) => return unsupported("this named window"),
+            };
+        }
         tail += &self.order(keys, &columns)?;
         self.scopes.pop();
         let is_whole = select.having.is_some() || aggregates != self.counts.aggregates;

@@ -34,6 +34,8 @@ pub(super) struct Scope {
     pub tables: Vec<(String, Vec<Column>)>,
     /// What a bare name can reach, in the order of `*`.
     pub columns: Vec<Column>,
+    /// In an audit they are in SQLite's order, and PostgreSQL has another.
+    pub is_reordered: bool,
 }
 
 pub(super) struct WithQuery {
@@ -45,16 +47,17 @@ pub(super) struct WithQuery {
 
 impl Scope {
     pub fn of(columns: Vec<Column>) -> Self {
-        Self { tables: Vec::new(), columns }
+        Self { columns, ..Self::default() }
     }
 
     pub fn named(name: String, columns: Vec<Column>) -> Self {
-        Self { tables: vec![(name, columns.clone())], columns }
+        Self { tables: vec![(name, columns.clone())], ..Self::of(columns) }
     }
 
     pub fn extend(&mut self, other: Self) {
         self.tables.extend(other.tables);
         self.columns.extend(other.columns);
+        self.is_reordered |= other.is_reordered;
     }
 
     fn table(&self, name: &str) -> Option<&[Column]> {
@@ -182,6 +185,11 @@ impl Translator<'_> {
                     columns.push(Column { term: self.term(expr)?, name: folded(alias)? });
                 }
                 SelectItem::Wildcard(options) if options.to_string().is_empty() => {
+                    if self.scopes.last().is_some_and(|scope| scope.is_reordered) {
+                        self.differs(|| {
+                            "* for a join whose shared columns are not the first".into()
+                        });
+                    }
                     match self.scopes.last().filter(|scope| !scope.columns.is_empty()) {
                         Some(scope) => columns.extend_from_slice(&scope.columns),
                         None => return rejected("42601", "SELECT * needs a table"),
@@ -219,11 +227,16 @@ impl Translator<'_> {
             let (sql, scope) = self.joined(item)?;
             // To SQLite a comma binds as tightly as a JOIN.
             let is_apart = !list.is_empty() && item.joins.iter().any(|join| outer_sides(join).0);
-            let has_using = |join: &Join| join.to_string().contains(" USING");
+            let has_using = |join: &Join| {
+                let sql = join.to_string();
+                sql.contains(" USING") || sql.contains("NATURAL ")
+            };
             if self.audit.is_some()
                 && (is_apart || !list.is_empty() && item.joins.iter().any(has_using))
             {
-                self.differs(|| "a comma before a RIGHT JOIN, a FULL JOIN or USING".into());
+                self.differs(|| {
+                    "a comma before a RIGHT JOIN, a FULL JOIN, NATURAL or USING".into()
+                });
             }
             list.push(if is_apart { format!("({sql})") } else { sql });
             all.extend(scope);
@@ -263,6 +276,12 @@ impl Translator<'_> {
                     let names = names.iter().map(|name| unqualified(name, ""));
                     self.using(&names.collect::<Result<Vec<_>>>()?, word, &mut scope, right)?
                 }
+                JoinConstraint::Natural if self.audit.is_some() => {
+                    let names = scope.columns.iter().map(|column| column.name.clone());
+                    let is_shared = |name: &String| !matches!(find(&right.columns, name), Ok(None));
+                    let names: Vec<_> = names.filter(is_shared).collect();
+                    self.using(&names, word, &mut scope, right)?
+                }
                 JoinConstraint::None if word == "CROSS JOIN" => {
                     scope.extend(right);
                     String::new()
@@ -277,13 +296,14 @@ impl Translator<'_> {
         Ok((sql, scope))
     }
 
-    /// Gives the condition. Each of the named columns is left once, before all others.
+    /// Gives the condition. Each of the named columns is left once, before all others. To SQLite,
+    /// and so in an audit, it keeps its place on the left.
     fn using(
         &mut self,
         names: &[String],
         word: &str,
         left: &mut Scope,
-        right: Scope,
+        mut right: Scope,
     ) -> Result<String> {
         let (mut tests, mut merged) = (Vec::new(), Vec::new());
         for name in names {
@@ -301,9 +321,20 @@ impl Translator<'_> {
             merged.push(Column { name: one.name.clone(), term });
         }
         self.charge_columns(&merged)?;
+        let is_other = |it: &Column| !names.iter().any(|name| name.eq_ignore_ascii_case(&it.name));
+        if self.audit.is_some() {
+            for (at, column) in merged.into_iter().enumerate() {
+                let place = left.columns.iter().position(|it| it.name == column.name);
+                let place = place.expect("it was found there");
+                left.is_reordered |= place != at;
+                left.columns[place] = column;
+            }
+        } else {
+            left.columns.retain(is_other);
+            left.columns.splice(..0, merged);
+        }
+        right.columns.retain(is_other);
         left.extend(right);
-        left.columns.retain(|column| !names.iter().any(|it| it.eq_ignore_ascii_case(&column.name)));
-        left.columns.splice(..0, merged);
         Ok(format!(" ON {}", tests.join(" AND ")))
     }
 

@@ -13,7 +13,7 @@ use super::casts::Context;
 use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
 use super::sources::{Column, Scope, column_type, stored};
-use super::term::{Kind, Term};
+use super::term::{Kind, Origin, Term};
 use super::{Result, Stop, Translator, parser, refuse_any, unsupported};
 use crate::schema::Schema;
 use crate::settings::Reading;
@@ -55,7 +55,7 @@ impl Definitions<'_> {
         let reading = Reading { sees_public: true, ..self.reading.clone() };
         let mut translator = Translator::auditor(self.source, self.schema, &reading);
         let column = |(name, declared): &(String, String)| {
-            let term = stored("column".to_owned(), declared, true, false);
+            let term = stored(meshrow_schema::quote("column"), declared, true, false);
             Column { name: name.clone(), term }
         };
         let columns = self.columns.iter().map(column).collect();
@@ -167,6 +167,22 @@ impl<'a> Translator<'a> {
         if self.audit.is_some() && !kind.is_json() && (is_never_text || !is_stored_form()) {
             self.differs(|| format!("the string '{text:.60}' as a {}", kind.name()));
         }
+    }
+
+    /// Gives `other` its type unaudited if it is a number in quotes that is compared with a table's
+    /// column of numbers. There, and only there, SQLite reads it as a number too.
+    pub(super) fn beside_column(&self, column: &Term, other: Term) -> Term {
+        // A subquery's column has no name in the translation, and may have been computed.
+        let is_stored = column.origin == Origin::Column && column.sql.ends_with('"');
+        let is_plain = |text: &&str| {
+            text.len() <= 15 && text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it))
+        };
+        let number = || {
+            let kind = column.kind.known().filter(|kind| kind.is_number() && is_stored)?;
+            let text = other.text().filter(is_plain).filter(|_| other.kind == Kind::Unknown)?;
+            Some(Term::constant(meshrow_values::parse(text, kind, &self.reading.zone).ok()?, kind))
+        };
+        self.audit.as_ref().and_then(|_| number()).unwrap_or(other)
     }
 
     /// SQLite converts nothing unasked, and prints only some types as PostgreSQL does.

@@ -246,7 +246,7 @@ impl<'a> Translator<'a> {
             return Ok(format!(" ON CONFLICT {target} DO NOTHING"));
         };
         let excluded = ("excluded".to_owned(), self.table_columns(table, "excluded"));
-        self.scopes.push(Scope { tables: vec![excluded], columns: Vec::new() });
+        self.scopes.push(Scope { tables: vec![excluded], ..Scope::default() });
         let queries = self.counts.queries;
         let set = self.assignments(table, &update.assignments)?;
         let condition = self.clause("WHERE", update.selection.as_ref())?;

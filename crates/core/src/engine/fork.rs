@@ -24,10 +24,17 @@ pub struct Fork {
     /// Each peer's member, and when it last showed that it has passed other decrees.
     peers: BTreeMap<SocketAddr, (MemberId, Micros)>,
     ask_at: Micros,
-    /// The time of day at which an operator last chose this node's side, here.
+    /// The time of day at which this node's side was last chosen, by an order here or a retirement.
     chosen_at: Micros,
     /// The peer that this node is to give way to, and until when.
     order: Option<(SocketAddr, Micros)>,
+}
+
+impl Fork {
+    /// The operator may have asked another node, and an earlier order may still be on its way here.
+    pub(super) fn on_retirement(&mut self, at: Micros) {
+        self.chosen_at = self.chosen_at.max(at);
+    }
 }
 
 impl Engine {

@@ -20,20 +20,25 @@ impl Engine {
             return;
         };
         let voters = self.durable.voters().iter().copied();
-        let others = voters.filter(|id| ![former, self.member].contains(id));
-        let decree = Decree::Voters(others.chain([self.member]).collect());
+        let mut seated: Vec<_> = voters.filter(|id| ![former, self.member].contains(id)).collect();
+        // A pair has one voter, though its three members may all have been seated for a moment.
+        if seated.len() > 1 {
+            seated.push(self.member);
+        }
+        let decree = Decree::Voters(seated);
         if now >= self.timers.start_at + NOTICED {
             self.former_member = None;
-        } else if unseats_one(&self.durable, &decree) {
-            self.council.propose_if(now, CHORE, decree, TIMEOUT, unseats_one);
+        } else if is_handover(&self.durable, &decree) {
+            self.council.propose_if(now, CHORE, decree, TIMEOUT, is_handover);
         }
     }
 }
 
-/// Whether the decree undoes no other change of the voters, and leaves at least three.
-fn unseats_one(ledger: &Ledger, decree: &Decree) -> bool {
+/// Whether the decree undoes no other change of the voters, and leaves at least three, or a pair's one.
+fn is_handover(ledger: &Ledger, decree: &Decree) -> bool {
     let (before, after) = (ledger.voters(), ledger.voters_after(decree));
     let missing =
         |of: &[MemberId], from: &[MemberId]| of.iter().filter(|id| !from.contains(id)).count();
-    missing(before, &after) == 1 && missing(&after, before) <= 1 && after.len() >= 3
+    let change = (missing(before, &after), missing(&after, before));
+    matches!((after.len(), change), (3.., (1, 0 | 1)) | (1, (2, 0)))
 }

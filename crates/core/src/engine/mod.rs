@@ -451,6 +451,9 @@ impl Engine {
             if let Some(Decree::Admit(batch)) = decree {
                 admitted.extend(batch.iter().cloned());
             }
+            if let Some(Decree::Retire { .. }) = decree {
+                self.fork.on_retirement(txn.stamp().time);
+            }
             members_changed |= matches!(decree, Some(Decree::Retire { .. } | Decree::Seal(_)))
                 || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
             if txn.control().is_some() {

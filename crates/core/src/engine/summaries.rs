@@ -25,10 +25,9 @@ impl Engine {
             return;
         }
         let home = self.durable.member(sender).map(|it| it.card.address);
-        if let Some((home, tag)) = home.filter(|home| *home != from).zip(ask)
-            && sender != self.member
-            && summary.standing == Standing::Starting
-        {
+        let is_starting = sender != self.member && summary.standing == Standing::Starting;
+        let former_home = home.filter(|home| *home != from && is_starting);
+        if let Some((home, tag)) = former_home.zip(ask) {
             // It may be a clone that cannot reach its original.
             let rival = Rival { member: sender, address: from, tag, is_running: false };
             self.out.send(home, Message::Rival(rival));
@@ -42,7 +41,11 @@ impl Engine {
                 lacks: (!summary.held.is_empty())
                     .then(|| self.durable.lacks_late(sender, &summary.held)),
             });
-            self.send_summary(from, ask_back, reply);
+            // A disk that has moved gives up its member once most voters are ready to admit another.
+            // A voter that has yet to recover its votes is not, and may be waiting for that member.
+            let is_voter = self.durable.voters().contains(&self.member);
+            let is_unable = former_home.is_some() && is_voter && !self.council.recovered();
+            self.send_summary_as(self.has_voice() && !is_unable, from, ask_back, reply);
         }
         if sender == self.member && summary.standing == Standing::Ready && self.gate.is_some() {
             // Another copy of this disk already answers as this member.
@@ -174,10 +177,20 @@ impl Engine {
         ask: Option<Purpose>,
         reply: Option<Reply>,
     ) {
+        self.send_summary_as(self.has_voice(), to, ask, reply);
+    }
+
+    fn send_summary_as(
+        &mut self,
+        is_ready: bool,
+        to: SocketAddr,
+        ask: Option<Purpose>,
+        reply: Option<Reply>,
+    ) {
         let standing = match self.state {
             State::Outcast => Standing::Outsider,
             _ if !self.durable.has_started(self.member) => Standing::Outsider,
-            State::Ready if !self.may_be_clone() => Standing::Ready,
+            _ if is_ready => Standing::Ready,
             _ => Standing::Starting,
         };
         let mut summary = Summary::of(&self.durable, standing);

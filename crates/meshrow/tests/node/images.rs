@@ -194,21 +194,22 @@ fn the_only_voters_clone_waits_and_its_original_goes_on_deciding() {
     assert_eq!(clone.http.rows_after(&token, "SELECT count(*) FROM later"), json!([[0]]));
 }
 
+fn retire_by_force(on: &Http, who: &str) {
+    let path = format!("/v1/members/{who}/retire?force=true");
+    eventually("it is retired", || on.post(&path, "").status == 200);
+}
+
 #[test]
 fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks_one() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
     let (kept, forced) = (fleet.n(0), fleet.n(2));
     let member = forced.status()["member"].as_str().unwrap().to_owned();
-    let retire = |on: &Http, who: &str| {
-        let path = format!("/v1/members/{who}/retire?force=true");
-        eventually("it is retired", || on.post(&path, "").status == 200);
-    };
     fleet.partition("n2").unwrap();
-    ["n0", "n1"].into_iter().for_each(|name| retire(&forced, name));
+    ["n0", "n1"].into_iter().for_each(|name| retire_by_force(&forced, name));
     forced.write("INSERT INTO items VALUES (1, 'stranded')").ok();
     kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
-    retire(&kept, "n2");
+    retire_by_force(&kept, "n2");
     // An order to give way that waits for a connection ends with its process.
     fleet.kill("n0,n2").and_then(|_| fleet.heal()).and_then(|_| fleet.start("n0,n2")).unwrap();
     await_warning(&kept, &format!("retire {member} --force"));
@@ -216,8 +217,30 @@ fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks
         await_warning(side, "to keep this node's side");
         assert_eq!(side.get("/v1/verify").json()["identical"], false);
     }
-    retire(&kept, &member);
+    retire_by_force(&kept, &member);
     eventually("it is back", || forced.query("", "SELECT * FROM kept").status == 200);
     assert_eq!(forced.status()["stranded"], 1);
     eventually("all agree", || kept.get("/v1/verify").json()["identical"] == true);
+}
+
+#[test]
+fn no_node_of_the_side_that_was_chosen_last_obeys_the_other_sides_earlier_order() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (kept, bystander, forced) = (fleet.n(0), fleet.n(1), fleet.n(2));
+    let member = bystander.status()["member"].clone();
+    fleet.partition("n2").unwrap();
+    ["n0", "n1"].into_iter().for_each(|name| retire_by_force(&forced, name));
+    kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
+    let loser = forced.status()["member"].as_str().unwrap().to_owned();
+    retire_by_force(&kept, &loser);
+    eventually("the other node knows", || bystander.members().len() == 2);
+    fleet.heal().unwrap();
+    // The order may have been lost with its connection.
+    eventually("the forced side is back", || {
+        kept.post(&format!("/v1/members/{loser}/retire?force=true"), "");
+        forced.query("", "SELECT * FROM kept").status == 200
+    });
+    bystander.await_health();
+    assert_eq!(bystander.status()["member"], member);
 }

@@ -284,3 +284,37 @@ fn known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_de
 fn the_seed_in_which_the_only_voters_clone_forked_the_schema_passes() {
     scenario::run(2_030_000_617, None, 0).result.unwrap();
 }
+
+#[test]
+fn a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_for() {
+    for size in [2, 3, 5] {
+        play_with(size, &settings(true), |world| {
+            world.run(20 * SECOND)?;
+            world.hosts().for_each(|host| world.crash(host));
+            let (member, moved) = (world.disk(size - 1).member, clone_of(world, size - 1));
+            world.destroy(size - 1);
+            world.heal();
+            world.run(20 * SECOND)?;
+            assert_eq!(world.disk(moved).member, member);
+            world.trust(moved);
+            world.start(moved)?;
+            world.must_change_schema(moved)
+        });
+    }
+}
+
+#[test]
+fn a_pair_keeps_its_one_voter_when_the_other_disk_moves() {
+    play(2, |world| {
+        world.run(20 * SECOND)?;
+        world.crash(1);
+        let moved = clone_of(world, 1);
+        world.destroy(1);
+        world.start(moved)?;
+        world.run(20 * SECOND)?;
+        assert_eq!(world.disk(0).ledger.voters(), [world.disk(0).member]);
+        world.kill(0);
+        world.start(0)?;
+        world.must_change_schema(0)
+    });
+}

@@ -2,8 +2,9 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket},
     ops::Range,
+    os::fd::OwnedFd,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -24,6 +25,11 @@ pub(crate) fn loopback(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
 
+/// A process that another thread has just forked has a copy of the socket, which would go on listening.
+fn release(listener: TcpListener) {
+    let _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
+}
+
 impl Claim {
     pub fn at(first: usize) -> Result<Claim> {
         let last = u16::try_from(first + usize::from(PER_NODE) - 1)
@@ -39,7 +45,7 @@ impl Claim {
         };
         let mark = UdpSocket::bind(loopback(first)).map_err(|error| taken(first, error))?;
         for port in first..=last {
-            TcpListener::bind(loopback(port)).map_err(|error| taken(port, error))?;
+            release(TcpListener::bind(loopback(port)).map_err(|error| taken(port, error))?);
         }
         Ok(Claim { first, _mark: mark })
     }
@@ -57,6 +63,15 @@ impl Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_released_port_is_free_though_a_copy_of_its_socket_is_open() {
+        let claim = Claim::any().unwrap();
+        let listener = TcpListener::bind(loopback(claim.first)).unwrap();
+        let _copy = listener.try_clone().unwrap();
+        release(listener);
+        TcpListener::bind(loopback(claim.first)).unwrap();
+    }
 
     #[test]
     fn claimed_and_busy_ports_are_refused_by_number() {

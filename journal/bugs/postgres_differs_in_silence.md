@@ -13,6 +13,5 @@ These are open. Each has a test that is expected to fail in `crates/meshrow/test
 | A view gives NULL for a division by zero, and a float for an overflow or a decimal | SQLite runs a view as it is written, on every node |
 | A view cuts `(x + 2) / 2` to an integer if `x` is a subquery's `coalesce(f, 1)` | The audit of DDL loses track of the choice once it is inside a sum |
 | A syntax error after `COMMIT` in one string comes after the commit | Each statement is parsed when its turn comes, on the schema of that moment |
-| `U&"s"` is read as `u & s` | The lexer is SQLite's |
 | A boolean in a view that only SQLite can read, or a time from `datetime()`, has no type | Neither the translator nor the normaliser can tell it |
 | `COPY` reads two characters of KOI8-U otherwise, and some signs of Big5, which has no test | The decoder uses the web's tables |

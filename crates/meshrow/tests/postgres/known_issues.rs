@@ -79,8 +79,6 @@ known_issues! {
         ] => "1.5";
     known_issue_that_a_commit_comes_before_a_later_syntax_error:
         ["BEGIN; DELETE FROM t; COMMIT; SELEC 1", "SELECT count(*) FROM t"] => "1";
-    known_issue_that_a_name_with_unicode_escapes_is_read_as_an_operation:
-        [r#"SELECT U&"s" FROM (SELECT 1 AS u, 2 AS s) q"#] => "2";
 }
 
 /// PostgreSQL has no such views, but its clients expect a comparison to give a boolean.

@@ -231,6 +231,14 @@ async fn a_driver_can_ask_what_an_array_type_holds() {
 }
 
 #[tokio::test]
+async fn a_name_with_unicode_escapes_is_not_taken_for_an_operation() {
+    let (_cluster, client) = start().await;
+    let select = |value| format!("SELECT {value} FROM (SELECT 3 AS u, 6 AS s) q");
+    assert_eq!(state(client.batch_execute(&select(r#"U&"s""#)).await), "0A000");
+    assert_eq!(text(&client, &select(r#"u & "s""#)).await, "2");
+}
+
+#[tokio::test]
 async fn a_bytea_parameter_is_not_taken_for_json() {
     let (_cluster, client) = start().await;
     let sql = "INSERT INTO t (id, ok) SELECT id, $1::bytea < raw FROM t WHERE j ->> 'a' = 'b'";

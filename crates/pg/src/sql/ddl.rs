@@ -10,7 +10,7 @@ use meshrow_schema::{Catalog, TypeName};
 
 use super::dialect::type_name;
 use super::lexer::starts_operand;
-use super::route::is_sqlites;
+use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
 use crate::prepared::Request;
 use crate::translate::{Definitions, difference_in_query};
@@ -195,12 +195,7 @@ fn difference(
     if token.is_any(OPERATORS) || token.is_any(FUNCTIONS) && next_is(&["("]) {
         return Some(token.text.to_owned());
     }
-    if token.is("U")
-        && next_is(&["&"])
-        && rest
-            .get(1)
-            .is_some_and(|it| it.offset == token.end() + 1 && it.text.starts_with(['\'', '"']))
-    {
+    if starts_escaped(&tokens[at..], &['\'', '"']) {
         return Some("U&".into());
     }
     if token.is("::") && !(is_constant() && next_is(&["text", "varchar", "character"])) {

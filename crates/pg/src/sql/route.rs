@@ -55,7 +55,20 @@ pub(crate) fn route(tokens: &[Token]) -> Result<Route> {
     }
     let is_shared = verb.is_any(&["SELECT", "WITH", "VALUES", "INSERT", "UPDATE", "DELETE", "("]);
     let is_sqlites = !is_shared || (1..tokens.len()).any(|at| is_sqlites(tokens, at));
-    Ok(if is_sqlites { Route::Sqlite } else { Route::Postgres })
+    if is_sqlites {
+        return Ok(Route::Sqlite);
+    }
+    // The parser would take such a name for an operation on two columns.
+    if (0..tokens.len()).any(|at| starts_escaped(&tokens[at..], &['"'])) {
+        return Err(Error::unsupported("a name with U&"));
+    }
+    Ok(Route::Postgres)
+}
+
+/// Whether these start with `U&` and then one of the `quotes`, with no space between.
+pub(super) fn starts_escaped(tokens: &[Token], quotes: &[char]) -> bool {
+    matches!(tokens, [letter, sign, quoted, ..] if letter.is("U") && sign.is("&")
+        && quoted.offset == letter.end() + 1 && quoted.text.starts_with(quotes))
 }
 
 /// Whether PostgreSQL would reject any statement that has this token in this place.

@@ -8,6 +8,8 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Loss | A replaced directory is retired after a grace that the proposing voter's setting decides, and a replay without force skips most of its unsent writes. | [admission](../admission.md) |
 | Loss | One donor's word can evict a node after 10 s. Two rolled-back disks can vouch for each other. | [damage](../damage.md), [sealing](../sealing.md) |
 | Loss | A forked side whose last seal is older than the fleet's last 16,384 runs keeps no copy of the writes that it has pruned. | [forks](mended_fork_drops_writes_unstranded.md) |
+| Loss | Three cut-off nodes that stop in turn each exit with 0, though only they hold their writes. | |
+| Loss | A retired disk whose last run ended before its first report strands a strict write. | [retired holders](retired_holders_strand_strict_write.md) |
 | Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
 | Wrong answer | The audit's majority can overwrite a right row with a wrong one that snapshots have spread. | [assumptions](../assumptions.md) |
 | Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |

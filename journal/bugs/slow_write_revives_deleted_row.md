@@ -11,7 +11,7 @@ a delete that its statements had never seen, and outranked it.
 
 **Fix.** The writer moves a view to its last commit between two batches, and gives it the ledger of that commit (`Database::show`).
 When the rows come back, an insert is left out if its key's newest delete is not in that ledger, unless the same transaction deleted the
-key first. That is what the conflict rule does with any concurrent insert, and it is counted with those. Pruning stops at the
+key first. The conflict rule does that with [nearly any](slow_write_breaks_conflict_rule.md) concurrent insert, and it is counted with those. Pruning stops at the
 view's prune point while the view is open. A snapshot can still bring a file that is pruned further, and a transaction with inserts
 then gets `conflict`.
 

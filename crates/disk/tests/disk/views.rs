@@ -98,7 +98,9 @@ impl Pair {
 
     /// The rows that both hold once they have all of each other's writes.
     fn rows(&self) -> String {
+        let position = self.here.disk.with_ledger(|ledger| ledger.position());
         self.peer.opened.run.apply(everything(&self.here));
+        block_on(self.peer.disk.wait_for(position));
         let clock = |host: &Host| host.disk.with_ledger(|ledger| ledger.clock());
         wait_until("the peer has caught up", || clock(&self.peer) == clock(&self.here));
         let [here, peer] = [&self.here, &self.peer].map(|host| {
@@ -136,6 +138,28 @@ fn a_slow_write_undoes_only_the_deletes_that_its_view_held() {
 #[test]
 fn the_rows_of_a_migration_undo_only_the_deletes_that_their_view_held() {
     inserts_lose_to_unseen_deletes(Pair::commit_with_ddl);
+}
+
+/// The insert knew of one of two concurrent deletes, and the other delete knew of none.
+#[test]
+#[should_panic(expected = "the conflict rule keeps the insert")]
+fn known_issue_that_a_slow_insert_loses_to_a_delete_that_knew_less() {
+    let pair = Pair::new();
+    pair.peer_writes(&["INSERT INTO t VALUES (1, 'old')"]);
+    pair.here.write("DELETE FROM t").unwrap();
+    pair.commit(&["INSERT INTO t VALUES (1, 'new')"], &|| pair.peer_writes(&["DELETE FROM t"]));
+    assert_eq!(pair.rows(), "1new", "the conflict rule keeps the insert");
+}
+
+/// The insert knew of the peer's delete, and the slow delete's view held none.
+#[test]
+#[should_panic(expected = "the conflict rule keeps the insert")]
+fn known_issue_that_a_slow_delete_outranks_an_insert_that_knew_more() {
+    let pair = Pair::new();
+    pair.peer_writes(&["INSERT INTO t VALUES (1, 'old')"]);
+    pair.commit(&["DELETE FROM t"], &|| pair.peer_writes(&["DELETE FROM t"]));
+    pair.peer_writes(&["INSERT INTO t VALUES (1, 'new')"]);
+    assert_eq!(pair.rows(), "1new", "the conflict rule keeps the insert");
 }
 
 /// A voter publishes a decree whose proposer has gone quiet, and knows only of its draft's causes.

@@ -196,6 +196,8 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
         nodes[2].write("INSERT INTO old_majority VALUES (1)").ok();
         fleet.stop("n8").unwrap();
         nodes[2].post("/v1/members/n8/retire", "").ok();
+        // With n0, n1 and n7 lost, six voters would have no majority.
+        await_seven_voters(&nodes[2]);
         wipe(7, released.as_ref());
         nodes[7].await_health();
         eventually("the old side has retired the old disk", || nodes[7].members().len() == 8);

@@ -91,6 +91,7 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     nodes[0].migrate("CREATE INDEX i ON t (meta ->> 'a') WHERE flag").ok();
     nodes[0].migrate("ALTER TABLE t DROP COLUMN note").ok();
     identical(&nodes[0]);
+    eventually("all three vote", || nodes[0].members().iter().all(|it| it["voter"] == true));
 
     fleet.partition("n2").unwrap();
     nodes[0].write("UPDATE t SET meta = 'oops'").ok();
@@ -99,7 +100,10 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     fleet.heal().unwrap();
     eventually("the fleet halts", || nodes.iter().all(|it| it.get("/v1/health").status == 503));
     let unbuildable = json!(["CREATE INDEX b ON t (m -> 'a' ->> 'b')"]);
-    nodes[0].post("/v1/migrations?timeout=3", unbuildable);
+    // A refusal would leave nothing for the new version to finish.
+    eventually("the voters have the index", || {
+        nodes[0].post("/v1/migrations?timeout=3", &unbuildable).body.contains("unknown_outcome")
+    });
 
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();

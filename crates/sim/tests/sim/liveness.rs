@@ -124,3 +124,46 @@ fn a_region_whose_first_node_has_lost_its_far_links_sees_a_death_and_then_asks_n
         Ok(())
     });
 }
+
+#[test]
+fn a_short_cut_changes_nothing_in_the_view_of_the_node_that_is_cut_off() {
+    play_abroad(|world| {
+        let (reader, all) = (region(5)[0], all_but(world, &[]));
+        let cut = world.isolate(&[reader]);
+        for step in 0..60 {
+            if step == 8 {
+                world.network.heal(cut);
+            }
+            world.run(250 * MILLI)?;
+            assert_all_say(world, &[reader], &all, true);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_that_died_while_a_node_was_away_is_unknown_to_it_and_then_dead() {
+    for was_stopped in [true, false] {
+        play_abroad(|world| {
+            let (reader, victim) = (region(5)[0], region(5)[1]);
+            let (member, cut) = (world.disk(victim).member, world.isolate(&[reader]));
+            world.crash(victim);
+            world.run(20 * SECOND)?;
+            if was_stopped {
+                world.kill(reader);
+            }
+            world.network.heal(cut);
+            if was_stopped {
+                world.start(reader)?;
+            }
+            let mut said = Vec::new();
+            for _ in 0..80 {
+                said.push(world.liveness(reader).get(&member).copied());
+                world.run(250 * MILLI)?;
+            }
+            said.dedup();
+            assert_eq!(said, [None, Some(false)]);
+            Ok(())
+        });
+    }
+}

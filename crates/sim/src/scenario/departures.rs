@@ -47,7 +47,9 @@ impl Scenario {
         for _ in 0..self.rng.usize(1..3) {
             side.iter().for_each(|host| self.write(*host));
             self.pass(SECOND / 2)?;
-            if self.rng.bool() {
+            // Another fault may have destroyed a machine meanwhile.
+            side.retain(|host| self.is_living(*host));
+            if !side.is_empty() && self.rng.bool() {
                 self.world.kill(side[0]);
                 self.world.boot(side[0]);
                 self.pass(5 * SECOND)?;

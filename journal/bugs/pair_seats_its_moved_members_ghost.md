@@ -8,4 +8,6 @@
 
 **Fix.** If only one other voter would be left, the new member hands both seats back, and the pair has the voter that it had before.
 
+**Still open.** When two voters of five swapped addresses at a boot, both former members kept their seats until they were retired. No test shows that yet.
+
 **Test.** `doubles::images::a_pair_keeps_its_one_voter_when_the_other_disk_moves`, in the simulator.

@@ -204,3 +204,18 @@ fn a_seal_does_not_hide_an_admission_from_a_member_that_reported_before_it() {
     seal(&mut rest);
     assert!(rest[0].ledger.last_admission() > cut_off.ledger.decree_number());
 }
+
+#[test]
+fn the_grace_of_a_replaced_member_begins_again_whenever_it_is_heard_from() {
+    let [mut a, _, mut old] = fleet();
+    let successor = Candidate { card: card(old.id), ..Node::empty(9).candidate() };
+    a.decree(Decree::Admit(vec![a.ledger.admission(&successor).unwrap()]));
+    let mut upkeep = Upkeep::new(a.id, 100, fastrand::Rng::with_seed(0));
+    let mut left_at = |now, ledger: &Ledger| {
+        upkeep.note_replaced(now, ledger);
+        Vec::from_iter(upkeep.graces(now).map(|(_, left)| left))
+    };
+    assert_eq!([left_at(0, &a.ledger), left_at(60, &a.ledger)], [[100], [40]]);
+    a.commit(old.write(&[]));
+    assert_eq!([left_at(70, &a.ledger), left_at(90, &a.ledger)], [[100], [80]]);
+}

@@ -61,7 +61,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("forget-lost-decrees", "engine/gate/doubt.rs", "held.decree_number() < mark.decree()", "false"),
     ("sole-voter-never-listens", "engine/gate/doubt.rs", "now < since + ALONE", "false"),
     ("clone-starts-as-its-member", "engine/gate/doubt.rs", "self.fellows(held).next().is_some()", "false"),
-    ("moved-voter-leaves-its-seat", "engine/heir.rs", "unseats_one(&self.durable, &decree)", "false"),
+    ("moved-voter-leaves-its-seat", "engine/heir.rs", "is_handover(&self.durable, &decree)", "false"),
     ("half-is-a-majority", "council/mod.rs", "voters / 2 + 1", "(voters / 2).max(1)"),
     ("ignore-accepted-values", "council/attempt.rs", "found.or_else(|| own.cloned())", "own.cloned().or(found)"),
     ("no-vote-recovery", "council/voter.rs", "self.trust == Trust::All", "true"),

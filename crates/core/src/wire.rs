@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Candidate;
 use crate::engine::{Channel, Want, freshness, reach};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Line};
 use crate::token::Position;
 use crate::txn::Piece;
 use crate::{council, overlay};
@@ -85,11 +85,13 @@ pub enum Message {
     /// If it does, the last version of that origin which it holds.
     Behind(Option<u64>),
     /// An operator on the sender's side of a fork retired `member` by force at this time of day.
-    /// It needs no format: it goes only to a retired member, and one that cannot read it drops it.
+    /// Since format 3.
     GiveWay {
         member: MemberId,
         at: Micros,
     },
+    /// Answers a summary whose latest decree is too old for the sender to check. Since format 3.
+    Line(Line),
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

@@ -15,7 +15,7 @@ use std::thread;
 use std::time::UNIX_EPOCH;
 
 use meshrow_core::ids::{FleetId, MemberId, OriginId, TxnId};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{FORMAT, Ledger};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::if_there;
@@ -26,8 +26,9 @@ pub const FILE: &str = "identity";
 /// A copy, for when the file is there but damaged. It names the inode of the file, not its own.
 pub const SPARE: &str = "identity.spare";
 const DRAFT: &str = "identity.new";
-/// The format of the directory as a whole.
-const FORMAT: u32 = 2;
+/// A directory has its fleet's format, so that a program which does not understand that refuses it.
+/// But it has no older one than this, which brought the checksum.
+const LEAST_FORMAT: u32 = 2;
 /// Comes between the fields and their checksum.
 const CRC_FIELD: &str = r#","crc":"#;
 
@@ -112,7 +113,7 @@ impl Identity {
         let Ok(Head { format, crc }) = serde_json::from_str(&text) else { return Ok(None) };
         let computed =
             text.rsplit_once(CRC_FIELD).map(|(head, _)| crc32fast::hash(head.as_bytes()));
-        if crc != computed || crc.is_none() && format == FORMAT {
+        if crc != computed || crc.is_none() && (LEAST_FORMAT..=FORMAT).contains(&format) {
             return Ok(None);
         }
         if format > FORMAT {
@@ -148,7 +149,8 @@ impl Identity {
     fn of(member: MemberId, log: u64, ledger: &Ledger) -> Self {
         let (fleet, held) = (ledger.fleet(), ledger.extent());
         let last = ledger.origins().iter().map(|(id, it)| (*id, it.version)).collect();
-        Self { format: FORMAT, member, fleet, log, held, last, files: Files::default() }
+        let format = ledger.format().max(LEAST_FORMAT);
+        Self { format, member, fleet, log, held, last, files: Files::default() }
     }
 
     fn write(mut self, dir: &Path) -> io::Result<()> {

@@ -67,7 +67,11 @@ fn a_fleet_of_the_first_release_that_is_upgraded_loses_no_write_and_converges() 
 #[test]
 #[ignore = "needs the previous release's program"]
 fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
+    let done = std::cell::Cell::new(0);
     upgrade_under_load("MESHROW_PREVIOUS", |nodes, upgraded| {
+        if done.replace(done.get() + 1) + 1 < NODES {
+            assert!(nodes.iter().all(|node| node.status()["format"] == 2));
+        }
         let table = format!("after_{upgraded}");
         nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();
         let mut token = nodes[upgraded].write(&format!("INSERT INTO {table} VALUES (-1)")).token();
@@ -129,7 +133,7 @@ fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
     for node in &nodes {
         assert_holds(node, &expected);
         assert_eq!(node.members().len(), NODES);
-        eventually("the fleet writes the new format", || node.status()["format"] == 2);
+        eventually("the fleet writes the new format", || node.status()["format"] == 3);
     }
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
 }
@@ -241,7 +245,7 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
         nodes[0].post(&format!("/v1/members/{id}/retire?force=true"), "").ok();
     }
     for node in &nodes[..8] {
-        eventually("the fleet writes the new format", || node.status()["format"] == 2);
+        eventually("the fleet writes the new format", || node.status()["format"] == 3);
         eventually("the markers go", || node.status()["markers"] == 0);
         assert_holds(node, &expected);
     }

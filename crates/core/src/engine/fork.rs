@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use super::{Action, Engine, FORKED, Now};
 use crate::ids::{MemberId, Micros, SECOND};
+use crate::ledger::Line;
 use crate::wire::{Message, Purpose, Standing, Summary};
 
 /// How long a peer counts as on the other side after it last showed that.
@@ -47,7 +48,9 @@ impl Engine {
     pub fn overrule(&mut self, now: Now, member: MemberId, address: SocketAddr) {
         let at = self.clocks().wall(now.steady);
         (self.fork.chosen_at, self.fork.order) = (at, None);
-        self.out.send(address, Message::GiveWay { member, at });
+        if self.durable.has_landmarks() {
+            self.out.send(address, Message::GiveWay { member, at });
+        }
     }
 
     pub(super) fn on_order_to_give_way(&mut self, now: Micros, from: SocketAddr, at: Micros) {
@@ -72,12 +75,45 @@ impl Engine {
 
     pub(super) fn note_side(&mut self, now: Micros, peer: (SocketAddr, MemberId), its: &Summary) {
         let (from, sender) = peer;
+        if self.is_far_ahead_of(its) && self.is_ready() && self.durable.has_landmarks() {
+            let line = self.durable.line_at(its.decree);
+            line.into_iter().for_each(|line| self.out.send(from, Message::Line(line)));
+        }
         let is_forked = self.durable.has_forked_from(its.decree, its.decree_digest);
         if is_forked && its.standing == Standing::Ready {
             self.note_other_side(now, peer);
         } else if self.fork.peers.get(&from).is_some_and(|(member, _)| *member != sender) {
             self.fork.peers.remove(&from);
         }
+    }
+
+    /// Whether a summary's sender is known to have passed other decrees than this node.
+    pub(super) fn is_forked_from(
+        &self,
+        (from, sender): (SocketAddr, MemberId),
+        its: &Summary,
+    ) -> bool {
+        let has_said_so =
+            || self.fork.peers.get(&from).is_some_and(|(member, _)| *member == sender);
+        self.durable.has_forked_from(its.decree, its.decree_digest)
+            || self.is_far_ahead_of(its) && has_said_so()
+    }
+
+    /// Whether the summary's latest decree is too old for its digest to be remembered.
+    fn is_far_ahead_of(&self, its: &Summary) -> bool {
+        its.decree < self.durable.decree_number()
+            && self.durable.decree_digest(its.decree).is_none()
+    }
+
+    /// A peer that is far ahead leaves it to this node to tell whether they have forked.
+    pub(super) fn on_line(&mut self, now: Now, (from, sender): (SocketAddr, MemberId), line: Line) {
+        if !self.durable.has_left_line(line) {
+            return;
+        }
+        if self.durable.has_started(self.member) {
+            self.out.send(from, Message::Disowned { member: sender, retired: false });
+        }
+        self.on_rejection(now, (from, sender), false);
     }
 
     fn note_other_side(&mut self, now: Micros, (from, member): (SocketAddr, MemberId)) {

@@ -59,6 +59,7 @@ impl Engine {
                     self.on_order_to_give_way(steady, from, at);
                 }
             }
+            Message::Line(line) => self.on_line(now, (from, member), line),
             Message::Rival(rival) => self.on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
             Message::Pull(_) if self.double.withholds_writes() && !self.must_join_anew() => {}

@@ -51,7 +51,7 @@ impl Engine {
             // Another copy of this disk already answers as this member.
             self.move_to(State::Outcast);
         }
-        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        let forked = self.is_forked_from((from, sender), &summary);
         let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
         if self.durable.is_retired(sender) || is_ignored {
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
@@ -139,7 +139,7 @@ impl Engine {
         sender: MemberId,
         summary: &Summary,
     ) -> bool {
-        let forked = self.durable.has_forked_from(summary.decree, summary.decree_digest);
+        let forked = self.is_forked_from((from, sender), summary);
         let retired = self.durable.is_retired(sender);
         if (forked || retired) && self.is_ready() {
             self.out.send(from, Message::Disowned { member: sender, retired });

@@ -1,17 +1,28 @@
 //! Which format the fleet writes. A fleet moves to a newer one by decree, once every member has
 //! said that it understands it, so old and new programs can run side by side until then.
 
+use std::fmt;
+
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 use super::{Ledger, Member};
 use crate::ids::OriginId;
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 impl Ledger {
     /// The newest format that members may write; zero in an empty ledger.
     pub fn format(&self) -> u32 {
         self.decreed.format
+    }
+
+    /// Whether ledgers keep landmarks, and members send the messages that report and mend forks.
+    pub fn has_landmarks(&self) -> bool {
+        self.format() >= 3
     }
 
     /// Whether this program, running as `origin`, has yet to say that it understands a newer format.
@@ -28,5 +39,58 @@ impl Ledger {
         };
         let common = self.unretired().map(|(_, member)| understood(member)).min()?;
         (common > self.format()).then_some(common)
+    }
+}
+
+/// The fields that a ledger has in every format.
+struct Common<L>(L);
+
+impl Serialize for Common<&Ledger> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Ledger::serialize(self.0, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Common<Ledger> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ledger::deserialize(deserializer).map(Self)
+    }
+}
+
+/// A ledger is encoded in its fleet's format, so every member can read it.
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_landmarks()))?;
+        parts.serialize_element(&Common(self))?;
+        if self.has_landmarks() {
+            parts.serialize_element(&self.decreed.landmarks)?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Ledger;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a ledger")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Ledger, A::Error> {
+        let Common::<Ledger>(mut ledger) =
+            parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        if ledger.has_landmarks() {
+            // A node that went back to an earlier release as the format changed saved none.
+            ledger.decreed.landmarks = parts.next_element().ok().flatten().unwrap_or_default();
+        }
+        Ok(ledger)
     }
 }

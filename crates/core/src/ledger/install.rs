@@ -58,8 +58,7 @@ impl Ledger {
         if donor.fleet != self.fleet {
             return Install::Refuse("the donor belongs to another fleet");
         }
-        let forked = |a: &Self, b: &Self| a.has_forked_from(b.decree_number(), b.latest_digest());
-        let forked = forked(self, donor) || forked(donor, self);
+        let forked = self.has_forked_beyond(donor) || donor.has_forked_beyond(self);
         // A copy of a disk is on no side, nor is an original that has given way to its clone.
         let is_adrift = !self.has_started(me) || outcast && !self.closed_out;
         if donor.is_retired(me) && !self.is_retired(me) || forked && is_adrift {

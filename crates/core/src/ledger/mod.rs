@@ -8,6 +8,7 @@ mod base;
 mod format;
 mod horizon;
 mod install;
+mod landmarks;
 mod migration;
 mod position;
 mod prunable;
@@ -28,6 +29,8 @@ pub use self::admission::Admitted;
 pub use self::base::Base;
 pub use self::format::FORMAT;
 pub use self::install::Install;
+use self::landmarks::Landmarks;
+pub use self::landmarks::Line;
 pub use self::migration::MIGRATION_KEYS;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
@@ -116,9 +119,13 @@ struct Decreed {
     /// The latest migrations with rows, oldest first: each one's number, and the time of its rows.
     migration_rows: VecDeque<(u64, Micros)>,
     format: u32,
+    /// Encoded after the rest of the ledger, in the formats that have them.
+    #[serde(skip)]
+    landmarks: Landmarks,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Ledger {
     fleet: FleetId,
     origins: BTreeMap<OriginId, Origin>,
@@ -314,9 +321,7 @@ impl Ledger {
             Some(Control::Decree { number, decree }) if !self.is_due(*number, decree) => {
                 Verdict::Early
             }
-            Some(Control::Decree { number, decree })
-                if self.was_decreed(*number, decree) == Some(false) =>
-            {
+            Some(Control::Decree { number, decree }) if self.has_other_decree(*number, decree) => {
                 Verdict::Refused
             }
             _ => Verdict::Ready,
@@ -453,6 +458,7 @@ impl Ledger {
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
         self.decreed.voters = voters;
+        self.note_landmark(decree);
         assert!(self.prune_point() >= point, "the prune point never falls");
     }
 

@@ -2,11 +2,13 @@
 //!
 //! A position leaves out reports and other bookkeeping, which may be lost with the node that
 //! issued it. It shortens each origin's id, and carries a checksum of the whole ids so that no
-//! other origin can stand in for the one that was meant.
+//! other origin can stand in for the one that was meant. The checksum covers the schema's decree
+//! too, whose number is used again if every disk that had it is lost.
 
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
+use super::landmarks::LANDMARKS;
 use crate::ids::{Micros, OriginId, Stamp};
 use crate::token::{Position, Token};
 
@@ -93,14 +95,15 @@ impl Ledger {
 
     /// The schema that this decree made.
     pub fn position_of_schema(&self, schema_number: u64) -> Position {
-        let (decree, lineage, check) = (schema_number, self.decreed.forced.1, self.fleet.0);
-        let schema_digest = self.short_digest(schema_number);
-        Position { schema_number, schema_digest, decree, lineage, check, ..Position::default() }
+        let (decree, lineage) = (schema_number, self.decreed.forced.1);
+        let check = self.check_of_schema(schema_number);
+        Position { schema_number, decree, lineage, check, ..Position::default() }
     }
 
-    /// Zero unless that decree is one of the latest.
-    fn short_digest(&self, number: u64) -> u32 {
-        self.decree_digest(number).unwrap_or(0) as u32
+    /// It leaves out a decree so old that readers may soon forget it.
+    fn check_of_schema(&self, number: u64) -> u64 {
+        let is_recent = self.decree_number().saturating_sub(number) < LANDMARKS as u64 / 2;
+        self.fleet.0 ^ self.landmark(number).filter(|_| is_recent).map_or(0, u64::from)
     }
 
     fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
@@ -115,14 +118,11 @@ impl Ledger {
         Position {
             floor,
             schema_number: self.schema_number(),
-            schema_digest: if writes.is_empty() {
-                self.short_digest(self.schema_number())
-            } else {
-                0
-            },
             decree: self.schema_number().max(self.decreed.seal_number),
             lineage: self.decreed.forced.1,
-            check: writes.iter().fold(self.fleet.0, |check, (id, _)| check ^ id.0),
+            check: writes
+                .iter()
+                .fold(self.check_of_schema(self.schema_number()), |check, (id, _)| check ^ id.0),
             shift,
             top,
             entries: writes.iter().map(entry).collect(),
@@ -141,11 +141,12 @@ impl Ledger {
         self.end_of(stamp.origin).is_some_and(|end| stamp.time <= end.time)
     }
 
-    /// Whether the token names a write so old that nobody can tell any more if the fleet kept it.
+    /// Whether the token names a write or schema so old that nobody can tell if the fleet kept it.
     pub fn has_forgotten(&self, token: &Token) -> bool {
         let is_old = |time: Micros| time <= self.decreed.forgotten;
         let has_entry = |found: &Position| {
-            found.entries.iter().any(|entry| is_old(entry.1))
+            (found.entries.iter().any(|entry| is_old(entry.1))
+                || self.has_forgotten_landmark(found.schema_number))
                 && found.top <= self.prune_point()
                 && self.resolve(found).is_none()
         };
@@ -179,11 +180,6 @@ impl Ledger {
         if self.schema_number() < position.schema_number || !has_sealed_part || !is_of_this_side {
             return None;
         }
-        // A number is used again if every disk that had its decree is lost or rolled back.
-        let digests = [position.schema_digest, self.short_digest(position.schema_number)];
-        if digests[0] != digests[1] && !digests.contains(&0) {
-            return None;
-        }
         let (mut stamps, mut check) = (Vec::new(), self.fleet.0);
         // Each reading has one origin for each entry that several origins fit.
         let mut readings = vec![Vec::new()];
@@ -207,8 +203,10 @@ impl Ledger {
                 }
             }
         }
+        let schema = self.landmark(position.schema_number).map_or(0, u64::from);
         let is_right = |reading: &Vec<Stamp>| {
-            reading.iter().fold(check, |check, it| check ^ it.origin.0) == position.check
+            let rest = reading.iter().fold(check, |check, it| check ^ it.origin.0) ^ position.check;
+            rest == 0 || rest == schema
         };
         stamps.extend(readings.into_iter().find(is_right)?);
         Some(stamps)

@@ -1,3 +1,4 @@
+mod landmarks;
 mod members;
 mod migrations;
 mod tokens;

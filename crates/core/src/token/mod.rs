@@ -39,14 +39,12 @@ pub struct Position {
     /// The prune point. It stands for all the transactions up to that time.
     pub(crate) floor: Micros,
     pub(crate) schema_number: u64,
-    /// Tells that schema's decree from another of its number, or is zero. Only a position with no
-    /// entries has it, in place of a top.
-    pub(crate) schema_digest: u32,
     /// The later of the decrees that made the floor and the schema.
     pub(crate) decree: u64,
     /// Differs between the two sides of a fork, whose seals and schemas have the same numbers.
     pub(crate) lineage: u32,
-    /// The fleet's id and the entries' whole ids, combined by exclusive or.
+    /// The fleet's id, the entries' whole ids and perhaps a digest of the schema's decree, combined by
+    /// exclusive or.
     pub(crate) check: u64,
     /// How many low bits each entry's id has lost.
     pub(crate) shift: u32,
@@ -81,8 +79,7 @@ impl Position {
         out.golomb(self.decree - self.schema_number, 4);
         out.golomb(self.lineage.into(), 0);
         out.golomb(self.floor, TIME_BITS);
-        let span = if self.is_sealed() { self.schema_digest.into() } else { self.top - self.floor };
-        out.golomb(span, TIME_BITS / 2);
+        out.golomb(self.top - self.floor, TIME_BITS / 2);
         out.fixed(self.shift.into(), POWER_BITS);
         out.golomb(self.entries.len() as u64, 2);
         let (mut last, order) = (0, gap_bits(self.shift, self.entries.len() as u64));
@@ -104,10 +101,8 @@ impl Position {
         let decree = schema_number.checked_add(input.golomb(4)?)?;
         let lineage = input.golomb(0)?.try_into().ok()?;
         let floor = input.golomb(TIME_BITS)?;
-        let span = input.golomb(TIME_BITS / 2)?;
+        let top = floor.checked_add(input.golomb(TIME_BITS / 2)?)?;
         let (shift, count) = (input.fixed(POWER_BITS)? as u32, input.golomb(2)?);
-        let (top, schema_digest) =
-            if count == 0 { (floor, span.try_into().ok()?) } else { (floor.checked_add(span)?, 0) };
         let (mut id, mut entries, order) = (0_u64, Vec::new(), gap_bits(shift, count));
         for _ in 0..count {
             id = id.checked_add(input.golomb(order)?).filter(|id| *id <= u64::MAX >> shift)?;
@@ -120,7 +115,6 @@ impl Position {
         (are_distinct && input.is_finished()).then_some(Self {
             floor,
             schema_number,
-            schema_digest,
             decree,
             lineage,
             check,

@@ -1,10 +1,9 @@
-//! Pushes from outside an engine's fleet.
+//! Peers that are outside an engine's fleet, or on another side of it.
 
-use meshrow_core::author::Author;
-use meshrow_core::control::Card;
-use meshrow_core::engine::{Boot, Engine, Event, Now, REPLACED_GRACE};
+use meshrow_core::control::{Card, Control};
+use meshrow_core::engine::{Action, Boot, Engine, Event, Now, REPLACED_GRACE};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, SECOND, TxnId};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{FORMAT, Ledger};
 use meshrow_core::overlay::Overlay;
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
@@ -14,11 +13,13 @@ use crate::fleet::addr;
 
 const NOW: Now = Now { steady: SECOND, wall: SECOND };
 
-/// How many pushed transactions the founder of fleet 1 takes from a sender that names `fleet`.
-fn pushes_taken(fleet: FleetId) -> u64 {
+/// The founder of fleet 1.
+fn founder(format: u32) -> Engine {
     let card = Card { name: "a".into(), region: "r".into(), address: addr(0), http: String::new() };
     let (member, mut ledger) = (MemberId(1), Ledger::default());
-    ledger.apply(&Author::new(OriginId(1)).found(NOW.wall, FleetId(1), member, card.clone()));
+    let found = Control::Found { fleet: FleetId(1), member, card: card.clone(), format };
+    let id = TxnId { origin: OriginId(1), version: 1 };
+    ledger.apply(&Txn::of_control(id, NOW.wall, Vec::new(), found));
     let boot = Boot {
         member,
         origin: OriginId(2),
@@ -32,8 +33,12 @@ fn pushes_taken(fleet: FleetId) -> u64 {
         former_member: None,
         seed: 1,
     };
-    let mut engine = Engine::new(boot, NOW);
+    Engine::new(boot, NOW)
+}
 
+/// How many pushed transactions the founder takes from a sender that names `fleet`.
+fn pushes_taken(fleet: FleetId) -> u64 {
+    let mut engine = founder(FORMAT);
     let mut sender = Overlay::new(addr(1), "r", 1, NOW.steady);
     sender.set_roster([0, 1].map(|node| (addr(node), "r".into())).into());
     let txn = Txn::of_rows(TxnId { origin: OriginId(3), version: 2 }, 1, Vec::new(), "x".into());
@@ -49,4 +54,14 @@ fn pushes_taken(fleet: FleetId) -> u64 {
 #[test]
 fn only_a_node_of_the_same_fleet_can_push() {
     assert_eq!([FleetId(1), FleetId(2), FleetId::default()].map(pushes_taken), [1, 0, 0]);
+}
+
+#[test]
+fn an_order_to_give_way_is_sent_only_in_a_format_that_has_it() {
+    let sends_order = |format| {
+        let mut engine = founder(format);
+        engine.overrule(NOW, MemberId(2), addr(1));
+        std::iter::from_fn(|| engine.poll()).any(|it| matches!(it, Action::Send { .. }))
+    };
+    assert_eq!([2, 3].map(sends_order), [false, true]);
 }

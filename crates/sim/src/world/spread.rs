@@ -142,6 +142,11 @@ impl World {
         self.run_mut(host).engine.liveness(staleness)
     }
 
+    /// Whether a running host's status would name peers on the other side of a fork.
+    pub fn knows_of_a_fork(&self, host: Host) -> bool {
+        self.machines[host].run.as_ref().is_some_and(|run| run.engine.other_side().next().is_some())
+    }
+
     pub fn staleness(&mut self, host: Host) -> Option<Micros> {
         let now = self.answers(host).then(|| self.clocks(host))?;
         self.run_mut(host).engine.staleness(now)

@@ -73,17 +73,23 @@ fn force_is_refused_in_a_healthy_fleet() {
 }
 
 #[test]
-#[should_panic(expected = "the fork went unnoticed")]
-fn known_issue_a_fork_is_not_noticed_once_one_side_is_256_decrees_ahead() {
-    play(5, |world| {
-        world.isolate(&FORCED);
-        let request = world.force(3);
-        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
-        [3].into_iter().chain([0; 270]).try_for_each(|host| world.must_change_schema(host))?;
-        world.heal();
-        world.run(20 * SECOND)?;
-        assert!(world.counts.contains_key("fork: peer ignored"), "the fork went unnoticed");
-        let forced = FORCED.map(|host| world.disk(host).member);
-        forced.into_iter().try_for_each(|member| world.must_retire(0, member))
-    });
+fn both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead() {
+    for (ahead, behind) in [(0, 3), (3, 0)] {
+        play(5, |world| {
+            world.isolate(&FORCED);
+            let request = world.force(3);
+            assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+            [behind]
+                .into_iter()
+                .chain([ahead; 270])
+                .try_for_each(|it| world.must_change_schema(it))?;
+            let write = world.commit(behind, Upsert(1, 7))?;
+            world.heal();
+            world.run(20 * SECOND)?;
+            assert!(world.hosts().all(|host| world.knows_of_a_fork(host)), "it went unnoticed");
+            assert!(!world.disk(ahead).ledger.holds(write));
+            let forced = FORCED.map(|host| world.disk(host).member);
+            forced.into_iter().try_for_each(|member| world.must_retire(0, member))
+        });
+    }
 }

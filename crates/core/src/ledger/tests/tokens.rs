@@ -61,18 +61,3 @@ fn a_token_does_not_pass_on_the_other_side_of_a_fork_once_its_write_is_sealed() 
         assert!(!ledger.covers(&tokens[1 - own]));
     }
 }
-
-#[test]
-fn the_token_of_a_forgotten_schema_change_does_not_pass_for_another_of_its_number() {
-    let [image] = fleet();
-    let [forgotten, kept] = ["a", "b"].map(|change| {
-        let mut node = image.clone();
-        node.decree(Decree::Schema { base: 0, change: change.into() });
-        node.ledger
-    });
-    for position in [forgotten.position(), forgotten.position_of_schema(forgotten.schema_number())]
-    {
-        let token = Token::from(position).to_string().parse().unwrap();
-        assert!(forgotten.covers(&token) && !kept.covers(&token));
-    }
-}

@@ -1,0 +1,78 @@
+//! Two lines of decrees, long after they parted.
+
+use super::*;
+use crate::ledger::landmarks::LANDMARKS;
+use crate::token::Token;
+
+fn change_schema(node: &mut Node, change: &'static str) {
+    node.decree(Decree::Schema { base: node.ledger.schema_number(), change: change.into() });
+}
+
+fn pass_decrees(node: &mut Node, count: usize) {
+    (0..count).for_each(|_| node.decree(Decree::Voters(node.ledger.voters().to_vec())));
+}
+
+fn encoded(ledger: &Ledger) -> Vec<u8> {
+    postcard::to_stdvec(ledger).unwrap()
+}
+
+#[test]
+fn the_token_of_a_forgotten_schema_change_never_passes_for_another_of_its_number() {
+    let [mut image] = fleet();
+    image.write(&[]);
+    let [forgotten, mut kept] = ["a", "b"].map(|change| {
+        let mut node = image.clone();
+        change_schema(&mut node, change);
+        node
+    });
+    let [lost, good] = [&forgotten.ledger, &kept.ledger].map(|it| {
+        let positions = [it.position(), it.position_of_schema(it.schema_number())];
+        positions.map(|position| Token::from(position).to_string().parse::<Token>().unwrap())
+    });
+    for more in [0, DIGESTS + 1] {
+        pass_decrees(&mut kept, more);
+        let ledger: Ledger = postcard::from_bytes(&encoded(&kept.ledger)).unwrap();
+        assert!(good.iter().all(|it| ledger.covers(it) && !ledger.has_forgotten(it)));
+        assert!(!lost.iter().any(|it| ledger.covers(it)));
+    }
+    pass_decrees(&mut kept, LANDMARKS);
+    let ledger = &kept.ledger;
+    assert!(!lost.iter().any(|it| ledger.covers(it)) && ledger.has_forgotten(&lost[1]));
+    assert!(ledger.covers(&ledger.position().into()));
+}
+
+#[test]
+fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead_one_is() {
+    for is_forced in [false, true] {
+        let mut nodes = fleet::<3>();
+        let ids = nodes.each_ref().map(|node| node.id);
+        nodes[0].decree(Decree::Voters(ids.into()));
+        share(&mut nodes);
+        let [mut ahead, lagging, mut behind] = nodes;
+        match is_forced {
+            true => behind.decree(Decree::Voters(vec![behind.id])),
+            false => change_schema(&mut behind, "a"),
+        }
+        change_schema(&mut ahead, "b");
+        pass_decrees(&mut ahead, DIGESTS + 1);
+        assert_eq!(ahead.ledger.check(behind.log.last().unwrap()), Verdict::Refused);
+        pass_decrees(&mut ahead, if is_forced { LANDMARKS } else { 0 });
+
+        let plan = |to: &Node, from: &Node| to.ledger.plan_install(&from.ledger, to.id, false);
+        let refusal = Install::Refuse("the donor passed other decrees than this node");
+        assert!(plan(&behind, &ahead) == refusal && plan(&ahead, &behind) == refusal);
+        assert!(matches!(plan(&lagging, &ahead), Install::Merge(_)));
+    }
+}
+
+#[test]
+fn a_ledger_of_format_2_has_no_landmarks_in_its_bytes_or_its_tokens() {
+    let [mut node] = fleet();
+    node.ledger.decreed.format = 2;
+    change_schema(&mut node, "a");
+    assert_eq!(node.ledger.position().check, node.ledger.fleet.0);
+    let mut upgraded = node.ledger.clone();
+    upgraded.decreed.format = 3;
+    // The one byte is their count.
+    assert_eq!(encoded(&node.ledger).len() + 1, encoded(&upgraded).len());
+}

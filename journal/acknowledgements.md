@@ -55,6 +55,8 @@ That lost acknowledged updates: a backfill overwrote whatever came between its d
 | Hold writes whose effects meet the migration's rows | Rejected on reasoning. It misses rows that the migration only read, and each held write must be undone |
 | **Hold writes that name a table which its statements name** | Chosen. It needs only the lexer, and only while a fence is up. PostgreSQL's migrations lock as much |
 
+That let a write to another table [show out of order](bugs/write_during_vote_shows_after_migration.md), so every write is now held.
+
 The node first asks the voters for their latest decree, so one that is cut off raises no fence.
 
 This wait is the one place where promise 10 gives way, so we looked for a way out once more, and found none. Once a voter has the decree, its rows can be

@@ -25,7 +25,7 @@ generated columns refuses the least integer in its numeric columns: one value re
 ### Open
 
 - **Values of tens of megabytes pass the memory target**; see below.
-- **Mending follows the majority** (read). If two nodes copy a flipped bit by snapshot, they can outvote a right row.
+- **Mending follows the majority.** In a large fleet, [copies of one flipped bit](bugs/snapshot_copy_overrules_right_row.md) can still outvote a right row.
 - **An unreadable sector ends the process** (read), since pages are mapped. It says which file.
 - **A query's sort has no limit but its time,** so it can fill the data directory's disk until it fails.
 

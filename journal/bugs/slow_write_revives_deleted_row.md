@@ -10,12 +10,11 @@ every node. It took no fault.
 a delete that its statements had never seen, and outranked it.
 
 **Fix.** The writer moves a view to its last commit between two batches, and gives it the ledger of that commit (`Database::show`).
-When the rows come back, an insert is left out if its key's newest delete is not in that ledger, unless the same transaction deleted the
-key first. The conflict rule does that with [nearly any](slow_write_breaks_conflict_rule.md) concurrent insert, and it is counted with those. Pruning stops at the
-view's prune point while the view is open. A snapshot can still bring a file that is pruned further, and a transaction with inserts
-then gets `conflict`.
+At first an insert was then left out if its key's newest delete was not in that ledger. That [lost some inserts](slow_write_breaks_conflict_rule.md), so
+each effect now names the delete that its view had. Pruning stops at the view's prune point while the view is open. A snapshot can still bring a file that is
+pruned further, and a transaction with inserts or deletes then gets `conflict`.
 
-**What was set aside.**
+**What was set aside at first.**
 
 - Sending the insert with what it really knew. The node goes on reporting while the view is open, so peers may have pruned the marker, and
   there the insert would win.
@@ -23,7 +22,7 @@ then gets `conflict`.
 - Comparing times. A delete that arrives late can have an early stamp.
 - Copying the ledger just before the view is opened. The view could then be ahead of it, and an insert that had seen a delete would be lost.
 
-**Cost.** A slow write waits for one more batch before it starts, and the versions of each key that it inserts or deletes are read twice.
+**Cost.** A slow write waits for one more batch before it starts.
 
 **Tests.** `a_slow_write_undoes_only_the_deletes_that_its_view_held` in the disk's suite, and
 `a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_are_refused` in the store's.

@@ -4,21 +4,17 @@ These come from reading the code, or were seen once. None has been staged on rea
 
 | Kind | What may happen | More |
 |---|---|---|
-| Loss | A node that cannot apply a transaction may still report that it holds it, so that a seal passes. | [poison](../poison.md) |
 | Loss | A replaced directory is retired after a grace that the proposing voter's setting decides, and a replay without force skips most of its unsent writes. | [admission](../admission.md) |
 | Loss | One donor's word can evict a node after 10 s. Two rolled-back disks can vouch for each other. | [damage](../damage.md), [sealing](../sealing.md) |
 | Loss | A forked side whose last seal is older than the fleet's last 16,384 runs keeps no copy of the writes that it has pruned. | [forks](mended_fork_drops_writes_unstranded.md) |
 | Loss | Three cut-off nodes that stop in turn each exit with 0, though only they hold their writes. | |
 | Loss | A retired disk whose last run ended before its first report strands a strict write. | [retired holders](retired_holders_strand_strict_write.md) |
 | Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
-| Wrong answer | The audit's majority can overwrite a right row with a wrong one that snapshots have spread. | [assumptions](../assumptions.md) |
 | Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |
 | Wrong answer | On typed columns of 0.1.0, an index can miss a row and an insert can double a key. | [dialect](../postgres-dialect.md) |
 | Wrong answer | `JOIN view USING (column)` does not convert a view's computed column, and so misses rows. | |
 | Wrong answer | `wait` and `stale_seconds` can be untrue while a member has a clone, or after its machine was frozen. | [doubles](../doubles.md), [positions](../positions.md) |
-| Wrong answer | A rolled-back disk that stays the member forgets idempotency keys. A cloned directory answers with its original's. | |
 | Wrong answer | After a replay, the retry of a keyed write that a fork had pruned is told that it succeeded. | |
-| Wrong answer | A node that starts cut off after 48 idle hours stamps too early. | [clocks](../clocks.md) |
 | Wrong answer | Another user's reader keeps a deleted `data.db`. | [file safety](../file-safety.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |

@@ -71,9 +71,9 @@ impl Author {
     }
 
     /// Completes a control transaction, or gives `None` if the ledger has overtaken it.
-    pub fn control(&mut self, ledger: &Ledger, wall: Micros, control: Control) -> Option<Txn> {
+    pub fn control(&mut self, ledger: &Ledger, wall: Micros, mut control: Control) -> Option<Txn> {
         let mut deps = Vec::new();
-        match &control {
+        match &mut control {
             Control::Start { member, .. } => {
                 let record = ledger.member(*member)?;
                 let is_first = record.started.is_none();
@@ -89,7 +89,10 @@ impl Author {
                 deps.push(record.joined);
                 deps.extend(is_first.then(|| ledger.decree_stamp()));
             }
-            Control::Report(_) => deps.extend(ledger.vouched()),
+            Control::Report(report) => {
+                *report = ledger.borne_out(ledger.origins().get(&self.origin)?.member, *report);
+                deps.extend(ledger.vouched());
+            }
             Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
             Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {
                 return None;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::ids::{Micros, Stamp, TxnId};
+use crate::ids::{Micros, OriginId, Stamp, TxnId};
 
 /// The most bytes of encoded row effects in one transaction.
 pub const MAX_ROWS_BYTES: usize = 320 << 20;
@@ -105,6 +105,17 @@ impl Txn {
     /// What must be applied first, besides the origin's previous transaction.
     pub fn deps(&self) -> &[Stamp] {
         &self.deps
+    }
+
+    /// Adds a number that its author's node can know it by. This travels as a dependency on time
+    /// zero, which every release takes as met.
+    pub fn with_tag(mut self, tag: u64) -> Self {
+        self.deps.push(Stamp { time: 0, origin: OriginId(tag) });
+        Self::build(self.id, self.time, self.deps, self.control, self.rows)
+    }
+
+    pub fn tag(&self) -> Option<u64> {
+        self.deps.last().filter(|dep| dep.time == 0).map(|dep| dep.origin.0)
     }
 
     pub fn control(&self) -> Option<&Control> {

@@ -46,10 +46,9 @@ impl Aside {
         let limits = Limits { run_time, ..shared.options.limits };
         let (shared, cancel, outcome) = (shared.clone(), self.cancel.clone(), self.outcome.clone());
         let run = move || {
-            let mut workspace = view::open(&shared);
-            let run = |workspace: &mut Workspace| Ok(workspace.run(&request, &limits, &cancel)?);
-            let local = workspace.as_mut().map_err(|error| error.clone()).and_then(run);
-            drop((workspace, request));
+            let run = |workspace: Workspace| Ok(workspace.run_once(&request, &limits, &cancel)?);
+            let local = view::open(&shared).and_then(run);
+            drop(request);
             THREADS.fetch_sub(1, Relaxed);
             *outcome.lock() = Some(local);
             // The writer holds this from its last look until it sleeps.

@@ -8,7 +8,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
 use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{MemberId, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
@@ -39,6 +39,7 @@ enum Done {
 
 pub struct Batch<'a> {
     shared: &'a Arc<Shared>,
+    member: MemberId,
     origin: OriginId,
     replica: &'a mut Replica,
     author: &'a mut Author,
@@ -90,7 +91,10 @@ impl Storage for Batch<'_> {
 
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Error> {
         let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
-        if self.is_full || rows.iter().any(|(stamp, _)| self.room.postpones(*stamp)) {
+        // Nothing could be retracted from under a note.
+        let is_apart =
+            |txn: &Txn| self.room.postpones(txn.stamp()) || self.note_of_regained(txn).is_some();
+        if self.is_full || txns.iter().any(is_apart) {
             return Ok(false);
         }
         match self.room.fit(&mut self.replica.db, |db| db.apply_together(&rows)) {
@@ -109,11 +113,19 @@ impl Storage for Batch<'_> {
 
     fn record(&mut self, txn: &Txn) -> Result<(), Error> {
         (self.found, self.has_recorded) = (None, true);
-        self.replica.record(txn, &[])
+        let note = self.note_of_regained(txn).unwrap_or_default();
+        replies::save(&mut self.replica.db, &note)?;
+        self.replica.record(txn, &note)
     }
 
-    fn author(&mut self, draft: Control) -> Option<Txn> {
-        self.author.control(&self.replica.ledger, self.shared.wall(), draft)
+    fn author(&mut self, mut draft: Control) -> Option<Txn> {
+        let Replica { db, ledger, .. } = &*self.replica;
+        if let Control::Report(report) = &mut draft {
+            // Peers prune by this, on the word that no later write lacked anything as old.
+            let seen = db.views().map(|view| ledger.counts_as_settled(view.report()));
+            report.settled = seen.fold(report.settled, u64::min);
+        }
+        self.author.control(ledger, self.shared.wall(), draft)
     }
 
     fn write(
@@ -145,7 +157,7 @@ impl Storage for Batch<'_> {
     }
 
     fn is_large(&self, txn: &Txn) -> bool {
-        txn.rows().len() >= LARGE_BYTES
+        txn.rows().len() >= LARGE_BYTES && self.note_of_regained(txn).is_none()
     }
 
     fn prepare(&mut self, txn: &Txn) {
@@ -196,13 +208,14 @@ impl Storage for Batch<'_> {
 impl<'a> Batch<'a> {
     pub fn new(
         shared: &'a Arc<Shared>,
-        origin: OriginId,
+        (member, origin): (MemberId, OriginId),
         replica: &'a mut Replica,
         author: &'a mut Author,
         room: &'a mut Room,
     ) -> Self {
         Self {
             shared,
+            member,
             origin,
             replica,
             author,
@@ -219,6 +232,10 @@ impl<'a> Batch<'a> {
     /// Does waiting jobs. After an error the replica must be dropped.
     pub fn run(mut self) -> Result<(), Error> {
         run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
+    }
+
+    fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {
+        replies::note_of_regained(&self.replica.ledger, self.member, txn)
     }
 
     fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
@@ -241,7 +258,7 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
-        let write = fence::admit(self.shared, self.replica.db.catalog(), write)?;
+        let write = fence::admit(self.shared, write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
@@ -324,7 +341,10 @@ impl<'a> Batch<'a> {
         }
         local.deps.extend(self.author.seal_for(ledger, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
-        let txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
+        let mut txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
+        if let Some(key) = key {
+            txn = txn.with_tag(key.tag());
+        }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
         replies::save(db, &note)?;

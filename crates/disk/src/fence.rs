@@ -1,19 +1,18 @@
 //! Keeps this node's writes in series with the rows of a migration.
 //!
-//! Those rows are made before the vote and applied after it. Meanwhile a write to one of their
-//! tables waits, as it would for a lock, and is refused if the voters take long. Writes to other
-//! tables go on. A decree that has been offered may pass after its client has given up, or after a
-//! restart, so its fence is kept in a file until the outcome is known.
+//! Those rows are made before the vote and applied after it, perhaps from another node's log. A write
+//! that came between would be overwritten, or would show on peers after them. So every write waits, as
+//! it would for a lock, and is refused if the voters take long. A decree that has been offered may
+//! pass after its client has given up, or after a restart, so its fence is kept in a file until the
+//! outcome is known.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{tokenize, tokens};
+use meshrow_schema::lexer::tokens;
 use meshrow_store::Request;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -29,12 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often the writer looks whether a write has waited that long.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// The ids of tables. `None` stands for all.
-type Tables = Option<BTreeSet<u32>>;
-
 #[derive(Default)]
 struct State {
-    tables: Tables,
     /// When its rows were made, and the wait for other nodes began.
     drafted: OnceLock<Duration>,
     /// Once it may have been offered to the voters: the number of the schema that it changes.
@@ -58,7 +53,7 @@ pub struct Undecided {
     saving: Mutex<()>,
 }
 
-/// While it lives, this node's writes that name one of its tables wait. One that is dropped after
+/// While it lives, this node's writes wait. One that is dropped after
 /// its [offer](Self::offer) stays up, for [`Disk::undecided`](crate::Disk::undecided).
 pub struct Fence {
     shared: Arc<Shared>,
@@ -66,19 +61,9 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// Fences the tables that `request` may use after `ddl`. It blocks until every write that has
-    /// begun on them is committed.
-    pub(crate) fn raise(
-        shared: &Arc<Shared>,
-        ddl: &[String],
-        request: &Request,
-    ) -> Result<Self, ApiError> {
-        let catalog = shared.on_writer(|writer| Ok(writer.replica.db.catalog().clone()))?;
-        // These give an existing table another name, by which the request may know it.
-        let names_anew = |sql: &&str| tokenize(sql).iter().any(|it| it.is_any(&["RENAME", "VIEW"]));
-        let aliases = ddl.iter().map(String::as_str).filter(names_anew);
-        let tables = Some(named(&catalog, request.sql().chain(aliases)).collect());
-        let state = Arc::new(State { tables, ..State::default() });
+    /// It blocks until every write that has begun is committed.
+    pub(crate) fn raise(shared: &Arc<Shared>) -> Result<Self, ApiError> {
+        let state = Arc::<State>::default();
         shared.queue.lock().fences.up.push(state.clone());
         let fence = Self { shared: shared.clone(), state };
         // No write passes one that is running, so the answer to an empty one comes after that.
@@ -153,51 +138,47 @@ fn path(db_path: &Path) -> PathBuf {
 fn save(shared: &Shared) -> Result<(), Error> {
     let (_saving, path) = (shared.undecided.saving.lock(), path(&shared.db_path));
     let up = shared.queue.lock().fences.up.clone();
-    let offered: Vec<_> = up.iter().filter_map(|it| Some((it.base.get()?, &it.tables))).collect();
+    let offered: Vec<_> = up.iter().filter_map(|it| it.base.get()).collect();
     match offered.is_empty() {
         true => Ok(if_there(fs::remove_file(path)).map(drop)?),
         false => vote::write_checked(&path, &offered),
     }
 }
 
-/// Raises the fences that an earlier run left. If their file cannot be read, all tables are fenced.
+/// Raises the fences that an earlier run left. If their file cannot be read, one is raised for any schema.
 pub fn restore(shared: &Shared) {
     let saved = match fs::read(path(&shared.db_path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return,
-        bytes => bytes.ok().and_then(|bytes| vote::read_checked::<Vec<(u64, Tables)>>(&bytes)),
+        bytes => bytes.ok().and_then(|bytes| vote::read_checked::<Vec<u64>>(&bytes)),
     };
-    for (base, tables) in saved.unwrap_or_else(|| vec![(u64::MAX, None)]) {
-        let state = Arc::new(State { tables, drafted: Duration::ZERO.into(), base: base.into() });
+    for base in saved.unwrap_or_else(|| vec![u64::MAX]) {
+        let state = Arc::new(State { drafted: Duration::ZERO.into(), base: base.into() });
         shared.queue.lock().fences.up.push(state.clone());
         shared.undecided.waiting.lock().push(state);
     }
 }
 
 /// Gives the write back, unless a fence makes it wait or refuses it.
-pub fn admit(shared: &Shared, catalog: &Catalog, write: Write) -> Option<Write> {
-    let up = shared.queue.lock().fences.up.clone();
-    let named: Option<BTreeSet<_>> = match &write.work {
-        _ if up.is_empty() => return Some(write),
-        Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
-            Some(named(catalog, request.sql().filter(|sql| may_write(sql))).collect())
-        }
-        Work::Replay(_) => None,
-        Work::Aside(_) => return Some(write),
-    };
-    let stops = |state: &&Arc<State>| match (&named, &state.tables) {
-        (Some(named), Some(fenced)) => !named.is_disjoint(fenced),
-        (Some(named), None) => !named.is_empty(),
-        (None, _) => true,
-    };
-    let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
-    let mut stopping = fences.up.iter().filter(stops).peekable();
-    if stopping.peek().is_none() {
+pub fn admit(shared: &Shared, write: Write) -> Option<Write> {
+    let is_fenced = !shared.queue.lock().fences.up.is_empty()
+        && match &write.work {
+            Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
+                request.sql().any(may_write)
+            }
+            Work::Replay(_) => true,
+            Work::Aside(_) => false,
+        };
+    if !is_fenced {
         return Some(write);
     }
-    if let Some(drafted) = stopping.filter_map(|state| state.drafted.get()).min() {
+    let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
+    if fences.up.is_empty() {
+        return Some(write);
+    }
+    if let Some(drafted) = fences.up.iter().filter_map(|state| state.drafted.get()).min() {
         if queue::now() >= write.since.max(*drafted) + PATIENCE {
             let error = "this node waits for the voters to decide on a transaction that changes the \
-                         schema and rows of a table that this write names; nothing was written, so try again";
+                         schema and rows together; nothing was written, so try again";
             let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));
             return None;
         }
@@ -210,8 +191,4 @@ pub fn admit(shared: &Shared, catalog: &Catalog, write: Write) -> Option<Write> 
 /// A statement that only reads takes its place before the migration, and so need not wait.
 fn may_write(sql: &str) -> bool {
     tokens(sql).any(|token| token.is_any(&["INSERT", "REPLACE", "UPDATE", "DELETE"]))
-}
-
-fn named<'a>(catalog: &Catalog, sql: impl Iterator<Item = &'a str>) -> impl Iterator<Item = u32> {
-    sql.flat_map(|sql| catalog.named_in(&tokenize(sql)).0).map(|table| table.id)
 }

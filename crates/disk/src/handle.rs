@@ -109,12 +109,11 @@ impl Disk {
     /// Finds what a script does after a schema change, and changes nothing. This blocks.
     pub fn draft(
         &self,
-        ddl: &[String],
         change: &Change,
         script: Script,
         run_time: Duration,
     ) -> Result<Draft, ApiError> {
-        migration::draft(&self.shared, (ddl, change), &Request::Script(script), run_time)
+        migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
     /// Waits for the fence of a migration whose outcome is unknown, since its client gave up or the

@@ -8,7 +8,7 @@ use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_schema::Change;
 use meshrow_store::Error::{Client, Unappliable};
-use meshrow_store::{Limits, Local, Request};
+use meshrow_store::{Limits, Local, Request, View};
 
 use crate::fence::Fence;
 use crate::queue::Status;
@@ -28,13 +28,13 @@ pub struct Draft {
 /// Runs the change and then the request on a private view of the latest commit.
 pub fn draft(
     shared: &Arc<Shared>,
-    (ddl, change): (&[String], &Change),
+    change: &Change,
     request: &Request,
     run_time: Duration,
 ) -> Result<Draft, ApiError> {
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
-    let fence = Fence::raise(shared, ddl, request)?;
+    let fence = Fence::raise(shared)?;
     let mut local = view::open(shared)?.run_after(change, request, &limits)?;
     if local.rows.len() > MAX_MIGRATION_ROWS_BYTES {
         let error = format!(
@@ -50,21 +50,23 @@ pub fn draft(
     if local.rows.is_empty() {
         return Ok(Draft { results, rows: None, fence });
     }
-    let rows = shared.on_writer(move |writer| stamp(writer, &local))??;
+    let rows = shared.on_writer(move |writer| stamp(writer, local))??;
     Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), fence })
 }
 
 /// Gives the effects a stamp, and says what they knew. The outer error is the disk's.
-fn stamp(writer: &mut Writer, local: &Local) -> Result<Result<MigrationRows, ApiError>, Error> {
+fn stamp(writer: &mut Writer, local: Local) -> Result<Result<MigrationRows, ApiError>, Error> {
     let (db, ledger) = (&mut writer.replica.db, &writer.replica.ledger);
     let time = writer.shared.wall().max(ledger.clock() + 1);
     let stamp = Stamp { time, origin: OriginId(random_id()?) };
     db.set_causal_deletes(ledger.has_causal_deletes());
+    // The rows must meet every marker that their view lacked, so no seal may pass those first.
+    let seen = local.view.as_ref().map_or(ledger, View::ledger);
+    let settled = seen.report().settled.max(seen.prune_point());
     let effects = match db.name_markers(local, stamp) {
         Err(error @ (Unappliable(_) | Client(_))) => return Ok(Err(error.into())),
         named => named?,
     };
-    let settled = ledger.report().settled.max(ledger.prune_point());
     Ok(Ok(MigrationRows { stamp, settled, deps: ledger.frontier(), effects }))
 }
 

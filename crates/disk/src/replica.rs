@@ -12,7 +12,7 @@ use rusqlite::Connection;
 
 use crate::ledger_tail::LedgerTail;
 use crate::saved_ledger::SavedLedger;
-use crate::{Error, replies};
+use crate::{Error, audit, replies};
 
 const APPLIED: &str = "applied";
 const LEDGER: &str = "ledger";
@@ -63,6 +63,7 @@ impl Bookmarks {
     pub fn claim(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
         db.begin()?;
         replies::forget_all(db.connection())?;
+        audit::copy::mark(db)?;
         Self::write(db, log, ledger)?;
         db.commit()?;
         Ok(db.make_durable()?)
@@ -269,7 +270,7 @@ pub fn carry_out(
     match txn.control() {
         None => db.apply_rows(txn.stamp(), txn.rows()),
         Some(Control::Decree { number, decree }) if *number > ledger.decree_number() => {
-            if matches!(decree.schema_change(), Some((_, Some(_)))) {
+            if matches!(decree.schema_change(), Some((_, Some(rows))) if !rows.effects.is_empty()) {
                 // Their stamp is from before the vote, and their locks do not travel with them.
                 db.note_all_locked(txn.stamp().time.max(ledger.clock() + 1));
             }

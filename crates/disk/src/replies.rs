@@ -2,6 +2,8 @@
 //!
 //! A reply is the note of its transaction's log record, so the two are saved or lost together.
 //! It is looked up in a table that is local to the node, and which replay refills.
+//! The transaction carries a hash of the key, so a disk that was rolled back learns from its peers
+//! which keys it has used.
 
 pub mod spare;
 
@@ -9,10 +11,11 @@ use std::io;
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
-use meshrow_core::ids::{Micros, Stamp, TxnId};
+use meshrow_core::ids::{MemberId, Micros, Stamp, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
+use meshrow_core::txn::Txn;
 use meshrow_store::{Database, Statements};
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
@@ -30,6 +33,7 @@ const LARGE_BYTES_KEPT: i64 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
 const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
+const REGAINED_PREFIX: &str = "meshrow-regained-";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
@@ -101,6 +105,16 @@ impl Key {
         Self::new(format!("{REPLAYS_PREFIX}{until:016x}-{first}-{after:016x}"), &Vec::new().into())
     }
 
+    /// What its transaction carries.
+    pub fn tag(&self) -> u64 {
+        xxh3_64(self.text.as_bytes())
+    }
+
+    /// The key under which a write with this tag is kept, if it came back from a peer.
+    fn of_regained(tag: u64) -> Self {
+        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, converted: None }
+    }
+
     /// The keys under which this key's write, which had this stamp, may have been written again.
     fn of_its_replay(&self, db: &Database, stamp: Stamp) -> Result<Vec<Self>, Error> {
         let mut keys = Vec::from_iter(Self::of_replay(stamp));
@@ -124,11 +138,14 @@ impl Key {
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-        let Some(bytes) = found else { return Ok(None) };
+        if found.is_none() && !find.exists([Self::of_regained(self.tag()).text])? {
+            return Ok(None);
+        }
+        let bytes = found.unwrap_or_default();
         if bytes.is_empty() {
             let error = format!(
                 "a write with the Idempotency-Key {:?} has been committed already, and its reply \
-                 was lost when this node's files were damaged",
+                 was lost when this node's files were damaged or rolled back",
                 self.text
             );
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
@@ -185,6 +202,13 @@ impl Key {
         let found = written.found.clone().map_or(Found::Nothing, Found::Position);
         Ok(postcard::to_stdvec(&(note, Coverage { changed: written.changed, found }))?)
     }
+}
+
+/// The note for a keyed write of `member` that its disk has lost, and now gets from a peer.
+pub fn note_of_regained(ledger: &Ledger, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
+    let tag = txn.tag()?;
+    ledger.origins().get(&txn.id().origin).filter(|origin| origin.member == member)?;
+    postcard::to_stdvec(&Key::of_regained(tag)).ok()
 }
 
 /// What the fleet remembers of a migration's idempotency key.

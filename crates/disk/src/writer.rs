@@ -83,8 +83,8 @@ impl<'a> Writer<'a> {
             let has_jobs = self.wait()? && self.keep_room()?;
             *self.shared.busy_since.lock() = Some(Instant::now());
             if has_jobs {
-                let Self { shared, origin, replica, author, room, .. } = self;
-                Batch::new(shared, *origin, replica, author, room).run()?;
+                let Self { shared, member, origin, replica, author, room, .. } = self;
+                Batch::new(shared, (*member, *origin), replica, author, room).run()?;
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
             }
             let task = self.shared.queue.lock().tasks.pop_front();

@@ -36,7 +36,7 @@ use crate::sandbox::Sandbox;
 use crate::turn::Rivals;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
-use crate::{Error, Limits, Result, Schema, copy, file, seal, structure};
+use crate::{Error, Limits, Result, Schema, View, copy, file, seal, structure};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -51,8 +51,8 @@ pub struct Local {
     pub alone_since: Option<Micros>,
     /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
     pub locks: Vec<String>,
-    /// The transactions that its statements saw, if they ran in a workspace.
-    pub seen: Option<Arc<Ledger>>,
+    /// What its statements saw, if they ran in a workspace.
+    pub view: Option<View>,
 }
 
 /// Work that the open batch has done.
@@ -304,18 +304,19 @@ impl Database {
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
-    pub fn adopt_local(&mut self, local: Local, stamp: Stamp) -> Result<Local> {
+    pub fn adopt_local(&mut self, mut local: Local, stamp: Stamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
-        let rows = self.without_lost_inserts(&local)?;
+        self.check_view(&local)?;
+        let (rows, mut view) = (&local.rows, local.view.take());
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
         }
-        let recorded = self.replica.record(Some(&self.conn), stamp, &rows, &self.dir);
+        let recorded = self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
         self.note_locks(&local.locks, stamp);
-        Ok(Local { rows, row_count, deps, seen: None, ..local })
+        Ok(Local { rows, row_count, deps, ..local })
     }
 
     /// Counts every table as locked at this time. See [`Script::locks`](crate::Script::locks).
@@ -368,7 +369,7 @@ impl Database {
         };
         self.own("RELEASE client", &[])?;
         let (rows, row_count) = captured?;
-        let recorded = self.replica.record(None, stamp, &rows, &self.dir);
+        let recorded = self.replica.record(None, None, stamp, &rows, &self.dir);
         let Recorded { rows, deps, .. } = recorded.map_err(|error| match error {
             Error::Unappliable(reason) => self.undo(Error::client(Code::Internal, reason)),
             error => self.undo(error),

@@ -87,4 +87,4 @@ pub use structure::{check_structure, check_trees};
 pub use turn::Rivals;
 pub use unreadable::{allow_restart, prepare_restart};
 pub use versions::pruned_in;
-pub use workspace::{Rehearsal, Rehearsals, Workspace, fork};
+pub use workspace::{Rehearsal, Rehearsals, View, Workspace, fork};

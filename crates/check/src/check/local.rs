@@ -2,6 +2,7 @@
 //!
 //! Once a node has answered, it must go on answering until its own process is disturbed or it is retired,
 //! whatever happens to the network and to other nodes. `overloaded` is a quick refusal that the manual allows.
+//! So is a write's `no_majority`, while its own node may not know the outcome of a migration with rows.
 //!
 //! Waiting shows as time. A cut-off node that waited for a peer would wait until some time limit, so no
 //! request may take [`SLOW`], and the typical request on a cut-off node may not be [`MARGIN`] slower than
@@ -52,7 +53,14 @@ pub fn check(model: &Model, finding: &mut Finding) {
         .txns()
         .filter(|txn| !txn.large)
         .map(|txn| &txn.attempts[0])
-        .filter(|write| !write.strict && write.after.is_none());
+        .filter(|write| !write.strict && write.after.is_none())
+        .filter(|write| {
+            let is_refused =
+                write.reply.as_ref().is_err_and(|it| matches!(it.code(), "no_majority" | "57000"));
+            !(is_refused
+                && write.done - write.sent <= SLOW
+                && may_await_vote(model, write.node, write.sent, write.done))
+        });
     let writes = plain.map(|write| Request {
         node: write.node,
         sent: write.sent,
@@ -65,6 +73,14 @@ pub fn check(model: &Model, finding: &mut Finding) {
     });
     let cut_off = judge(model, "write", writes, finding);
     finding.needs(cut_off, "plain writes on a cut-off node");
+}
+
+/// Whether the node had a migration with rows under way, or one whose outcome its client never learnt.
+fn may_await_vote(model: &Model, node: NodeId, sent: Time, done: Time) -> bool {
+    model.migrations.iter().any(|it| {
+        let is_open = it.done >= sent || it.reply.as_ref().is_err_and(Failure::may_have_committed);
+        it.node == node && it.with_row && it.sent <= done && is_open
+    })
 }
 
 fn reads(model: &Model, wanted: fn(Via) -> bool) -> impl Iterator<Item = Request<'_>> {

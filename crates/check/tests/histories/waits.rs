@@ -1,6 +1,6 @@
-//! How `local` times a transaction that ran more than once.
+//! How `local` judges a transaction that ran more than once, or waited for a vote.
 
-use meshrow_check::history::Route;
+use meshrow_check::history::{Event, Route};
 
 use super::*;
 
@@ -30,5 +30,25 @@ fn only_a_blocks_first_conflicts_end_a_request_and_only_with_peers_in_reach() {
             write.conflicts.pop();
         });
         assert_eq!(script.end(&[id]), broken, "{route:?} {tries:?}");
+    }
+}
+
+#[test]
+fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration_with_rows() {
+    let cases: [(_, _, _, _, &[Promise]); 5] = [
+        (0, true, "unknown_outcome", "no_majority", &NONE),
+        (0, true, "unknown_outcome", "not_ready", &[Local]),
+        (0, true, "no_majority", "no_majority", &[Local]),
+        (0, false, "unknown_outcome", "no_majority", &[Local]),
+        (1, true, "unknown_outcome", "no_majority", &[Local]),
+    ];
+    for (node, with_row, outcome, refusal, broken) in cases {
+        let mut script = Script::new();
+        script.read(0, &[]);
+        script.migrate(node, 100, Err(error(outcome)));
+        let Event::Migration(migration) = script.last() else { unreachable!() };
+        migration.with_row = with_row;
+        script.write_with(0, |write| write.reply = Err(error(refusal)));
+        assert_eq!(script.end(&[]), broken, "{node} {with_row} {outcome} {refusal}");
     }
 }

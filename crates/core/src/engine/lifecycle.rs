@@ -133,8 +133,9 @@ impl Engine {
         if self.durable.awaits_formats_of(self.origin) {
             self.out.act(Action::Author(Control::Understands(FORMAT)));
         }
+        let time = self.clocks().confirmed_level(now).map(|_| self.clocks().wall(now));
         let behind = || self.repair.behind(&self.inbox);
-        if let Some(report) = self.upkeep.report(now, self.inbox.admitted(), behind) {
+        if let Some(report) = self.upkeep.report((now, time), self.inbox.admitted(), behind) {
             self.out.act(Action::Author(Control::Report(report)));
         }
         self.propose_admissions(now);

@@ -23,6 +23,9 @@ const WORD_GAP: Micros = 5 * MILLI;
 const RETIREMENT_GAP: Micros = 2 * SECOND;
 /// How long a voter leaves a chore to each voter that is ahead of it, beyond the time between seals.
 const TURN: Micros = 3 * SECOND;
+/// A fleet that writes nothing still reports this often. A node that restarts with no peer in reach
+/// has only its newest stamp to check its clock against.
+const LONGEST_IDLE: Micros = 3600 * SECOND;
 /// How long pruning waits for a member whose place another has taken, unless a setting says otherwise.
 pub const REPLACED_GRACE: Micros = 3600 * SECOND;
 
@@ -51,6 +54,8 @@ pub struct Upkeep {
     claim_at: Option<Micros>,
     /// When to report, now that another member has left.
     word_at: Option<Micros>,
+    /// The newest time that this node holds, and since when.
+    newest: (Micros, Micros),
     seal_at: Micros,
     retire_at: Micros,
     /// The number of the first decree that this run published.
@@ -73,6 +78,7 @@ impl Upkeep {
             owed: 0,
             claim_at: None,
             word_at: None,
+            newest: (0, 0),
             seal_at: 0,
             retire_at: 0,
             first_published: None,
@@ -89,16 +95,21 @@ impl Upkeep {
         self.owed = 2;
     }
 
-    /// This member's next report, if one is due. The writer must apply all of `ledger` first.
+    /// This member's next report, if one is due. `time` is the time of day, if peers have confirmed it.
     pub fn report(
         &mut self,
-        now: Micros,
+        (now, time): (Micros, Option<Micros>),
         ledger: &Ledger,
         behind: impl FnOnce() -> u64,
     ) -> Option<Report> {
         let period = report_period(ledger);
         let is_awaited = ledger.awaits_word_from(self.me);
-        if !ledger.awaits_seal() && !is_awaited {
+        if self.newest.0 != ledger.clock() {
+            self.newest = (ledger.clock(), now);
+        }
+        let idle =
+            time.map_or(0, |time| time.saturating_sub(ledger.clock())).max(now - self.newest.1);
+        if !ledger.awaits_seal() && !is_awaited && idle < LONGEST_IDLE {
             self.report_at = Micros::MAX;
             return None;
         }

@@ -52,6 +52,18 @@ impl Ledger {
         Report { decree: self.decree_number(), heard, settled, behind: 0 }
     }
 
+    /// `draft`, less what this ledger does not bear out. A report is drafted before the writer has
+    /// applied what it rests on, and the writer may fail to.
+    pub fn borne_out(&self, member: MemberId, draft: Report) -> Report {
+        let held = self.report();
+        Report {
+            decree: draft.decree.min(held.decree),
+            heard: draft.heard.min(held.heard),
+            settled: draft.settled.min(held.settled.max(self.settled_by(member))),
+            behind: draft.behind,
+        }
+    }
+
     /// Whether this node holds more of an ended origin than any start or report vouches for.
     pub fn is_unclaimed(&self, origin: OriginId) -> bool {
         self.origins.get(&origin).is_some_and(|o| o.time > o.claimed) && self.is_ended(origin)

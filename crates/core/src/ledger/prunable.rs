@@ -1,6 +1,7 @@
 //! How far a node may forget versions and markers, which can be less far than history is sealed.
 
 use super::Ledger;
+use crate::control::Report;
 use crate::ids::Micros;
 
 /// From this format on, inserts and deletes say which delete of their key their node knew of.
@@ -23,9 +24,12 @@ impl Ledger {
             return self.prune_point();
         }
         // Retired members count until a seal closes them, which fixes what they wrote.
-        let reports = self.members.values().map(|member| member.report());
-        let settled =
-            reports.map(|it| if it.decree >= self.decreed.epoch { self.settled_in(it) } else { 0 });
+        let settled = self.members.values().map(|member| self.counts_as_settled(member.report()));
         settled.fold(self.prune_point(), Micros::min)
+    }
+
+    /// How far a report still shows that its author held all of history, after the decrees since.
+    pub fn counts_as_settled(&self, report: Report) -> Micros {
+        if report.decree >= self.decreed.epoch { self.settled_in(report) } else { 0 }
     }
 }

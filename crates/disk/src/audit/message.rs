@@ -7,6 +7,7 @@ use meshrow_store::{Bound, Ranges, Readers, hash_row};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use super::copy;
 use crate::replica::Replica;
 use crate::{Error, Run};
 
@@ -61,7 +62,7 @@ pub struct Shown {
     pub history: History,
     /// `None` if there is no row.
     pub hash: Option<u64>,
-    /// The row, if the answer had room for it.
+    /// The row, if the answer had room for it and [vouches](Self::withhold) for it.
     pub row: Option<Vec<Value>>,
 }
 
@@ -72,6 +73,11 @@ impl Shown {
 
     pub fn is_whole(&self) -> bool {
         self.hash.is_some() == self.row.is_some()
+    }
+
+    /// Makes it one that is not whole, and so cannot be copied.
+    fn withhold(&mut self) {
+        self.row = self.hash.is_none().then(Vec::new);
     }
 }
 
@@ -178,7 +184,13 @@ pub fn answer(
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
         Question::Show(keys) => {
-            run.on_writer(move |w| Ok(show(&mut w.replica, subject, &keys)))?.map(Answer::Show)
+            let (mut shown, unchecked) = run.on_writer(move |w| {
+                Ok((show(&mut w.replica, subject, &keys), copy::unchecked(&w.replica.db)?))
+            })?;
+            if unchecked.is_some() {
+                shown.iter_mut().flatten().for_each(Shown::withhold);
+            }
+            shown.map(Answer::Show)
         }
     })
 }

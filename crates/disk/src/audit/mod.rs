@@ -5,6 +5,7 @@
 //! because changes are on their way; a row has diverged only if the same changes made it. It is
 //! mended when a panel of peers overrules this node, and what it held is kept.
 
+pub mod copy;
 mod message;
 mod panel;
 pub mod undo;
@@ -21,6 +22,7 @@ use meshrow_core::engine::{Channel, Lane};
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
+use self::copy::Check;
 use self::message::{Answer, BUCKETS, Key, MAX_ROWS, Message, Question, Shown, Subject};
 use self::panel::{SEATS, Verdict};
 use crate::replica::Replica;
@@ -52,6 +54,9 @@ struct Audit<'a> {
     stopped: bool,
     /// What this pass has found and could not settle.
     unsettled: Option<String>,
+    /// Whether this pass has asked one peer throughout, and found no row on which they may differ.
+    agrees: bool,
+    check: Option<Check>,
 }
 
 /// What came of comparing one range.
@@ -62,8 +67,16 @@ struct Compared {
 
 pub fn run(run: &Run, inputs: Receiver<Input>) {
     let readers = Readers::open(&run.shared.db_path);
-    let mut audit =
-        Audit { run, inputs, readers, peers: Vec::new(), stopped: false, unsettled: None };
+    let mut audit = Audit {
+        run,
+        inputs,
+        readers,
+        peers: Vec::new(),
+        stopped: false,
+        unsettled: None,
+        agrees: false,
+        check: None,
+    };
     // A node that restarts often must not check the same tables each time.
     let mut first_table = fastrand::usize(..);
     while !audit.stopped {
@@ -94,6 +107,7 @@ impl Audit<'_> {
         if !self.is_active() || self.peers.is_empty() {
             return Ok(());
         }
+        self.begin_check()?;
         let mut catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
         let count = catalog.tables.len();
         catalog.tables.rotate_left(first_table.checked_rem(count).unwrap_or(0));
@@ -111,7 +125,7 @@ impl Audit<'_> {
                     _ if !self.is_active() || schema != catalog.version => return Ok(()),
                     None if silences == MAX_SILENCES => return Ok(()),
                     None => {
-                        silences += 1;
+                        (silences, self.agrees) = (silences + 1, false);
                         self.peers.rotate_left(1);
                     }
                     // It may have more to mend than one answer could list.
@@ -122,6 +136,26 @@ impl Audit<'_> {
             }
         }
         self.run.shared.stats.lock().divergence = self.unsettled.take();
+        if let Some(check) = self.check.as_mut().filter(|_| self.agrees) {
+            check.agreed.insert(self.peers[0].0);
+        }
+        let Some(check) = self.check.take_if(|check| check.is_over(&self.peers)) else {
+            return Ok(());
+        };
+        self.run.on_writer(move |writer| check.finish(&mut writer.replica))
+    }
+
+    /// While the file is an unchecked copy, each pass is with a peer that has yet to agree with it.
+    fn begin_check(&mut self) -> Result<(), Error> {
+        let name = self.run.on_writer(|writer| copy::unchecked(&writer.replica.db))?;
+        if self.check.as_ref().map(|check| &check.name) != name.as_ref() {
+            self.check = name.map(|name| Check { name, agreed: HashSet::new() });
+        }
+        if let Some(check) = &self.check {
+            fastrand::shuffle(&mut self.peers);
+            self.peers.sort_by_key(|(peer, _)| check.agreed.contains(peer));
+        }
+        self.agrees = true;
         Ok(())
     }
 
@@ -177,7 +211,10 @@ impl Audit<'_> {
     /// Mends those of these rows on which the peers overrule this node, and gives their count.
     fn settle(&mut self, subject: Subject, name: &str, keys: Vec<Key>) -> Result<u64, Error> {
         let peer = self.peers[0].0;
-        let Some(theirs) = self.ask_to_show(peer, subject, &keys) else { return Ok(0) };
+        let Some(theirs) = self.ask_to_show(peer, subject, &keys) else {
+            self.agrees = false;
+            return Ok(0);
+        };
         let (keys, own) = self
             .run
             .on_writer(move |w| Ok((message::show(&mut w.replica, subject, &keys), keys)))
@@ -186,6 +223,7 @@ impl Audit<'_> {
         let (keys, (theirs, own)): (Vec<_>, (Vec<_>, Vec<_>)) =
             rows.filter(|(_, (theirs, own))| theirs.contradicts(own)).unzip();
         let Some(first) = keys.first() else { return Ok(0) };
+        self.agrees = false;
         let key = first.iter().map(literal).collect::<Vec<_>>().join(", ");
         let found = format!("{} rows of {name} differ from {peer}'s, first at ({key})", keys.len());
 

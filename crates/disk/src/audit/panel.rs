@@ -30,19 +30,21 @@ pub enum Verdict {
 
 /// Judges one row by the opinions of up to `seats` peers. Those whose row other changes made
 /// abstain. It takes a majority of the whole panel, and twice as many as side with this node.
+/// Only those who show the whole row count against it.
 pub fn judge(own: &Shown, opinions: &[&Shown], seats: usize) -> Verdict {
-    let votes = |side: &Shown| {
-        opinions.iter().filter(|it| it.history == own.history && it.hash == side.hash).count()
+    let side_of = |side: &Shown| {
+        let hash = side.hash;
+        opinions.iter().filter(move |it| it.history == own.history && it.hash == hash)
     };
     let rivals = opinions.iter().enumerate().filter(|(_, it)| it.contradicts(own));
-    let Some((index, against)) = rivals.map(|(at, it)| (at, votes(it))).max_by_key(|it| it.1)
-    else {
+    let rivals = rivals.map(|(at, it)| (at, side_of(it).filter(|it| it.is_whole()).count(), it));
+    let Some((index, against, rival)) = rivals.max_by_key(|it| (it.1, it.2.is_whole())) else {
         return Verdict::Upheld;
     };
-    let with = 1 + votes(own);
+    let with = 1 + side_of(own).count();
     if against >= 2 * with && 2 * against > seats + 1 {
         Verdict::Overruled(index)
-    } else if against == 1 && with > 1 {
+    } else if side_of(rival).count() == 1 && with > 1 {
         Verdict::Upheld
     } else {
         Verdict::Disputed
@@ -55,7 +57,8 @@ mod tests {
 
     /// This node holds row 0.
     fn verdict(rows: &[u64], seats: usize) -> Verdict {
-        let shown = |hash| Shown { history: Default::default(), hash: Some(hash), row: None };
+        let shown =
+            |hash| Shown { history: Default::default(), hash: Some(hash), row: Some(Vec::new()) };
         let opinions: Vec<_> = rows.iter().copied().map(shown).collect();
         judge(&shown(0), &Vec::from_iter(&opinions), seats)
     }

@@ -236,6 +236,15 @@ impl Handover for Files<'_, '_> {
 
     fn label(&mut self, ledger: &Ledger) -> Result<(), Error> {
         let (replica, scratch) = (&self.writer.replica, self.writer.dir.scratch());
+        let lacked = self.recent.iter().filter(|txn| !replica.ledger.contains(txn.id()));
+        self.staged.db.begin()?;
+        for note in
+            lacked.filter_map(|txn| replies::note_of_regained(ledger, self.writer.member, txn))
+        {
+            replies::save(&mut self.staged.db, &note)?;
+        }
+        crate::audit::copy::mark(&mut self.staged.db)?;
+        self.staged.db.commit()?;
         replica.prepare(&mut self.staged.db, ledger)?;
         // This is the last step whose failure costs only the snapshot. The page journal will get the
         // draft's room.

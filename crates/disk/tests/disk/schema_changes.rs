@@ -53,7 +53,7 @@ fn a_key_that_an_earlier_release_saved_with_converted_statements_still_matches()
 }
 
 #[test]
-fn an_offered_migration_fences_its_tables_across_restarts_until_it_is_settled() {
+fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     host.change_schema("CREATE TABLE other (k INTEGER PRIMARY KEY)");
@@ -63,7 +63,7 @@ fn an_offered_migration_fences_its_tables_across_restarts_until_it_is_settled() 
     let pin = Pin::at(SystemTime::now());
     let line = Line { statement: raise.into(), made_for: None, pin, input: None, copies: false };
     let script = Script { new: vec![Arc::new(line)], ..Script::default() };
-    let draft = host.disk.draft(&ddl, &change, script, Duration::MAX).unwrap();
+    let draft = host.disk.draft(&change, script, Duration::MAX).unwrap();
     drop(draft.fence.offer(host.disk.with_ledger(|ledger| ledger.schema_number())).unwrap());
     let restart = |host| {
         drop(host);
@@ -75,7 +75,7 @@ fn an_offered_migration_fences_its_tables_across_restarts_until_it_is_settled() 
 
     let host = restart(host);
     assert!(is_refused(&host, raise));
-    host.write("INSERT INTO other VALUES (1)").unwrap();
+    assert!(is_refused(&host, "INSERT INTO other VALUES (1)"));
     host.write("SELECT * FROM t").unwrap();
 
     std::fs::write(dir.path().join("undecided"), "damaged").unwrap();

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use meshrow_api::ApiError;
 use meshrow_core::control::{Control, Decree, Migration};
+use meshrow_core::engine::{Action, Event};
+use meshrow_core::ledger::Ledger;
 use meshrow_disk::{Disk, Options};
 use meshrow_schema::Catalog;
 use meshrow_store::{Input, Line, Pin, Record, Script};
@@ -35,6 +37,25 @@ fn line(sql: &str, input: Option<Box<dyn Input>>) -> Arc<Line> {
     Arc::new(Line { statement: sql.into(), made_for: None, pin, input, copies: false })
 }
 
+/// Gives `run` a script of `sql`, and calls `meanwhile` once that has run on its view.
+fn racing<T: Send>(
+    disk: &Disk,
+    sql: &[&str],
+    run: impl FnOnce(&Disk, Script) -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
+    let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
+    let mut new: Vec<_> = [LARGE].iter().chain(sql).map(|sql| line(sql, None)).collect();
+    new.push(line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait))))));
+    std::thread::scope(|scope| {
+        let running = scope.spawn(|| run(disk, Script { new, ..Script::default() }));
+        arrived.recv_timeout(PATIENCE).unwrap();
+        meanwhile();
+        go_on.send(()).unwrap();
+        running.join().unwrap()
+    })
+}
+
 struct Pair {
     here: Host,
     peer: Host,
@@ -58,38 +79,18 @@ impl Pair {
         block_on(self.here.disk.wait_for(token));
     }
 
-    /// Gives `run` a script of `sql`, and calls `meanwhile` once that has run on its view.
-    fn racing<T: Send>(
-        &self,
-        sql: &[&str],
-        run: impl FnOnce(&Disk, Script) -> T + Send,
-        meanwhile: impl FnOnce(),
-    ) -> T {
-        let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
-        let mut new: Vec<_> = [LARGE].iter().chain(sql).map(|sql| line(sql, None)).collect();
-        new.push(line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait))))));
-        std::thread::scope(|scope| {
-            let disk = &self.here.disk;
-            let running = scope.spawn(|| run(disk, Script { new, ..Script::default() }));
-            arrived.recv_timeout(PATIENCE).unwrap();
-            meanwhile();
-            go_on.send(()).unwrap();
-            running.join().unwrap()
-        })
-    }
-
     fn commit(&self, sql: &[&str], meanwhile: &dyn Fn()) {
         let run =
             |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
-        self.racing(sql, run, meanwhile).unwrap();
+        racing(&self.here.disk, sql, run, meanwhile).unwrap();
     }
 
     fn commit_with_ddl(&self, sql: &[&str], meanwhile: &dyn Fn()) {
         let (ddl, disk) = (["CREATE INDEX by_v ON t (v)".to_owned()], &self.here.disk);
         let catalog = self.here.readers().with(|conn| Ok(Catalog::load(conn).unwrap())).unwrap();
         let change = meshrow_schema::plan(&catalog, &ddl).unwrap();
-        let run = |disk: &Disk, script| disk.draft(&ddl, &change, script, Duration::MAX);
-        let draft = self.racing(sql, run, meanwhile).unwrap();
+        let run = |disk: &Disk, script| disk.draft(&change, script, Duration::MAX);
+        let draft = racing(&self.here.disk, sql, run, meanwhile).unwrap();
         let (number, base) = disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
         let (change, rows) = (change.encode().into(), draft.rows.clone());
         let decree = Decree::Migration(Box::new(Migration { base, change, key: None, rows }));
@@ -142,43 +143,65 @@ fn the_rows_of_a_migration_undo_only_the_deletes_that_their_view_held() {
 
 /// The insert knew of one of two concurrent deletes, and the other delete knew of none.
 #[test]
-#[should_panic(expected = "the conflict rule keeps the insert")]
-fn known_issue_that_a_slow_insert_loses_to_a_delete_that_knew_less() {
-    let pair = Pair::new();
-    pair.peer_writes(&["INSERT INTO t VALUES (1, 'old')"]);
-    pair.here.write("DELETE FROM t").unwrap();
-    pair.commit(&["INSERT INTO t VALUES (1, 'new')"], &|| pair.peer_writes(&["DELETE FROM t"]));
-    assert_eq!(pair.rows(), "1new", "the conflict rule keeps the insert");
+fn a_slow_insert_outranks_a_delete_that_knew_less() {
+    for commit in [Pair::commit, Pair::commit_with_ddl] {
+        let pair = Pair::new();
+        pair.peer_writes(&["INSERT INTO t VALUES (1, 'old')"]);
+        pair.here.write("DELETE FROM t").unwrap();
+        let meanwhile = || pair.peer_writes(&["DELETE FROM t"]);
+        commit(&pair, &["INSERT INTO t VALUES (1, 'new')"], &meanwhile);
+        assert_eq!(pair.rows(), "1new");
+    }
 }
 
 /// The insert knew of the peer's delete, and the slow delete's view held none.
 #[test]
-#[should_panic(expected = "the conflict rule keeps the insert")]
-fn known_issue_that_a_slow_delete_outranks_an_insert_that_knew_more() {
-    let pair = Pair::new();
-    pair.peer_writes(&["INSERT INTO t VALUES (1, 'old')"]);
-    pair.commit(&["DELETE FROM t"], &|| pair.peer_writes(&["DELETE FROM t"]));
-    pair.peer_writes(&["INSERT INTO t VALUES (1, 'new')"]);
-    assert_eq!(pair.rows(), "1new", "the conflict rule keeps the insert");
+fn a_slow_delete_loses_to_an_insert_that_knew_more() {
+    for commit in [Pair::commit, Pair::commit_with_ddl] {
+        let pair = Pair::new();
+        pair.peer_writes(&["INSERT INTO t VALUES (1, 'old'), (2, 'old')"]);
+        commit(&pair, &["DELETE FROM t"], &|| pair.peer_writes(&["DELETE FROM t WHERE k = 1"]));
+        pair.peer_writes(&["INSERT INTO t VALUES (1, 'new')"]);
+        assert_eq!(pair.rows(), "1new");
+    }
 }
 
-/// A voter publishes a decree whose proposer has gone quiet, and knows only of its draft's causes.
+/// Otherwise peers could prune a marker before the write that must meet it.
+#[test]
+fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let settle = || {
+        let report = || {
+            host.act(Action::Author(Control::Report(host.disk.with_ledger(Ledger::report))));
+            host.expect(|event| match event {
+                Event::Committed(txns) => txns.iter().find_map(|txn| match txn.control() {
+                    Some(Control::Report(report)) => Some(report.settled),
+                    _ => None,
+                }),
+                _ => None,
+            })
+        };
+        (0..3).map(|_| report()).max().unwrap()
+    };
+    let before = settle();
+    let seen = host.disk.with_ledger(Ledger::clock);
+    let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
+    let meanwhile = || assert!((before..=seen).contains(&settle()));
+    let written = racing(&host.disk, &["INSERT INTO t VALUES (1, 1)"], run, meanwhile).unwrap();
+    assert!(settle() >= written.token.time);
+}
+
+/// A voter publishes a decree whose proposer has gone quiet. Only one with rows holds writes back.
 #[test]
 #[should_panic(expected = "the peer shows the migration first")]
-fn known_issue_that_a_write_during_its_nodes_vote_may_show_after_the_migration() {
+fn known_issue_that_a_write_during_a_vote_on_ddl_alone_may_show_after_it() {
     let Pair { here, peer, _dirs } = Pair::new();
-    here.change_schema("CREATE TABLE other (k INTEGER PRIMARY KEY)");
-    let ddl = ["CREATE INDEX by_v ON t (v)".to_owned()];
+    let ddl = ["CREATE INDEX by_v ON t (v)"];
     let change = meshrow_schema::plan(here.readers().schema().unwrap().catalog(), &ddl).unwrap();
-    let script =
-        Script { new: vec![line("INSERT INTO t VALUES (1, 1)", None)], ..Script::default() };
-    let rows = here.disk.draft(&ddl, &change, script, Duration::MAX).unwrap().rows;
-    let (number, base, causes) =
-        here.disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number(), it.position()));
-    peer.opened.run.apply(everything(&here));
-    block_on(peer.disk.wait_for(causes));
-    let earlier = here.write("INSERT INTO other VALUES (1)").unwrap().token;
-    let migration = Migration { base, change: change.encode().into(), key: None, rows };
+    let (number, base) = here.disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
+    let earlier = here.write("INSERT INTO t VALUES (1, 1)").unwrap().token;
+    let migration = Migration { base, change: change.encode().into(), key: None, rows: None };
     peer.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
     assert!(peer.disk.holds(earlier), "the peer shows the migration first");
 }

@@ -189,3 +189,41 @@ fn after_one_long_write_a_small_one_passes_the_next_which_still_runs_once_and_wh
     assert!([long, small, first, second].is_sorted());
     assert_eq!(host.number("SELECT sum(v) FROM t"), 403_000);
 }
+
+#[test]
+fn a_disk_that_was_rolled_back_learns_its_keys_with_the_writes_that_it_had_lost() {
+    let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+    let host = Host::found(dir.path(), Options::default());
+    host.write("INSERT INTO t VALUES (0, 0)").unwrap();
+    drop(host);
+    copy(dir.path(), image.path());
+    // An image of a disk has the same inodes, by which a directory knows that it is no copy.
+    let (identity, inode) = (dir.path().join("identity"), dir.path().join("inode"));
+    std::fs::hard_link(&identity, &inode).unwrap();
+    let host = Host::start(dir.path(), Options::default());
+    // Enough to be merged together, and one that is large.
+    let writes: Vec<_> = ([1000; 40].into_iter().chain([600_000]).enumerate())
+        .map(|(at, bytes)| {
+            (format!("key {at}"), format!("INSERT INTO t VALUES ({at} + 1, zeroblob({bytes}))"))
+        })
+        .collect();
+    let write = |(key, sql): &(String, String)| host.write_keyed(key, sql).unwrap().token;
+    let (last, lost) = (writes.iter().map(write).max().unwrap(), everything(&host));
+    drop(host);
+    for segment in dir.path().join("log").read_dir().unwrap() {
+        std::fs::remove_file(segment.unwrap().path()).unwrap();
+    }
+    std::fs::rename(inode, identity).unwrap();
+    copy(image.path(), dir.path());
+
+    let host = Host::open(dir.path(), Options::default());
+    host.opened.run.apply(lost);
+    block_on(host.disk.wait_for(last));
+    host.start_origin();
+    for (key, sql) in &writes {
+        let refusal = host.write_keyed(key, sql).unwrap_err();
+        assert!(refusal.code == Code::Conflict && refusal.error.contains("committed already"));
+    }
+    host.write_keyed("new", "DELETE FROM t WHERE k = 0").unwrap();
+    assert_eq!(host.rows(), 41);
+}

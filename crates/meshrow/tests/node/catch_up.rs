@@ -368,6 +368,49 @@ fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
 }
 
 #[test]
+fn a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one() {
+    let fleet = TestFleet::up(3, 1);
+    let (right, copy) = (fleet.n(1), fleet.n(2));
+    right.write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
+    right.write("DELETE FROM items WHERE id = 2").ok();
+    fleet.all().iter().for_each(await_seal);
+    fleet.stop("n2").unwrap();
+    std::fs::remove_dir_all(fleet.node("n2").unwrap().dir).unwrap();
+    fleet.tamper("n0", "UPDATE items SET value = 'wrong'");
+    fleet.stop("n1").unwrap();
+    fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
+    eventually("it has n0's snapshot", || {
+        let status = copy.get("/v1/status");
+        status.status == 200 && status.json()["counters"]["snapshots_installed"] == 1
+    });
+    fleet.start("n1").unwrap();
+    copy.await_health();
+    assert_eq!(copy.rows("SELECT value FROM items"), json!([["wrong"]]));
+    // So that its next warning comes of asking both.
+    fleet.stop("n1").unwrap();
+    fleet.start("n1").unwrap();
+    eventually("it has judged the row", || {
+        let warnings = right.status()["warnings"].to_string();
+        warnings.contains("rows of items differ") || warnings.contains("mended.sql")
+    });
+    assert_eq!(right.rows("SELECT value FROM items"), json!([["right"]]));
+}
+
+#[test]
+fn a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
+    fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
+    fleet.all().iter().for_each(await_seal);
+    fleet.wipe("n2").unwrap();
+    let file = Connection::open(db_path(&fleet, "n2")).unwrap();
+    let sql = "SELECT length(value) FROM _meshrow_meta WHERE key = 'unchecked'";
+    eventually("it is checked", || file.query_row(sql, [], |row| row.get(0)) == Ok(0));
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
+    eventually("the row is mended", || counter(&fleet.n(1), "rows_mended") == 1);
+}
+
+#[test]
 fn two_nodes_that_differ_say_so_and_change_nothing() {
     let fleet = TestFleet::up(2, 1);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();

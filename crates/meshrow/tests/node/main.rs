@@ -34,6 +34,7 @@ mod proxy;
 mod restarts;
 mod restores;
 mod retiring;
+mod retries;
 mod schema_changes;
 mod schema_files;
 mod shapes;

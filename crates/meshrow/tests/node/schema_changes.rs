@@ -1,8 +1,9 @@
 //! Keyed writes, and queries and subscriptions over HTTP, across changes to the schema.
 
+use meshrow_fleet::LinkSettings;
 use serde_json::json;
 
-use crate::harness::{TestFleet, numbers};
+use crate::harness::{TestFleet, eventually, numbers};
 use crate::live::open;
 
 fn tiers(limit: u32) -> String {
@@ -76,4 +77,23 @@ fn a_keyed_write_is_known_again_after_a_migration() {
     node.migrate("ALTER TABLE items RENAME COLUMN at TO seen").ok();
     assert_eq!(node.write_keyed("once", "", sql).token(), token);
     node.write_keyed("once", "", "DELETE FROM items").refused(409, "conflict", "different");
+}
+
+/// Votes overtake a large write on a thin link, and a voter publishes a decree that is slow to come.
+#[test]
+fn no_peer_shows_a_schema_change_before_its_nodes_earlier_write() {
+    let fleet = TestFleet::up(3, 3);
+    fleet.set_links(LinkSettings { wan_mbit: Some(2.0), ..LinkSettings::default() }).unwrap();
+    fleet.n(0).write("INSERT INTO items VALUES (1, randomblob(1500000))").ok();
+    let ddl = json!(["ALTER TABLE items ADD COLUMN later"]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| fleet.n(0).post("/v1/migrations?timeout=60", ddl).ok());
+        for peer in [fleet.n(1), fleet.n(2)] {
+            scope.spawn(move || {
+                let count = || peer.query("", "SELECT count(*), count(later) FROM items");
+                eventually("the peer has the column", || count().status == 200);
+                assert_eq!(count().rows(), json!([[1, 0]]));
+            });
+        }
+    });
 }

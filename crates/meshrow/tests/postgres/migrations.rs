@@ -147,7 +147,7 @@ async fn a_migration_on_a_node_that_is_cut_off_holds_up_no_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_is_killed_during_its_vote_refuses_writes_to_those_tables_until_it_knows() {
+async fn a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows() {
     // Votes between regions take long enough to be cut short.
     let dir = tempfile::tempdir().unwrap();
     let options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(5, 5);
@@ -170,8 +170,10 @@ async fn a_node_that_is_killed_during_its_vote_refuses_writes_to_those_tables_un
         fleet.partition("n4").unwrap();
         fleet.start("n4").unwrap();
         let writer = cluster.connect("n4").await;
-        writer.batch_execute("INSERT INTO things (n) VALUES (1)").await.unwrap();
+        // Peers would show a write to another table after the migration, and this node before it.
+        let other = writer.batch_execute("INSERT INTO things (n) VALUES (1)").await;
         let mut outcome = writer.batch_execute(raise).await;
+        assert!(other.is_err() || outcome.is_ok(), "a write passed an undecided migration");
         fleet.heal().unwrap();
         let deadline = Instant::now() + Duration::from_secs(120);
         while outcome.is_err() {

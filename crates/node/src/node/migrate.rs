@@ -134,7 +134,7 @@ impl Node {
             let began = Instant::now();
             let drafted = match &script {
                 Some(script) => {
-                    cancel.unless(self.draft(&order, &change, script, options)).await?.map(Some)
+                    cancel.unless(self.draft(&change, script, options)).await?.map(Some)
                 }
                 None => Ok(None),
             };
@@ -149,9 +149,11 @@ impl Node {
             };
             let has_effects = rows.is_some();
             let follows = !options.after.is_empty() && !change.is_empty();
-            let rows = rows.or_else(|| follows.then(|| self.no_rows()));
+            let mut rows = rows.or_else(|| follows.then(|| self.no_rows(Ledger::frontier)));
             if rows.is_some() {
                 cancel.unless(self.spread_causes(order.deadline)).await??;
+            } else if !change.is_empty() {
+                rows = self.after_own_writes().await?;
             }
             let enacting = self.enact(&order, base, &change, rows);
             let enacted = match fence {
@@ -174,17 +176,16 @@ impl Node {
         Ok(WriteReply { time: started.elapsed().as_secs_f64(), token: token.to_string(), ..reply })
     }
 
-    /// Finds what the script does after the change. Its fence also covers the steps before the DDL.
+    /// Finds what the script does after the change.
     async fn draft(
         &self,
-        order: &Order,
         change: &Change,
         script: &Script,
         options: &WriteOptions,
     ) -> Result<Draft, ApiError> {
-        let (disk, ddl, change) = (self.0.disk.clone(), order.ddl.clone(), change.clone());
+        let (disk, change) = (self.0.disk.clone(), change.clone());
         let (again, run_time) = (script.clone(), options.timeout.unwrap_or(Duration::MAX));
-        let drafting = unblock(move || disk.draft(&ddl, &change, again, run_time));
+        let drafting = unblock(move || disk.draft(&change, again, run_time));
         // The fence waits for the writer, and that counts too.
         let draft = timeout(run_time, drafting).await.unwrap_or_else(|_| Err(timed_out()))?;
         self.confirm_earlier_stages(script, options).await.map(|()| draft)
@@ -219,13 +220,27 @@ impl Node {
     }
 
     /// Only a decree's rows can follow other writes, so one that must follow some gets an empty set.
-    fn no_rows(&self) -> MigrationRows {
+    fn no_rows(&self, deps: impl FnOnce(&Ledger) -> Vec<Stamp>) -> MigrationRows {
         self.0.disk.with_ledger(|ledger| MigrationRows {
             stamp: Stamp { time: ledger.clock() + 1, origin: OriginId(fastrand::u64(1..)) },
             settled: ledger.report().settled.max(ledger.prune_point()),
-            deps: ledger.frontier(),
+            deps: deps(ledger),
             effects: Default::default(),
         })
+    }
+
+    /// Any voter may publish a decree, so its place in this node's log does not put it after the
+    /// writes that came first there.
+    async fn after_own_writes(&self) -> Result<Option<MigrationRows>, ApiError> {
+        let member = self.0.engine.inspect(|running| running.member).await;
+        let member = member.ok_or_else(|| self.not_ready())?;
+        let rows = self.no_rows(|ledger| {
+            let is_own = |dep: &Stamp| {
+                ledger.origins().get(&dep.origin).is_some_and(|it| it.member == member)
+            };
+            ledger.frontier().into_iter().filter(is_own).collect()
+        });
+        Ok(Some(rows).filter(|rows| !rows.deps.is_empty()))
     }
 
     /// A voter accepts a decree only once it holds the writes that its rows follow. While those

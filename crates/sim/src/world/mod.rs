@@ -22,7 +22,7 @@ use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Event, REPLACED_GRACE, State};
-use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND, Stamp};
 use meshrow_core::ledger::Origin;
 use meshrow_core::replica::mark::Mark;
 use meshrow_core::transfer::ImageId;
@@ -108,6 +108,8 @@ pub struct Machine {
     pub skew: i64,
     /// The bytes of transactions that its writer gets through in a second, if it is a slow one.
     pub writer_speed: Option<u64>,
+    /// A peer's transaction that its writer fails to apply.
+    pub unappliable: Option<Stamp>,
     pub trip: Option<Trip>,
     /// What a crash goes back to, when a planted bug skips a sync.
     unsynced: Option<Disk>,
@@ -215,6 +217,7 @@ impl World {
             former_member: None,
             skew: 0,
             writer_speed: None,
+            unappliable: None,
             trip: None,
             unsynced: None,
         });

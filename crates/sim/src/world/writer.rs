@@ -103,13 +103,13 @@ impl Storage for Model<'_> {
         Ok(())
     }
 
-    fn apply(&mut self, _: &Txn) -> Result<bool, PowerCut> {
-        Ok(true)
+    fn apply(&mut self, txn: &Txn) -> Result<bool, PowerCut> {
+        Ok(self.world.machines[self.host].unappliable != Some(txn.stamp()))
     }
 
-    fn apply_together(&mut self, _: &[Txn]) -> Result<bool, PowerCut> {
+    fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, PowerCut> {
         self.world.count("batch: merged transactions together");
-        Ok(true)
+        Ok(txns.iter().all(|txn| matches!(self.apply(txn), Ok(true))))
     }
 
     fn retract(&mut self, _: usize) -> Result<(), PowerCut> {

@@ -154,3 +154,21 @@ fn a_node_that_was_down_while_slow_clocks_were_put_right_moves_no_stamps_ahead()
         });
     }
 }
+
+#[test]
+fn a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order() {
+    play(3, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world
+            .until("idle", |world| world.hosts().all(|it| !world.disk(it).ledger.awaits_seal()))?;
+        for days in 1..=3 {
+            world.machines.iter_mut().for_each(|machine| machine.skew = days * 24 * HOUR);
+            world.run(15 * SECOND)?;
+        }
+        boot_cut_off(world, 2, 72 * HOUR)?;
+        let older = world.commit(0, Upsert(1, 7))?;
+        world.run(3 * SECOND)?;
+        assert!(world.commit(2, Upsert(1, 7))? > older);
+        Ok(())
+    });
+}

@@ -3,7 +3,7 @@
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_core::wire::{Standing, Summary};
 use meshrow_sim::world::Statement::{Delete, Update, Upsert};
-use meshrow_sim::world::{Restore, Settings, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
 use crate::stage::{Outcome, Stage, play, play_with};
 
@@ -198,5 +198,31 @@ fn four_members_retire_a_dead_one_without_force_though_another_has_restarted() {
         world.crash(1);
         world.start(1)?;
         world.must_retire(2, dead)
+    });
+}
+
+#[test]
+fn no_seal_passes_a_write_that_a_member_fails_to_apply() {
+    play(3, |world| {
+        world.isolate(&[2]);
+        let stamp = world.commit(0, Upsert(1, 7))?;
+        world.machines[2].unappliable = Some(stamp);
+        // It gets the write again and again, with all that has followed it, while its writer is busy.
+        world.machines[2].writer_speed = Some(200);
+        world.heal();
+        for step in 0..600 {
+            if step % 5 == 0 {
+                world.write(1, vec![Upsert(1, 8)], Mode::Local);
+            }
+            world.run(SECOND / 10)?;
+            let (ledger, member) = (&world.disk(0).ledger, world.disk(2).member);
+            assert!(
+                ledger.member(member).unwrap().report().heard < stamp.time,
+                "it claims the write"
+            );
+            assert!(ledger.prune_point() < stamp.time);
+        }
+        (world.machines[2].unappliable, world.machines[2].writer_speed) = (None, None);
+        Ok(())
     });
 }

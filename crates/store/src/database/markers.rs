@@ -3,8 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use meshrow_api::Code;
 use meshrow_core::ids::{Micros, Stamp};
 use meshrow_core::ledger::Ledger;
+use meshrow_core::rows::{EffectReader, Op};
 
 use super::Database;
 use crate::{Error, Local, Result, Workspace};
@@ -20,27 +22,40 @@ impl Database {
         workspace.move_to(seen)
     }
 
-    /// How far towards `point` pruning may go. A workspace's inserts have yet to meet the markers
-    /// that came after it was [shown](Self::show).
-    fn spare_views(&self, point: Micros) -> Micros {
-        let views = self.views.iter().filter_map(Weak::upgrade);
-        views.map(|seen| seen.prune_point()).fold(point, Micros::min)
+    /// The ledgers of the workspaces that were [shown](Self::show), and whose rows may yet come.
+    pub fn views(&self) -> impl Iterator<Item = Arc<Ledger>> {
+        self.views.iter().filter_map(Weak::upgrade)
     }
 
-    /// A workspace's effects, less the inserts that lose to a delete which it had not seen.
-    pub(super) fn without_lost_inserts(&mut self, local: &Local) -> Result<Bytes> {
-        let Some(seen) = &local.seen else { return Ok(local.rows.clone()) };
-        let (rows, lost) = self.replica.skip_uninformed_inserts(&local.rows, seen, &self.dir)?;
-        self.lost_inserts += lost;
-        Ok(rows)
+    /// How far towards `point` pruning may go. A workspace's inserts have yet to meet the markers
+    /// that came after it was shown.
+    fn spare_views(&self, point: Micros) -> Micros {
+        self.views().map(|seen| seen.prune_point()).fold(point, Micros::min)
+    }
+
+    /// Fails if a marker that a workspace had not seen may be gone, which takes a snapshot.
+    pub(super) fn check_view(&self, local: &Local) -> Result<()> {
+        if local.view.as_ref().is_none_or(|view| self.pruned() <= view.ledger().prune_point()) {
+            return Ok(());
+        }
+        let mut effects = EffectReader::new(&local.rows);
+        while let Some(effect) = effects.read()? {
+            if effect.op != Op::Update {
+                let error = "this node installed a snapshot while the transaction ran, so run it \
+                             again; nothing was written";
+                return Err(Error::client(Code::Conflict, error));
+            }
+        }
+        Ok(())
     }
 
     /// Makes a workspace's inserts and deletes say which deletes they knew of, without applying
     /// them. Call it between batches. Effects of tables that do not exist yet stay as they are.
-    pub fn name_markers(&mut self, local: &Local, stamp: Stamp) -> Result<Bytes> {
+    pub fn name_markers(&mut self, mut local: Local, stamp: Stamp) -> Result<Bytes> {
+        self.check_view(&local)?;
         self.begin()?;
-        let rows = self.without_lost_inserts(local);
-        let recorded = rows.and_then(|rows| self.replica.record(None, stamp, &rows, &self.dir));
+        let recorded =
+            self.replica.record(None, local.view.as_mut(), stamp, &local.rows, &self.dir);
         self.rollback()?;
         Ok(recorded?.rows)
     }

@@ -6,16 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashSet;
-use meshrow_api::Code;
 use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::ledger::Ledger;
-use meshrow_core::rows::{EffectReader, EffectWriter, Knew, Op, RowVersions, put_knew};
+use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
 use rusqlite::Connection;
 
 use super::Replica;
 use crate::script::conflict;
-use crate::{Error, Result, Spool};
+use crate::{Error, Result, Spool, View};
 
 /// A spool takes a long value in parts of this size, so that it never holds much.
 const COPY_BYTES: usize = 1 << 20;
@@ -45,60 +42,13 @@ impl Replica {
         if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }
     }
 
-    /// Takes out of effects that were made on a view holding only `seen` each insert whose key has
-    /// been deleted since, and counts those. The merge rule would skip them on every node. They
-    /// are not sent, because this node may have reported the delete as settled meanwhile, and
-    /// peers may then have pruned its marker.
-    pub fn skip_uninformed_inserts(
-        &mut self,
-        rows: &Bytes,
-        seen: &Ledger,
-        dir: &Arc<Path>,
-    ) -> Result<(Bytes, u64)> {
-        let (mut effects, mut lost) = (EffectReader::new(rows), Vec::new());
-        // Keys with an unseen delete that the transaction has deleted as well.
-        let (mut deleted, mut place) = (HashSet::default(), 0_u64);
-        while self.has_causal_deletes
-            && let Some(effect) = effects.read()?
-        {
-            place += 1;
-            if effect.op == Op::Update || !self.encode_key(effect)? {
-                continue;
-            }
-            if effect.op == Op::Insert && self.versions.pruned() > seen.prune_point() {
-                let error = "this node installed a snapshot while the transaction ran, so run it \
-                             again; nothing was written";
-                return Err(Error::client(Code::Conflict, error));
-            }
-            let known = self.versions.get(&self.key, Stamp::default(), Op::Insert)?;
-            if known.is_none_or(|versions| seen.holds(versions.life.deleted)) {
-                continue;
-            }
-            if effect.op == Op::Delete {
-                deleted.insert(self.key.clone());
-            } else if !deleted.contains(&self.key) {
-                lost.push(place);
-            }
-        }
-        if lost.is_empty() {
-            return Ok((rows.clone(), 0));
-        }
-        let (mut effects, mut place) = (EffectReader::new(rows), 0);
-        let (mut kept, mut writer) = (Spool::new(dir.clone()), EffectWriter::default());
-        while let Some(effect) = effects.read()? {
-            place += 1;
-            if lost.binary_search(&place).is_err() {
-                kept.add_effect(&mut writer, effect.clone())?;
-            }
-        }
-        Ok((kept.finish()?, lost.len() as u64))
-    }
-
     /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass
-    /// their connection as `unchanged`. A long result is kept in `dir`.
+    /// their connection as `unchanged`. If it ran in a workspace, pass its `view`. A long result is
+    /// kept in `dir`.
     pub fn record(
         &mut self,
         unchanged: Option<&Connection>,
+        mut view: Option<&mut View>,
         stamp: Stamp,
         rows: &Bytes,
         dir: &Arc<Path>,
@@ -124,8 +74,13 @@ impl Replica {
                     let last = deps.entry(since.origin).or_insert(since);
                     *last = since.max(*last);
                 }
-                let causal = effect.op != Op::Update && self.has_causal_deletes;
-                effect.knew = if causal { versions.life.knew(stamp, pruned) } else { Knew::Own };
+                effect.knew = match (versions.life.knew(stamp, pruned), &mut view) {
+                    _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
+                    (Knew::Delete(newest), Some(view)) if !view.ledger().holds(newest) => {
+                        view.knew(&self.key, stamp)?
+                    }
+                    (knew, _) => knew,
+                };
                 if let Some(conn) = unchanged {
                     self.merge_into(conn, stamp, effect, versions)?;
                 } else {

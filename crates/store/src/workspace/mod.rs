@@ -8,6 +8,7 @@ mod layer;
 mod overlay;
 mod rehearsal;
 mod snapshot;
+mod view;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use self::fork::fork;
 pub(crate) use self::fork::fork_with_pages;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
+pub use self::view::View;
 use crate::cache::Cache;
 use crate::capture::Capture;
 use crate::layout::Layout;
@@ -89,7 +91,7 @@ impl Workspace {
         self.renew()
     }
 
-    /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
+    /// Runs a client's transaction, and keeps its changes here.
     pub fn run(
         &mut self,
         request: &Request,
@@ -99,7 +101,19 @@ impl Workspace {
         Cache::of(&self.conn).widen();
         let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
-        Ok(Local { alone_since, locks, seen: self.seen.clone(), ..local })
+        Ok(Local { alone_since, locks, ..local })
+    }
+
+    /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
+    pub fn run_once(
+        mut self,
+        request: &Request,
+        limits: &Limits,
+        cancel: &Arc<AtomicBool>,
+    ) -> Result<Local> {
+        let local = self.run(request, limits, cancel)?;
+        let view = |seen| View::new(seen, self.dir, self.overlay.lock().base.take());
+        Ok(Local { view: self.seen.map(view), ..local })
     }
 
     /// Makes a schema change, and then runs a client's transaction.
@@ -110,7 +124,7 @@ impl Workspace {
         limits: &Limits,
     ) -> Result<Local> {
         self.change_schema(change)?;
-        self.run(request, limits, &request.cancel().cloned().unwrap_or_default())
+        self.run_once(request, limits, &request.cancel().cloned().unwrap_or_default())
     }
 
     /// Keeps all that `run` does, or after an error nothing.

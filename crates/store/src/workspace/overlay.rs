@@ -60,6 +60,12 @@ impl Overlay {
         self.start(pages).map(|()| schema)
     }
 
+    /// Becomes a copy of the commit that `base` is reading.
+    pub fn take_over(&mut self, base: Option<Snapshot>) -> Result<()> {
+        self.base = base;
+        self.start(self.base.as_ref().map_or(0, |base| base.pages))
+    }
+
     /// Becomes a copy of a still for good.
     pub fn lay_over(&mut self, still: Arc<Still>) -> Result<()> {
         let pages = (still.bytes() / still.page_bytes()) as u32;

@@ -227,3 +227,22 @@ fn markers_are_counted_across_restarts_and_go_only_at_the_prune_point() {
     .unwrap();
     assert_eq!(a.rows("t").len(), 3);
 }
+
+/// One writer stands for sixteen, each of which fills another column.
+#[test]
+#[ignore = "it takes 4 GB of memory and of disk"]
+#[should_panic(expected = "the update is held")]
+fn known_issue_that_an_update_is_held_while_its_row_would_merge_past_1_gb() {
+    let columns: Vec<_> = (0..16).map(|at| format!("c{at}")).collect();
+    let ddl = format!("CREATE TABLE t (k PRIMARY KEY, {})", columns.join(", "));
+    let ([mut writer, mut node], _) = starting_from(&ddl, "INSERT INTO t (k) VALUES (1)");
+    for (column, time) in columns.iter().zip((2..).step_by(2)) {
+        let txn = writer.write(time, &[&format!("UPDATE t SET {column} = zeroblob(63000000)")]);
+        writer.write(time + 1, &[&format!("UPDATE t SET {column} = NULL")]);
+        if let Err(error) = node.batch(|db| db.apply_rows(txn.stamp, &txn.rows)) {
+            node.write(100, &["DELETE FROM t"]);
+            node.apply(&[&txn]);
+            panic!("the update is held until the row is deleted: {error}");
+        }
+    }
+}

@@ -118,8 +118,9 @@ fn a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_a
         let mut workspace = Workspace::open(&a.path()).unwrap();
         workspace.stand_by().unwrap();
         assert!(a.db.show(&mut workspace, &Ledger::default()).unwrap());
-        let local = run(&mut workspace, "INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)");
-        drop(workspace);
+        let sql = statements(&["INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)"]);
+        let request = Request::Statements(sql.into());
+        let local = workspace.run_once(&request, &Limits::default(), &Arc::default()).unwrap();
         a.apply(&[
             &b.write(1, &["INSERT INTO t VALUES (1, 0, 0)"]),
             &b.write(2, &["DELETE FROM t"]),
@@ -135,7 +136,7 @@ fn a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_a
             assert_eq!(client_error(outcome.unwrap_err()).code, Code::Conflict);
         } else {
             assert_eq!((a.rows("t"), a.db.take_lost_inserts()), (vec!["2 2 2".to_owned()], 1));
-            a.prune(2);
+            a.prune(3);
             assert_eq!(a.db.markers(), 0);
         }
     }

@@ -1,0 +1,20 @@
+# A disk that was rolled back ran a keyed write again
+
+Found by a model's reading of the code, and then staged on three nodes. It is fixed but for one case.
+
+**How it showed.** A node confirmed a strict increment under an `Idempotency-Key`. Its disk went back to an earlier image. It stayed the member and fetched the write from its peers, and
+the retry then added one more.
+
+**Cause.** Keys were kept only on the node's own disk.
+
+**Fix.** A keyed transaction carries a 64-bit hash of its key. A node that gets one of its own member's from a peer keeps the hash with its replies, and answers a repeat with 409, which says that
+the write was committed. The hash travels as a dependency on time zero, which earlier releases take as met and pass on.
+
+**What is open.** A node that catches up by a snapshot gets only the last 4 MiB of transactions with it, and so only their keys. For more, every node would have to keep every other's keys.
+
+**Clones.** A cloned directory answers with the keys that its original had used. That stays: it holds those writes, so running them again would be wrong, and a directory that has only moved cannot be told from it.
+
+**Cost.** About 18 bytes for each keyed write, to the whole fleet, and one more lookup for a new key.
+
+**Tests.** `a_disk_that_was_rolled_back_learns_its_keys_with_the_writes_that_it_had_lost` in the disk's suite, and `retries` in the node's, where
+`known_issue_that_a_snapshot_brings_a_disk_that_was_rolled_back_only_its_latest_keys` is expected to fail.

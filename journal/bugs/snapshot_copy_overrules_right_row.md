@@ -1,0 +1,16 @@
+# A wrong row and its copy overruled the right one
+
+Found by a model's reading of the code, and then staged on three nodes. That took a change to a stopped node's file with its checksums switched off, which stands for bad memory or a bug.
+
+**How it showed.** A new node took its snapshot from the node with the wrong row. The audit on the third node then found two peers against it, and replaced the right row.
+
+**Cause.** A snapshot has its donor's faults, and the audit counted it as a second witness.
+
+**Fix.** A file that came in a snapshot is marked as unchecked. Its node then shows only the hashes of disputed rows, and those overrule nobody. The mark goes once a whole pass has agreed with each
+other member, or with seven in a larger fleet. In the case above the row now stays, and the nodes warn that they differ.
+
+**Limits.** In a fleet of over eight, all seven may be copies of one donor. A pass also overlooks a row that has a change on its way. So `mended.sql` and its warning stay.
+
+**Cost.** After a snapshot, a node helps to mend others' rows only after up to seven passes, which take about four hours at 4M rows.
+
+**Tests.** `a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one` and `a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it` in the node's suite.

@@ -2,12 +2,14 @@
 //!
 //! One running peer's word is enough, since that peer must prove the same when it stops. A peer that
 //! is stopping too may be relying on this node, so it answers with its summary instead. Such copies
-//! count only if two members have one, or all do. A retirement of all three then takes force.
+//! count only if most members have one, so that a few who are cut off cannot vouch for each other.
+//! A large fleet has no time to hear from so many, and there six will do for a node that was in touch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use super::{Engine, STRICT_COPIES};
+use crate::council::majority;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::token::Position;
@@ -18,6 +20,8 @@ use crate::wire::{Hold, Message, Purpose, Standing, Summary};
 const TOLD: usize = 32;
 /// How many peers it asks in each round: the nearest, and others at random.
 const ASKED: (usize, usize) = (6, 2);
+/// How many stopping peers' copies are enough in any fleet. Those that it keeps asking wait for it.
+const MANY_COPIES: usize = ASKED.0;
 const ROUND: Micros = 200 * MILLI;
 /// It stays for this long, and for twice as long after another stopping node has asked it. So the
 /// nodes of a fleet that is stopped at once all get each other's last writes.
@@ -46,6 +50,10 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, Summary)>,
+    /// The time of the newest rows that it held while most voters were in reach.
+    in_touch_until: Micros,
+    /// Whether newer rows have come since.
+    is_apart: bool,
     stop: Option<Stop>,
 }
 
@@ -109,6 +117,12 @@ impl Handover {
         }
     }
 
+    /// How many of the `others` must hold what is owed, if none of them keeps running.
+    fn copies_needed(&self, others: usize) -> usize {
+        let most = if self.is_apart { usize::MAX } else { MANY_COPIES };
+        others.div_ceil(2).min(most).max(STRICT_COPIES.min(others))
+    }
+
     pub fn on_summary(&mut self, member: MemberId, summary: &Summary) {
         self.seen.retain(|(other, _)| *other != member);
         if summary.standing != Standing::Outsider {
@@ -146,13 +160,14 @@ impl Handover {
         Owed { versions: versions.collect(), schema_number, position }
     }
 
-    /// The members that have shown by their summaries that they hold what is owed.
-    fn holders<'a>(&'a self, owed: &'a Owed) -> impl Iterator<Item = MemberId> {
-        let holds = |known: &Summary| {
-            known.decree >= owed.schema_number
-                && owed.versions.iter().all(|(origin, version)| known.version(*origin) >= *version)
+    /// For the schema and for each origin, the members whose summaries show what is owed of it.
+    fn holders<'a>(&'a self, owed: &'a Owed) -> impl Iterator<Item = Vec<MemberId>> {
+        let those = |holds: &dyn Fn(&Summary) -> bool| {
+            self.seen.iter().filter(|it| holds(&it.1)).map(|it| it.0).collect()
         };
-        self.seen.iter().filter(move |(_, known)| holds(known)).map(|(member, _)| *member)
+        let schema = those(&|known| known.decree >= owed.schema_number);
+        let writes = move |&(origin, version)| those(&|known| known.version(origin) >= version);
+        owed.versions.iter().map(writes).chain([schema])
     }
 }
 
@@ -167,6 +182,19 @@ impl Engine {
         let seen = &self.handover.seen;
         let latest = |origin| seen.iter().map(|(_, known)| known.version(origin)).max();
         self.durable.origins().keys().filter_map(|it| Some((*it, latest(*it)?))).collect()
+    }
+
+    /// Notes whether most voters are in reach. Once it stops, they may be stopping with it.
+    pub(super) fn note_reach_of_writes(&mut self) {
+        if self.handover.stop.is_some() {
+            return;
+        }
+        let voters = self.durable.voters();
+        let newest = self.durable.origins().values().map(|it| it.wrote.time).max().unwrap_or(0);
+        if voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len()) {
+            self.handover.in_touch_until = newest;
+        }
+        self.handover.is_apart = newest > self.handover.in_touch_until;
     }
 
     pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
@@ -213,12 +241,21 @@ impl Engine {
     fn review_handover(&self, now: Micros, stop: &mut Stop) -> bool {
         let (ledger, Some(owed)) = (&self.durable, &stop.owed) else { return false };
         let others: BTreeMap<_, _> = ledger.members().filter(|it| it.0 != self.member).collect();
-        let holders = self.handover.holders(owed).chain(stop.takers.iter().copied());
         // Two members at one address are two directories of one node.
-        let places: BTreeSet<_> =
-            holders.filter_map(|id| Some(others.get(&id)?.card.address)).collect();
-        let is_spread = places.len() >= STRICT_COPIES.min(others.len()) || owes_nothing(ledger);
-        stop.progress.is_safe = is_spread || stop.takers.iter().any(|id| others.contains_key(id));
+        let places_of = |holders: Vec<MemberId>| -> BTreeSet<_> {
+            let all = holders.iter().chain(&stop.takers);
+            all.filter_map(|id| Some(others.get(id)?.card.address)).collect()
+        };
+        let rarest = self.handover.holders(owed).map(places_of).min_by_key(BTreeSet::len);
+        let places = rarest.unwrap_or_default();
+        let has_taker = stop.takers.iter().any(|id| others.contains_key(id));
+        let needed = if has_taker {
+            STRICT_COPIES.min(others.len())
+        } else {
+            self.handover.copies_needed(others.len())
+        };
+        let is_spread = places.len() >= needed || owes_nothing(ledger);
+        stop.progress.is_safe = is_spread || has_taker;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {
             stop.hope_until = now + HOPE;

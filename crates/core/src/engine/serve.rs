@@ -7,9 +7,10 @@ use std::ops::Range;
 use super::inbox::MAX_ARREARS_BYTES;
 use super::outbox::Outbox;
 use super::{Action, Found, Lane, Want};
+use crate::ids::OriginId;
 use crate::ledger::Ledger;
 use crate::txn::{PIECE_BYTES, Piece, Txn};
-use crate::wire::{Left, Message, Pull, Pulled, Rest};
+use crate::wire::{Left, Message, Pull, Pulled, Rest, Summary};
 
 /// The most that one answer carries.
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
@@ -22,17 +23,29 @@ const MAX_SERVING: usize = 128;
 pub struct Server {
     serving: BTreeMap<u64, (SocketAddr, Pull)>,
     requests: u64,
-    /// Whether its log has lacked something that a peer wanted, who must then come for a snapshot.
-    pub has_fallen_short: bool,
+    /// For each origin, the version after which the log may lack something: a pull for it found
+    /// nothing, and none has been served since.
+    gone: BTreeMap<OriginId, u64>,
 }
 
 impl Server {
+    /// Whether a peer needs what the log may lack, and so a snapshot.
+    pub fn falls_short_of(&self, peer: &Summary, held: &Ledger) -> bool {
+        self.gone
+            .iter()
+            .any(|(origin, after)| !held.is_closed(*origin) && peer.version(*origin) <= *after)
+    }
+
     pub fn on_pull(&mut self, from: SocketAddr, mut pull: Pull, held: &Ledger, out: &mut Outbox) {
         let clip = |want: Want| Want { until: want.until.min(held.version(want.origin)), ..want };
-        let wants: Vec<_> =
+        pull.wants =
             pull.wants.drain(..).map(clip).filter(|want| want.after < want.until).collect();
+        let wants = pull.wants.clone();
         if wants.is_empty() || self.serving.len() >= MAX_SERVING {
             return answer(from, pull.request, Vec::new(), Rest::Nothing, out);
+        }
+        if self.gone.len() > held.origins().len() {
+            self.gone.retain(|origin, _| held.origins().contains_key(origin));
         }
         self.requests += 1;
         pull.budget_bytes = pull.budget_bytes.clamp(1, MAX_PULL_BYTES);
@@ -45,9 +58,17 @@ impl Server {
         let Some((to, pull)) = self.serving.remove(&request) else { return };
         let request = pull.request;
         let Found::Txns { txns, remaining_bytes, snapshot_bytes } = found else {
-            self.has_fallen_short = true;
+            for want in &pull.wants {
+                let after = self.gone.entry(want.origin).or_default();
+                *after = want.after.max(*after);
+            }
             return answer(to, request, Vec::new(), Rest::Gone, out);
         };
+        for id in txns.iter().map(Txn::id) {
+            if self.gone.get(&id.origin) == Some(&(id.version - 1)) {
+                self.gone.remove(&id.origin);
+            }
+        }
         let resume: BTreeMap<_, _> = pull.resume.into_iter().collect();
         let mut all = txns.iter().flat_map(|txn| lacked_pieces(txn, resume.get(&txn.id())));
         let (mut pieces, mut bytes) = (Vec::new(), 0);

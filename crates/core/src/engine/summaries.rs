@@ -58,6 +58,7 @@ impl Engine {
             return self.pull_from_retired(now.steady, (from, sender), summary);
         }
         self.handover.on_summary(sender, &summary);
+        self.note_reach_of_writes();
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
         if reply.is_some() && summary.standing != Standing::Outsider {
@@ -120,12 +121,15 @@ impl Engine {
             (1..it.version.saturating_sub(BACKLOG)).contains(&summary.version(*origin))
                 && !held.is_retired(it.member)
         });
+        let needs_snapshot = self.server.falls_short_of(summary, held);
         match held.hindrance(theirs) {
             _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,
             Hindrance::Branch => lacks,
             _ if may_be_closed || unknown().next().is_some() => None,
             Hindrance::None => Some(0),
-            Hindrance::Start if !has_backlog && !self.server.has_fallen_short => lacks,
+            // A snapshot would bring the peer the same starts, but it takes none before this one's.
+            _ if needs_snapshot && held.has_more_of_retired(|it| summary.version(it)) => Some(0),
+            Hindrance::Start if !has_backlog && !needs_snapshot => lacks,
             Hindrance::Start | Hindrance::Backlog => None,
         }
     }

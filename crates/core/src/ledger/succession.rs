@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::{Ledger, Origin};
-use crate::control::{Control, digest};
+use crate::control::{Control, Report, digest};
 use crate::ids::{MemberId, Micros, OriginId, Stamp};
 use crate::txn::Txn;
 
@@ -26,6 +26,12 @@ pub enum Hindrance {
     Backlog,
     /// A member has run twice from one point, and the peer has the other run.
     Branch,
+}
+
+impl Origin {
+    fn has_rows(&self) -> bool {
+        self.wrote.time > 0
+    }
 }
 
 impl Ledger {
@@ -90,15 +96,22 @@ impl Ledger {
                 // A retired member may simply have rebooted while it was cut off.
                 let is_stale = donor.is_retired(member)
                     && (donor.is_sealed_away(member)
-                        || !self.has_heard(member, donor.prune_point()));
+                        || held.has_rows() && !self.has_heard(member, donor.prune_point()));
                 is_apart || is_overtaken || is_stale
             })
     }
 
     /// Whether a member's last run has reported that it holds every write up to `point`. A run of a
-    /// rolled-back disk may not have known of deletes whose markers are gone.
+    /// rolled-back disk may not have known of deletes whose markers are gone, so its rows need that.
     fn has_heard(&self, member: MemberId, point: Micros) -> bool {
         self.members.get(&member).map_or(0, |it| it.report().heard) >= point
+    }
+
+    /// A start voids its member's reports, which alone show that earlier runs' rows can revive nothing.
+    /// So this one is synced with the start, and says no more than that.
+    pub fn report_with_start(&self) -> Option<Report> {
+        let is_needed = self.origins.iter().any(|(id, held)| held.has_rows() && self.is_ended(*id));
+        is_needed.then(|| Report { heard: self.heard(), ..Report::default() })
     }
 
     /// What a report must depend on: where each ended origin or replaced member stops, and the
@@ -170,9 +183,12 @@ impl Ledger {
                 earlier.iter().all(|(held, it)| it.is_none_or(|it| it >= held.version))
                     && line.windows(2).all(|pair| pair[0].0.time < pair[1].0.started)
                     && (!has_new_run || version <= first.version);
+            let mut new_runs = line.iter().skip(usize::from(known.is_some()));
+            let may_revive = new_runs.any(|(held, _)| held.has_rows())
+                && !self.has_heard(member, self.prune_point());
             match (is_in_line, self.is_retired(member), has_new_run) {
                 (false, ..) => Hindrance::Branch,
-                (_, true, true) if !self.has_heard(member, self.prune_point()) => Hindrance::Branch,
+                (_, true, _) if may_revive => Hindrance::Branch,
                 (_, true, _) => Hindrance::None,
                 (.., true) if known.is_some() && version < first.version => Hindrance::Backlog,
                 (.., true) => Hindrance::Start,
@@ -180,6 +196,13 @@ impl Ledger {
             }
         };
         lines.into_iter().map(of_line).max().unwrap_or(Hindrance::None)
+    }
+
+    /// Whether this node has more of a retired member's line than a peer. The peer then takes its
+    /// snapshot only once it has started, since nothing else vouches for that.
+    pub fn has_more_of_retired(&self, theirs: impl Fn(OriginId) -> u64) -> bool {
+        let mut retired = self.origins.iter().filter(|(_, held)| self.is_retired(held.member));
+        retired.any(|(origin, held)| held.version > theirs(*origin))
     }
 
     /// How many of `member`'s holdings this node lacks, leaving out other members' running origins.

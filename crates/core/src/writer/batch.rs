@@ -137,11 +137,17 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
                 batch.txns.extend(storage.write(write, is_trial, &mut batch.replies)?);
             }
             Job::Replication(job) => {
+                let is_start = matches!(job, Replication::Author(Control::Start { .. }));
                 let txn = large::admit(storage, job).and_then(|job| match job {
                     Replication::Apply(txn) => Some(txn),
                     Replication::Author(draft) => storage.author(draft),
                 });
                 txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
+                if is_start && batch.txns.len() > before {
+                    let report = storage.ledger().report_with_start().map(Control::Report);
+                    let txn = report.and_then(|draft| storage.author(draft));
+                    txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
+                }
             }
             Job::Together(txns) => apply_together(storage, batch, txns)?,
         }

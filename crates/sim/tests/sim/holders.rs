@@ -79,6 +79,63 @@ fn a_moved_directory_waits_for_peers_that_fetch_its_snapshot_slowly() {
     }
 }
 
+/// Its peers need a snapshot for the backlog, and refuse one that has the rest of a retired origin.
+#[test]
+fn a_moved_directory_with_a_long_backlog_and_a_retired_members_write_hands_both_over() {
+    play_with(7, &Settings { log_limit: 5, ..Settings::default() }, |world| {
+        world.run(10 * SECOND)?;
+        let cut = world.isolate(&[4, 5, 6]);
+        assert!(world.commit_strict(4, Upsert(1, 7))?);
+        let author = world.destroy(4).unwrap().member;
+        world.destroy(6);
+        (100..120).try_for_each(|key| world.commit(5, Upsert(1, key)).map(drop))?;
+        reboot(world, 5)?;
+        move_directory(world, 5);
+        world.must_retire(0, author)?;
+        world.network.heal(cut);
+        world.start(5)?;
+        assert_everywhere(world, 7)?;
+        assert_everywhere(world, 119)
+    });
+}
+
+#[test]
+fn a_copy_whose_branch_is_refused_starts_again_though_a_peer_once_outran_its_log() {
+    play_with(7, &Settings { log_limit: 5, ..Settings::default() }, |world| {
+        let (copy, branch, behind) = (3, 4, 5);
+        world.run(10 * SECOND)?;
+        world.crash(behind);
+        (100..120).try_for_each(|key| world.commit(0, Upsert(1, key)).map(drop))?;
+        world.run(SECOND)?;
+        world.settings.log_limit = 10_000;
+        let (cut, image) = (world.isolate(&[copy]), world.disk(branch).clone());
+        world.commit(branch, Upsert(1, 1))?;
+        world.run(SECOND)?;
+        world.restore(branch, image, Restore::Undetected);
+        world.network.heal(cut);
+        let cut = world.isolate(&[copy, branch]);
+        world.boot(branch);
+        world.just_until(|world| world.answers(branch))?;
+        let start = |world: &World, host| {
+            world.disk(host).ledger.member(world.disk(branch).member).unwrap().started
+        };
+        world.just_until(|world| start(world, copy) == start(world, branch))?;
+        move_directory(world, copy);
+        world.wipe(branch);
+        world.network.heal(cut);
+        world.start(branch)?;
+        let cut = world.isolate(&[copy, behind]);
+        world.start(behind)?;
+        let gone = |world: &World| world.counts.get("pull: log is gone").copied();
+        let before = gone(world);
+        world.boot(copy);
+        world.until("outrun", |world| gone(world) > before)?;
+        world.destroy(behind);
+        world.network.heal(cut);
+        world.until("answering", |world| world.answers(copy))
+    });
+}
+
 #[test]
 fn a_strict_write_survives_its_author_when_its_holders_were_retired() {
     for has_rebooted in [false, true] {
@@ -149,6 +206,37 @@ fn a_strict_write_survives_on_a_retired_disk_that_rebooted_while_it_was_cut_off(
             world.boot(survivor);
             assert_everywhere(world, 7)
         });
+    }
+}
+
+/// n4 confirms a strict write while cut off. `survivor` then boots, and dies before its first report.
+fn retire_a_disk_that_never_reported(world: &mut World, survivor: Host, runs: usize) -> Outcome {
+    world.commit(0, Upsert(1, 1))?;
+    world.prune(0)?;
+    world.run(10 * SECOND)?;
+    let cut = world.isolate(&[4, 5, 6]);
+    (0..runs).try_for_each(|_| reboot(world, 4))?;
+    assert!(world.commit_strict(4, Upsert(1, 7))?);
+    let member = world.disk(survivor).member;
+    let record = move |world: &World| world.disk(survivor).ledger.member(member).unwrap().clone();
+    let before = record(world).started;
+    world.crash(survivor);
+    world.boot(survivor);
+    world.just_until(|world| record(world).started != before && world.answers(survivor))?;
+    (4..7).for_each(|host| world.crash(host));
+    for host in [4, 5] {
+        world.must_retire(0, world.disk(host).member)?;
+    }
+    (4..7).filter(|host| *host != survivor).for_each(|host| drop(world.destroy(host)));
+    world.network.heal(cut);
+    world.boot(survivor);
+    assert_everywhere(world, 7)
+}
+
+#[test]
+fn a_strict_write_survives_on_a_retired_disk_whose_last_run_never_reported() {
+    for (survivor, runs) in [(4, 0), (5, 0), (5, 1), (4, 1)] {
+        play(7, |world| retire_a_disk_that_never_reported(world, survivor, runs));
     }
 }
 

@@ -118,11 +118,3 @@ planted! {
     answering_while_behind_is_caught: AnswerEarly => NoStaleAnswers,
     keeping_markers_is_caught: NeverPrune => Pruning,
 }
-
-#[test]
-fn known_issue_that_a_copied_directory_can_wait_for_ever_to_hand_its_writes_over() {
-    for seed in [92_008_715, 92_009_469] {
-        let violation = scenario::run(seed, None, 0).result.unwrap_err();
-        assert_eq!(violation.check, Check::Converges, "the bug is expected to show in {seed}");
-    }
-}

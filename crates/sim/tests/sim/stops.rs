@@ -30,6 +30,32 @@ fn two_nodes_that_are_cut_off_do_not_both_rely_on_the_other() {
 }
 
 #[test]
+fn a_minority_that_is_cut_off_does_not_vouch_for_itself() {
+    // The larger one has as many copies as a large fleet that stops at once can wait for.
+    for (size, cut_off, pause) in [(7, 3, 0), (7, 3, 15 * SECOND), (16, 7, 15 * SECOND)] {
+        for is_at_once in [false, true] {
+            play(size, |world| {
+                world.run(10 * SECOND)?;
+                let mut hosts = Vec::from_iter(world.hosts());
+                hosts.sort_by_key(|it| {
+                    world.disk(0).ledger.voters().contains(&world.disk(*it).member)
+                });
+                hosts.truncate(cut_off);
+                world.isolate(&hosts);
+                world.run(pause)?;
+                assert!(world.commit_strict(hosts[0], Upsert(1, 7))?);
+                let (first, last) = hosts.split_at(if is_at_once { 0 } else { cut_off - 1 });
+                for host in first {
+                    assert_eq!(stop(world, &[*host])?, [*host]);
+                }
+                assert_eq!(stop(world, last)?, []);
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
 fn a_whole_fleet_that_is_stopped_under_load_is_spared() {
     for size in [2, 3, 5, 14] {
         play(size, |world| {

@@ -24,7 +24,7 @@ These were compared by reasoning through histories, and the chosen ones were tes
 | Who proposes | The first voter that is up, in batches. Each later voter waits 2 s more | Each newcomer: it has no origin to publish from, and dozens outbid each other |
 | When an empty node asks | At once, so the decree's three round trips pass during its snapshot | After catching up: up to a second more on every join. A copy does ask only then, since it may yet be replaced and would leave a member behind |
 | How it learns what the voters hold | They and its region's peers send their summaries unasked when they apply the decree | Asking only: one more round trip across the world. It remains as the retry |
-| The predecessor | Loses its seat in the same decree, and holds pruning for an hour | Retiring it at once strands an unmounted disk's writes. Never retiring it makes every disk swap an operator's job |
+| The predecessor | Loses its seat in the same decree, and holds pruning until it is retired | Retiring it at once strands an unmounted disk's writes, and [so did waiting an hour](bugs/replaced_directory_retired_unasked.md) |
 | The grace's clock | The proposer's steady clock | Stamps: one wrong clock could end it at once |
 | A restarted voter with too few others left | Trusts its disk once each other voter has answered, or another directory has at its name and address | Dropping vote recovery: a rolled-back voter can then decide a slot twice |
 | Which fleet | All seeds that answer must agree, and silent ones get a second | The first to answer: after `restore --new-fleet` that is a race between two fleets |

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
-use meshrow_core::engine::REPLACED_GRACE;
 use meshrow_core::transfer::Budget;
 use serde::Deserialize;
 
@@ -78,7 +77,7 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub strict: Option<bool>,
 
-    /// How long pruning waits for the old disk of a node that started empty or as a copy [default: 3600]
+    /// Retire the old disk of a node that started empty or as a copy after this long, and strand its unsent writes [default: never]
     #[arg(long, env = "MESHROW_REPLACED_GRACE_SECONDS", value_name = "SECONDS")]
     pub replaced_grace_seconds: Option<NonZeroU32>,
 
@@ -145,7 +144,7 @@ pub struct Config {
     /// The secret that was given. Without one, the node uses the secret in its directory.
     pub secret: Option<String>,
     pub strict: bool,
-    pub replaced_grace: Duration,
+    pub replaced_grace: Option<Duration>,
     /// Asks more of a start than the default does. It is off, because a region that is cut off must
     /// still serve.
     pub wait_for_voters: bool,
@@ -183,9 +182,7 @@ impl Options {
             secret,
             strict: self.strict.or(file.strict).unwrap_or(false),
             replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
-                .map_or(Duration::from_micros(REPLACED_GRACE), |it| {
-                    Duration::from_secs(it.get().into())
-                }),
+                .map(|it| Duration::from_secs(it.get().into())),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
             snapshot_budget: Budget {

@@ -70,10 +70,24 @@ fn status_gives_the_one_command_that_lets_pruning_go_on_without_them() {
 }
 
 #[test]
+fn by_default_a_replaced_directory_is_awaited_until_an_operator_retires_it() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (node, old) = (fleet.n(0), fleet.n(2).status()["member"].clone());
+    fleet.wipe("n2").unwrap();
+    let warnings = || node.status()["warnings"].to_string();
+    eventually("status names the old directory", || warnings().contains(old.as_str().unwrap()));
+    assert!(warnings().contains("pruning waits for its old one"), "{}", warnings());
+    fleet.n(2).await_health();
+    node.post(&format!("/v1/members/{}/retire", old.as_str().unwrap()), "").ok();
+    await_pruning(&node);
+}
+
+#[test]
 fn members_that_leave_one_after_another_need_no_force_while_pruning_is_held_back() {
     let fleet = TestFleet::up(9, 1);
     await_voters(&fleet, 7);
-    // The old member holds pruning back for an hour.
+    // The old member holds pruning back.
     fleet.wipe("n8").unwrap();
     let node = fleet.n(0);
     for name in ["n7", "n6", "n5", "n4"] {

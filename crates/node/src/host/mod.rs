@@ -316,7 +316,8 @@ impl Host {
             ledger,
             vote,
             seeds: self.seeds.clone(),
-            replaced_grace: self.node.config().replaced_grace.as_micros() as Micros,
+            replaced_grace: (self.node.config().replaced_grace)
+                .map_or(Micros::MAX, |it| it.as_micros() as Micros),
             waits_for_voters: self.node.config().wait_for_voters,
             assurance: if self.node.config().trust_disk {
                 Assurance::Operator

@@ -17,7 +17,8 @@ impl Node {
     /// Works in every state. What only the engine knows is empty while there is none.
     pub async fn status(&self) -> Status {
         let region = self.0.config.region.clone();
-        let fleet = self.0.engine.inspect(|running| fleet_status(running, region));
+        let has_grace = self.0.config.replaced_grace.is_some();
+        let fleet = self.0.engine.inspect(move |running| fleet_status(running, region, has_grace));
         let fleet = fleet.await.unwrap_or_default();
         let (config, health, disk) = (&self.0.config, self.described_health(), self.0.disk.stats());
         let links = self.0.transport.counters();
@@ -89,11 +90,14 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
 }
 
-fn fleet_status(running: &Running, region: String) -> Status {
+fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
     let (ledger, status) = (running.engine.ledger(), running.engine.status());
-    let warnings =
-        [running.clock_warnings(), member_warnings(ledger, &status), fork_warning(running)]
-            .concat();
+    let warnings = [
+        running.clock_warnings(),
+        member_warnings(ledger, &status, has_grace),
+        fork_warning(running),
+    ]
+    .concat();
     let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
     let peers = status.peers.into_iter().map(|peer| Peer {
         name: members.get(&peer.addr).map(|m| m.card.name.clone()).unwrap_or_default(),
@@ -144,7 +148,7 @@ fn fork_warning(running: &Running) -> Vec<String> {
     Vec::from_iter((!ids.is_empty()).then_some(warning))
 }
 
-fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
+fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) -> Vec<String> {
     let name = |id: &MemberId| ledger.member(*id).map_or("a member", |it| it.card.name.as_str());
     let (kept, replaced): (Vec<_>, Vec<_>) =
         status.replaced.iter().partition(|(id, _)| !ledger.can_spare(*id));
@@ -158,10 +162,13 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status) -> Vec<String> {
         )
     });
     let replaced = replaced.iter().map(|(id, left)| {
+        let wait = match has_grace {
+            true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
+            false => "for its old one, which may hold writes that no other node does".into(),
+        };
         format!(
-            "{} started with another directory, so pruning waits {} s more for its old one; after that, writes that only the old one holds are stranded; if it is gone for good, run `meshrow member retire {id}`",
-            name(id),
-            left / SECOND
+            "{} started with another directory, so pruning waits {wait}; if it is gone for good, run `meshrow member retire {id}`",
+            name(id)
         )
     });
     let missing: Vec<_> = status.missing_voters.iter().map(name).collect();

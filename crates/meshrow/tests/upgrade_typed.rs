@@ -26,6 +26,12 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     http.write(&format!("INSERT INTO t VALUES ('{upper}', 1)")).ok();
     http.migrate("CREATE TABLE r (host TEXT, at TIMESTAMPTZ, n INT, PRIMARY KEY (host, at))").ok();
     http.write("INSERT INTO r VALUES ('a', '2027-01-05T09:00:00.250Z', 1)").ok();
+    let odd = "'Abcdef87-2436-4587-8564-51e415501559', '2027-1-5T18:00:00+09:00'";
+    for (name, collation) in [("a", "BINARY"), ("b", "NOCASE")] {
+        let columns = format!("id UUID COLLATE {collation}, at TIMESTAMPTZ, PRIMARY KEY (id, at)");
+        http.migrate(&format!("CREATE TABLE {name} ({columns})")).ok();
+        http.write(&format!("INSERT INTO {name} VALUES ({odd})")).ok();
+    }
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();
     fleet.stop("n0").unwrap();
@@ -51,4 +57,14 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     client.batch_execute(upsert).await.unwrap();
     let rows = json!([["a", "2027-01-05T09:00:00.250Z", 3], ["b", "2027-01-05 09:00:00.25", 2]]);
     assert_eq!(http.rows("SELECT * FROM r"), rows);
+
+    for name in ["a", "b"] {
+        let insert =
+            |hour| format!("INSERT INTO {name} VALUES ('{UUID}', '2027-01-05 {hour}:00Z')");
+        let error = client.batch_execute(&insert("09")).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "23505");
+        client.batch_execute(&insert("18")).await.unwrap();
+        let delete = format!("DELETE FROM {name} WHERE id = '{UUID}'");
+        assert_eq!(client.execute(&delete, &[]).await.unwrap(), 2);
+    }
 }

@@ -65,6 +65,7 @@ pub(crate) struct Request<'a> {
 impl Prepared {
     pub fn new(command: Command, request: Request) -> Result<Self> {
         let Request { source, tokens, declared, schema, reading } = request;
+        sql::check_size(&command, tokens)?;
         let mut prepared = Self {
             command,
             sql: String::new(),
@@ -125,10 +126,10 @@ impl Prepared {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
             Command::Ddl(_) => {
-                if reading.dialect == Dialect::Postgres {
-                    sql::check_ddl(request)?;
-                }
-                prepared.sql = sql::plain(source, tokens);
+                prepared.sql = match reading.dialect {
+                    Dialect::Postgres => sql::checked_ddl(request)?,
+                    Dialect::Sqlite => sql::plain(source, tokens),
+                };
             }
             other => {
                 let field = |name: &str| Field { name: name.to_owned(), kind: Some(Type::Text) };
@@ -179,7 +180,8 @@ impl Prepared {
             },
         };
         let outcome = sql::mixed(source, tokens, reading, rejection.is_some())
-            .and_then(|sql| self.in_sqlite(sql, request));
+            .and_then(|sql| self.in_sqlite(sql, request))
+            .and_then(|()| sql::check_like(statement, &schema.catalog));
         // If neither dialect takes it, PostgreSQL's complaint is the one that its client expects.
         outcome.map_err(|error: Error| match rejection {
             Some(rejection) if error.is_mistake() => rejection,

@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_node::Node;
 use meshrow_node::block_in_place;
-use meshrow_schema::lexer::{outermost, tokenize};
+use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, quote};
 use meshrow_store::{Describer, Description, MEMBERS_TABLE};
 use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::sql::Typer;
+use crate::translate::query_of;
 use crate::types::{Field, Type};
 
 /// A longer statement takes too long to compile on a thread that other clients need.
@@ -33,6 +34,8 @@ pub(crate) struct ViewColumn {
     pub declared_type: String,
     /// The stored columns that it may show are held to their type's one form.
     pub is_regular: bool,
+    /// Its expression is a comparison or the like.
+    pub is_test: bool,
 }
 
 impl Schema {
@@ -49,7 +52,6 @@ impl Schema {
             return (name == MEMBERS_TABLE).then(|| self.members_columns()).transpose();
         };
         let tokens = tokenize(&view.sql);
-        let body = outermost(&tokens).find(|(_, token)| token.is("AS")).map_or(0, |(at, _)| at + 1);
         let description = self.describe(&format!("SELECT * FROM {}", quote(name)))?;
         let is_regular = |declared: &str| {
             self.catalog.named_in(&tokens).0.iter().all(|table| {
@@ -58,23 +60,31 @@ impl Schema {
                 regular.iter().filter(|(it, _)| it.declared_type == declared).count() == alike
             })
         };
-        let fields = Typer::new(&tokens[body..], &description, &self.catalog, &[]).fields();
-        let column = |(Field { name, kind }, (_, declared)): (Field, &(String, Option<String>))| {
+        let typer = Typer::new(query_of(&tokens), &description, &self.catalog, &[]);
+        let tests = typer.tests();
+        let column = |(at, Field { name, kind }): (usize, Field)| {
+            let declared = &description.columns[at].1;
             // A sum or a count of integers stays an integer when it is summed again.
             let computed =
                 kind.map(|kind| if kind == Type::Int8 { "integer" } else { kind.name() });
             let declared_type = declared.as_deref().or(computed).unwrap_or_default().to_owned();
             let has_form =
                 crate::translate::column_type(&declared_type).is_some_and(Type::has_one_form);
-            ViewColumn { name, is_regular: has_form && is_regular(&declared_type), declared_type }
+            let is_regular = has_form && is_regular(&declared_type);
+            ViewColumn { name, is_regular, is_test: tests[at], declared_type }
         };
-        Ok(Some(fields.into_iter().zip(&description.columns).map(column).collect()))
+        Ok(Some(typer.fields().into_iter().enumerate().map(column).collect()))
     }
 
     fn members_columns(&self) -> Result<Vec<ViewColumn>> {
         let column = |(name, declared): (String, Option<String>)| {
             let declared_type = declared.unwrap_or_default();
-            ViewColumn { name, is_regular: declared_type == "BOOLEAN", declared_type }
+            ViewColumn {
+                name,
+                is_regular: declared_type == "BOOLEAN",
+                is_test: false,
+                declared_type,
+            }
         };
         let description = self.describe(&format!("SELECT * FROM {MEMBERS_TABLE}"))?;
         Ok(description.columns.into_iter().map(column).collect())

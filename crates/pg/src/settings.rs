@@ -47,6 +47,9 @@ const INERT: &[(&str, &str)] = &[
     ("synchronous_commit", "on"),
 ];
 
+/// What `synchronous_commit` takes besides a boolean. Each means `on` to a server with no standbys.
+const COMMIT_LEVELS: [&str; 3] = ["local", "remote_write", "remote_apply"];
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Isolation {
     #[default]
@@ -296,6 +299,10 @@ impl Settings {
                     let value = match name {
                         "DateStyle" => date_style(&self.get(name)?, value).ok_or_else(invalid)?,
                         "IntervalStyle" => lower.clone(),
+                        "lock_timeout" => limit().map(|_| value.to_owned())?,
+                        "synchronous_commit" if !COMMIT_LEVELS.contains(&&*lower) => {
+                            if flag()? { "on" } else { "off" }.to_owned()
+                        }
                         _ => value.to_owned(),
                     };
                     let reading = Arc::make_mut(&mut self.reading);
@@ -383,7 +390,15 @@ fn passes_as_utf8(encoding: &str) -> bool {
 /// Milliseconds, unless a unit follows.
 fn duration(text: &str) -> Option<Duration> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let units = [("", 1e-3), ("us", 1e-6), ("ms", 1e-3), ("s", 1.0), ("min", 60.0), ("h", 3600.0)];
+    let units = [
+        ("", 1e-3),
+        ("us", 1e-6),
+        ("ms", 1e-3),
+        ("s", 1.0),
+        ("min", 60.0),
+        ("h", 3600.0),
+        ("d", 86_400.0),
+    ];
     let (_, seconds) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
     Duration::try_from_secs_f64(number.trim().parse::<f64>().ok()? * seconds).ok()
 }

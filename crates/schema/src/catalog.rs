@@ -6,7 +6,7 @@ use std::fmt;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::lexer::{Kind, Token, render, tokenize};
+use crate::lexer::{Kind, Token, outermost, render, tokenize};
 use crate::syntax::{TableSyntax, clauses};
 use crate::{Error, plan, syntax};
 
@@ -101,6 +101,31 @@ pub struct Index {
 pub struct View {
     pub name: String,
     pub sql: String,
+}
+
+/// The one comment that a stored statement keeps. It stands before a view's `AS`.
+const MARK: &str = "/* postgres */";
+
+impl View {
+    /// Whether the PostgreSQL port computes it as PostgreSQL does. To SQLite the mark is nothing.
+    pub fn is_marked(&self) -> bool {
+        self.sql.contains(MARK) && Self::has_mark(&self.sql, &tokenize(&self.sql))
+    }
+
+    /// A `CREATE VIEW` statement with that mark.
+    pub fn marked(sql: &str) -> String {
+        let tokens = tokenize(sql);
+        let Some((_, word)) = outermost(&tokens).find(|(_, it)| it.is("AS")) else {
+            return sql.to_owned();
+        };
+        format!("{} {MARK} {}", sql[..word.offset].trim_end(), &sql[word.offset..])
+    }
+
+    /// `tokens` are one `CREATE VIEW` statement of `source`.
+    pub(crate) fn has_mark(source: &str, tokens: &[Token]) -> bool {
+        let word = outermost(tokens).find(|(_, it)| it.is("AS"));
+        word.is_some_and(|(_, word)| source[..word.offset].trim_end().ends_with(MARK))
+    }
 }
 
 impl Catalog {

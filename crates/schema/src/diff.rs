@@ -84,7 +84,9 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     for view in wanted.views.iter().filter(|new| !live.views.iter().any(|old| keeps_view(old, new)))
     {
-        diff.push(&view.sql, false);
+        // One that is only made again keeps its mark, which a file need not have.
+        let marked = live.views.iter().find(|old| old.is_marked() && same_view(live, old, view));
+        diff.push(&marked.unwrap_or(view).sql, false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
     Ok(diff)

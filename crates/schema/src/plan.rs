@@ -53,7 +53,7 @@ pub(crate) fn rehearse<S: AsRef<str>>(
     let mut draft = Draft::new(catalog)?;
     for (number, tokens) in texts.iter().enumerate() {
         for statement in lexer::statements(tokens) {
-            draft.statement(statement, exempt).map_err(|error| {
+            draft.statement(ddl[number].as_ref(), statement, exempt).map_err(|error| {
                 error.blame(Some(number), &describe(ddl[number].as_ref(), statement))
             })?;
         }
@@ -98,7 +98,7 @@ impl Draft {
             return Err(Error::TooLarge(format!("a schema change is limited to {limits}")));
         }
         for statement in lexer::statements(&tokenize(ddl)) {
-            let judged = self.statement(statement, &|_| false);
+            let judged = self.statement(ddl, statement, &|_| false);
             judged.map_err(|it| it.blame(None, &describe(ddl, statement)))?;
         }
         Ok(())
@@ -116,7 +116,7 @@ impl Draft {
         Ok((change, self.catalog.clone()))
     }
 
-    fn statement(&mut self, tokens: Tokens, exempt: Exempt) -> Result<(), Error> {
+    fn statement(&mut self, source: &str, tokens: Tokens, exempt: Exempt) -> Result<(), Error> {
         if tokens.iter().any(|token| token.text.contains('\0')) {
             refuse!("the statement holds a NUL character. Save the text as UTF-8");
         }
@@ -127,7 +127,7 @@ impl Draft {
         }
         let mut cursor = Cursor { rest: tokens };
         if cursor.eat(&["CREATE"]) {
-            self.create(tokens, cursor, exempt)
+            self.create(source, tokens, cursor, exempt)
         } else if cursor.eat(&["ALTER", "TABLE"]) {
             self.alter_table(tokens, cursor, exempt)
         } else if let Some(kind) =
@@ -145,7 +145,13 @@ impl Draft {
         }
     }
 
-    fn create(&mut self, tokens: Tokens, mut cursor: Cursor, exempt: Exempt) -> Result<(), Error> {
+    fn create(
+        &mut self,
+        source: &str,
+        tokens: Tokens,
+        mut cursor: Cursor,
+        exempt: Exempt,
+    ) -> Result<(), Error> {
         let Some(kind) = ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| cursor.eat(&[it])) else {
             return Err(Error::refused(cannot_create(cursor.rest)));
         };
@@ -162,9 +168,11 @@ impl Draft {
         if if_absent && self.conn.prepare(exists)?.exists([&name])? {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
         }
+        let is_marked = kind == "VIEW" && View::has_mark(source, tokens);
+        let sql = || if is_marked { View::marked(&render(tokens)) } else { render(tokens) };
         match kind {
             "TABLE" if exempt(&name) => self.create_exempt_table(tokens, name),
-            _ if exempt(&name) => self.run(render(tokens), None, None),
+            _ if exempt(&name) => self.run(sql(), None, None),
             "TABLE" => {
                 let columns = TableSyntax::parse(tokens).map(|it| it.columns).unwrap_or_default();
                 self.create_table(&forms::constrain(tokens, &columns)?, name)
@@ -173,7 +181,7 @@ impl Draft {
             _ => {
                 self.new_views.push(name);
                 // What cannot be converted yet is left for the end, when all its tables exist.
-                let sql = render(tokens);
+                let sql = sql();
                 inspect::refresh_statements(&self.conn, &mut self.catalog)?;
                 self.run_judged(ddl::view(&self.catalog, &sql).unwrap_or(sql), None, None)
             }

@@ -10,15 +10,16 @@ use rusqlite::types::{Value as SqlValue, ValueRef};
 use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
-use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse, text, time};
+use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
+use crate::{once, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
 
 const INEXACT_KEY: &str = "a key that is given as a real from 2^53 on may have been rounded. Give it \
     as an integer, or use a table whose key is declared TEXT";
 const NO_DOCUMENT: &str = "a parameter for a JSON column is a blob, as is any array of numbers from 0 \
-    to 255, and holds no JSON object or array. Pass JSON as a string, such as \"[19, 49]\". To store \
-    the bytes, write CAST(? AS BLOB)";
+    to 255, and is no JSON object or array of 8 bytes or more. Pass JSON as a string, such as \
+    \"[19, 49]\". To store the bytes, write CAST(? AS BLOB)";
 
 /// Each gives NULL if any argument is NULL.
 const FUNCTIONS: &[(&str, i32, Function)] = &[
@@ -40,7 +41,12 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
         false => Ok(it.0[0].clone()),
     }),
     ("pg_refuse", 1, |it| Err(Error::new(UNSUPPORTED, it.text(0)?))),
-    ("pg_time_spellings", 1, |it| Ok(time_spellings(it.text(0)?).into())),
+    ("pg_next_spelling", 4, |it| match &it.0[3] {
+        Value::Text(found) => {
+            Ok(spellings::next(it.text(0)?, it.kind(1)?, it.integer(2)? == 1, found)?.into())
+        }
+        _ => Ok(Value::Null),
+    }),
     ("pg_arithmetic", 4, |it| match (it.text(1)?, it.kind(3)?) {
         (operator, Type::Numeric) => numeric::on_numerics(operator, &it.exact(0)?, &it.exact(2)?),
         (operator, kind) if kind.is_float() => {
@@ -129,6 +135,10 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
         Value::Text(text) if is_long_number(text) => storable_json(text),
         other => Ok(other.clone()),
     }),
+    ("pg_unpadded", 2, |it| match &it.0[0] {
+        Value::Text(whole) => Ok(text::without_padding(whole, it.integer(1)?).into()),
+        other => Ok(other.clone()),
+    }),
     ("pg_fit", 3, |it| match &it.0[0] {
         Value::Text(whole) => Ok(text::fit(whole, it.integer(1)?, it.integer(2)? == 1)?.into()),
         other => Ok(other.clone()),
@@ -163,6 +173,7 @@ pub fn install<Room: 'static>(conn: &mut Connection, admit: Admit<Room>) -> rusq
     }
     conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
     conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
+    once::install(conn)?;
     conn.create_collation("pg_numeric", numeric::compare)?;
     conn.create_collation("pg_interval", |left, right| {
         let length = |text: &str| text.parse().map(Interval::length).ok();
@@ -348,28 +359,15 @@ pub fn is_inexact_key(value: &Value) -> bool {
     }
 }
 
-/// Whether a blob is a JSON object or array, as text or in SQLite's binary form.
+/// Whether a blob is plainly a JSON object or array, as text or in SQLite's binary form. A short
+/// list of numbers is one by chance: `[12]` is the binary form of `{}`.
 fn is_document(bytes: &[u8]) -> bool {
+    const LEAST_BYTES: usize = 8;
     let test = "SELECT CASE WHEN json_valid(?1, 8) THEN json_type(?1)
                 WHEN json_valid(CAST(?1 AS TEXT)) THEN json_type(CAST(?1 AS TEXT)) END
                 IN ('object', 'array')";
     let ask = || Connection::open_in_memory()?.query_row(test, [bytes], |row| row.get(0));
-    ask().unwrap_or(false)
-}
-
-/// A JSON array of the usual ways to write a stored date or time in UTC.
-fn time_spellings(stored: &str) -> String {
-    let (date, time) = stored.split_once(' ').unwrap_or((stored, "00:00:00"));
-    let (time, fraction) = time.split_once('.').unwrap_or((time, ""));
-    let mut all = vec![date.to_owned()];
-    for digits in [fraction.len(), 3, 6] {
-        let point = if digits == 0 { "" } else { "." };
-        for zone in ["", "Z", "+00", "+00:00"] {
-            let clock = format!("{time}{point}{fraction:0<digits$}{zone}");
-            all.extend([format!("{date} {clock}"), format!("{date}T{clock}")]);
-        }
-    }
-    format!("{all:?}")
+    bytes.len() >= LEAST_BYTES && ask().unwrap_or(false)
 }
 
 /// Whether this is a number with more digits than a float is sure to keep.

@@ -76,6 +76,14 @@ pub(crate) fn on_integers(operator: &str, left: i64, right: i64, kind: Type) -> 
         "+" => left.checked_add(right),
         "-" => left.checked_sub(right),
         "*" => left.checked_mul(right),
+        // As in PostgreSQL, bits fall off the end, and the count wraps round at the type's width.
+        "<<" if kind == Type::Int8 => Some(left.wrapping_shl(right as u32)),
+        ">>" if kind == Type::Int8 => Some(left.wrapping_shr(right as u32)),
+        "<<" if kind == Type::Int2 => {
+            Some(((left as i32).wrapping_shl(right as u32) as i16).into())
+        }
+        "<<" => Some((left as i32).wrapping_shl(right as u32).into()),
+        ">>" => Some((left as i32).wrapping_shr(right as u32).into()),
         _ if right == 0 => return Err(Error::division_by_zero()),
         "/" => left.checked_div(right),
         _ => Some(left.wrapping_rem(right)),

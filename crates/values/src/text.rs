@@ -60,6 +60,12 @@ pub(crate) fn split_part<'a>(text: &'a str, delimiter: &str, place: i64) -> Resu
     Ok(usize::try_from(at).ok().and_then(|at| text.split(delimiter).nth(at)).unwrap_or_default())
 }
 
+/// `text` without the spaces at its end that a `char(length)` would not store.
+pub fn without_padding(text: &str, length: i64) -> &str {
+    let end = text.char_indices().nth(length as usize).map_or(text.len(), |(at, _)| at);
+    &text[..end.max(text.trim_end_matches(' ').len())]
+}
+
 /// What a `varchar(length)` holds of `whole`, or a `char(length)` if `is_padded`.
 pub(crate) fn fit(whole: &str, length: i64, is_padded: bool) -> Result<&str> {
     let end = whole.char_indices().nth(length as usize).map_or(whole.len(), |(at, _)| at);

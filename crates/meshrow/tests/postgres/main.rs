@@ -6,6 +6,7 @@ mod commits;
 mod copy;
 mod dialect;
 mod differential;
+mod exact;
 mod known_issues;
 mod meanings;
 mod migrations;

@@ -366,6 +366,39 @@ async fn a_transaction_in_one_query_string_never_conflicts() {
 }
 
 #[tokio::test]
+async fn a_query_string_with_a_slow_plain_read_commits_however_busy_its_row_is() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    let slow = "SELECT count(*) FROM (WITH RECURSIVE n (i) AS
+        (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) SELECT i FROM n) q";
+    let (is_done, mut numbers) = (std::cell::Cell::new(false), Vec::new());
+    let rival = async {
+        let mut numbers = Vec::new();
+        while !is_done.get() {
+            numbers.push(text(&other, bump).await.parse::<usize>().unwrap());
+        }
+        numbers
+    };
+    let own = async {
+        for sql in [
+            format!("{bump}; {slow}"),
+            format!("BEGIN; {bump}; {slow}; DELETE FROM things; COMMIT"),
+        ] {
+            for _ in 0..3 {
+                let answer = text(&client, &sql).await;
+                numbers.push(answer.strip_suffix(",20000").unwrap().parse().unwrap());
+            }
+        }
+        is_done.set(true);
+    };
+    let (rivals, ()) = tokio::join!(rival, own);
+    numbers.extend(rivals);
+    numbers.sort();
+    assert_eq!(numbers, (101..=100 + numbers.len()).collect::<Vec<_>>());
+}
+
+#[tokio::test]
 async fn a_slow_statement_ends_as_soon_as_its_transaction_cannot_commit() {
     let (cluster, client) = Cluster::start(1).await;
     let other = cluster.connect("n0").await;

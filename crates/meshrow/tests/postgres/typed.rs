@@ -82,6 +82,7 @@ async fn json_and_text_are_stored_as_given_or_refused() {
     for (sql, value, words) in [
         ("UPDATE j SET doc = ?", "12345678901234567890123".into(), "bare number"),
         (upsert, list(), "blob"),
+        (upsert, vec![12_u8].into(), "blob"),
         (
             "WITH p(x) AS (SELECT ?) DELETE FROM j WHERE id IN (SELECT value FROM p, json_each(x))",
             list(),
@@ -134,6 +135,36 @@ async fn an_index_hides_no_value_that_sorts_apart_from_its_type() {
     assert_eq!(text(&client, &format!("SELECT k FROM old WHERE id = '{uuid}'")).await, "1");
     client.batch_execute("INSERT INTO old VALUES (2, 1799143200, NULL)").await.unwrap();
     assert_eq!(state(client.batch_execute(late).await), "42804");
+}
+
+#[tokio::test]
+async fn an_index_finds_every_spelling_in_a_column_without_a_constraint() {
+    let (_cluster, client, _) = start().await;
+    let ddl = "CREATE TABLE old (k INT PRIMARY KEY, a, b, at TIMESTAMP AS (a), id UUID AS (b));
+        CREATE INDEX old_at ON old (at); CREATE INDEX old_id ON old (id);
+        CREATE VIEW shown AS SELECT k, id FROM old;
+        INSERT INTO old VALUES (1, '2027-1-5', 'abCDef87-2436-4587-8564-51e415501559'),
+            (2, '2027-01-5 00:00', 'ABCD-EF87-2436-4587-8564-51E4-1550-1559'),
+            (3, '2027-02-01', 'abcdef87-2436-4587-8564-51e415501558'), (4, NULL, NULL)";
+    client.batch_execute(ddl).await.unwrap();
+    let uuid = "'abcdef87-2436-4587-8564-51e415501559'";
+    for rest in [
+        format!("old WHERE id = {uuid}"),
+        format!("old WHERE id IN ({uuid}, NULL)"),
+        format!("shown WHERE id = {uuid}"),
+        "old WHERE id = (SELECT id FROM old WHERE k = 1)".into(),
+        "old WHERE at = '2027-01-05'".into(),
+        "old WHERE at BETWEEN '2027-01-04' AND '2027-01-06'".into(),
+    ] {
+        let select = format!("SELECT k FROM {rest} ORDER BY k + 0");
+        assert_eq!(text(&client, &select).await, "1,2", "{select}");
+        let plan = text(&client, &format!("EXPLAIN QUERY PLAN {select}")).await;
+        assert!(!["SCAN old", "SCAN k", "SCAN #1"].iter().any(|it| plan.contains(it)), "{plan}");
+    }
+    let join = "SELECT count(*) FROM old x JOIN old y ON x.id = y.id";
+    assert_eq!(text(&client, join).await, "5");
+    let tests = format!("SELECT id = {uuid}, id = NULL, id IN (NULL, {uuid}) FROM old WHERE k > 1");
+    assert_eq!(text(&client, &tests).await, "t|NULL|t,f|NULL|NULL,NULL|NULL|NULL");
 }
 
 #[tokio::test]

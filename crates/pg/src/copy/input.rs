@@ -8,7 +8,7 @@ use meshrow_api::{ApiError, Code, Value};
 use meshrow_store::{Input, Record, Spool};
 
 use super::fields::{Field, Fields};
-use super::{Format, Header, Options};
+use super::{Format, Header, Options, codes};
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::rows::spool_failed;
@@ -29,6 +29,8 @@ pub(crate) struct Target {
 pub(crate) struct Receiver {
     options: Options,
     spool: Spool,
+    /// Of a character that the last piece ended in.
+    first_byte: Option<u8>,
     decoder: Decoder,
     lines: usize,
 }
@@ -43,7 +45,7 @@ pub(crate) struct Data {
 impl Receiver {
     pub fn new(options: Options, spool: Spool) -> Self {
         // A byte order mark is dropped, and overrules the encoding.
-        Self { decoder: options.encoding.new_decoder(), options, spool, lines: 0 }
+        Self { decoder: options.encoding.new_decoder(), options, spool, lines: 0, first_byte: None }
     }
 
     pub fn push(&mut self, bytes: &[u8], last: bool) -> Result<()> {
@@ -57,13 +59,9 @@ impl Receiver {
         let mut text = String::with_capacity(room.unwrap_or_default());
         let (outcome, _) =
             self.decoder.decode_to_string_without_replacement(bytes, &mut text, last);
-        if self.options.has_controls && self.decoder.encoding() == self.options.encoding {
-            let controls: Vec<u8> = (0x80..=0x9f).collect();
-            let (signs, _) = self.options.encoding.decode_without_bom_handling(&controls);
-            let pairs: Vec<_> =
-                signs.chars().zip(controls.iter().map(|&it| char::from(it))).collect();
-            let control = |it| pairs.iter().find(|pair| pair.0 == it).map_or(it, |pair| pair.1);
-            text = text.chars().map(|it| if it.is_ascii() { it } else { control(it) }).collect();
+        if self.decoder.encoding() == self.options.encoding {
+            codes::check_pairs(bytes, self.options.encoding, &mut self.first_byte)?;
+            text = codes::corrected(text, &self.options);
         }
         self.lines += text.bytes().filter(|&byte| byte == b'\n').count();
         if outcome != DecoderResult::InputEmpty || text.contains('\0') {

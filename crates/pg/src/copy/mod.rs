@@ -1,5 +1,6 @@
 //! The data of `COPY … FROM STDIN` and `COPY … TO STDOUT`, in text, CSV and binary.
 
+mod codes;
 mod fields;
 mod input;
 mod output;

@@ -12,6 +12,7 @@ use meshrow_schema::lexer::Token;
 use super::transaction::Transaction;
 use super::{Outcome, Session, unhurried};
 use crate::error::{Error, Result, state};
+use crate::prepared::Prepared;
 use crate::rows::Layout;
 use crate::schema::Schema;
 use crate::settings::Isolation;
@@ -19,8 +20,13 @@ use crate::sql::Command;
 
 impl Session {
     /// How many statements from the first on the commit would have the writer run anyway, and
-    /// whether any of those writes.
-    pub(super) fn for_the_writer(&self, statements: &[&[Token]], schema: &Schema) -> (usize, bool) {
+    /// whether any of those writes. With `takes_reads`, that is so for every read.
+    pub(super) fn for_the_writer(
+        &self,
+        statements: &[&[Token]],
+        schema: &Schema,
+        takes_reads: bool,
+    ) -> (usize, bool) {
         let named =
             |tokens: &[Token]| schema.catalog.named_in(tokens).0.into_iter().map(|it| it.id);
         let (mut updated, mut unseen, mut writes) = (HashSet::new(), Vec::new(), false);
@@ -38,7 +44,8 @@ impl Session {
                 Ok(Command::Read { locking }) if tokens[0].is_any(&["SELECT", "WITH"]) => {
                     updated.extend(unseen.drain(..).flat_map(named));
                     is_locked |= locking;
-                    is_locked
+                    takes_reads
+                        || is_locked
                         || self.isolation() == Isolation::Serializable
                         || named(tokens).any(|table| updated.contains(&table))
                 }
@@ -60,14 +67,14 @@ impl Session {
         }
     }
 
-    /// Commits with these as the last statements.
+    /// Commits with these as the last statements, and gives their answers.
     pub(super) async fn finish_with(
         &mut self,
         text: &str,
         last: &[&[Token<'_>]],
         schema: &Schema,
         explicit: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<Outcome>> {
         let (mut prepared, mut lines) = (Vec::new(), Vec::new());
         unhurried(text, || {
             last.iter().try_for_each(|&tokens| {
@@ -90,14 +97,8 @@ impl Session {
                 self.begin().explicit = true;
             }
         })?;
-        for (prepared, result) in prepared.iter().zip(&results) {
-            let layout = Layout::of(prepared);
-            let outcome = self.outcome(prepared, result, layout)?;
-            self.link.answer(outcome).await?;
-        }
-        if explicit {
-            self.link.answer(Outcome::done("COMMIT")).await?;
-        }
-        Ok(())
+        let outcome = |(it, result): (&Arc<Prepared>, _)| self.outcome(it, result, Layout::of(it));
+        let end = explicit.then(|| Ok(Outcome::done("COMMIT")));
+        prepared.iter().zip(&results).map(outcome).chain(end).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! One client's connection: the message loop, and the simple query protocol.
+//! One client's connection: its state, and the message loop.
 
 mod attempts;
 mod blocks;
@@ -12,6 +12,7 @@ mod lease;
 mod locks;
 mod names;
 mod prepare;
+mod simple;
 mod statements;
 mod transaction;
 
@@ -20,7 +21,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use meshrow_node::block_in_place;
 use meshrow_node::{Reading, Role};
-use meshrow_schema::lexer::{self, Token};
+use meshrow_schema::lexer::Token;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
@@ -32,10 +33,10 @@ use self::extended::Extended;
 use self::transaction::Transaction;
 use crate::Server;
 use crate::error::{Error, Result, fail, state};
-use crate::rows::{Layout, Rows};
+use crate::rows::Rows;
 use crate::schema::{QUICK_SQL_BYTES, Schema};
-use crate::settings::{Dialect, Isolation, Settings};
-use crate::sql::{Command, tokenize};
+use crate::settings::{Dialect, Settings};
+use crate::sql::tokenize;
 use crate::startup::{Admitted, Seat};
 use crate::wire::Wire;
 
@@ -276,67 +277,6 @@ impl Session {
             None => (number, schemas.live(node, number, false).await?),
         };
         Ok(&self.live.insert(current).1)
-    }
-
-    /// Runs the statements of one `Query` message. Outside `BEGIN`, they are one transaction.
-    async fn query(&mut self, text: &str) -> Result<()> {
-        let tokens = unhurried(text, || tokens_of(text, self.settings.reading.dialect))?;
-        let statements: Vec<_> = lexer::statements(&tokens).collect();
-        if statements.is_empty() {
-            return self.link.answer(Outcome::default()).await;
-        }
-        let last_of = |verbs: &[&str]| statements.iter().rposition(|it| it[0].is_any(verbs));
-        let (last_begin, last_commit) = (last_of(&["BEGIN", "START"]), last_of(&["COMMIT", "END"]));
-        let (mut at, mut searched, mut tried) = (0, 0, None);
-        while let Some(&statement) = statements.get(at) {
-            self.begin_statement();
-            if at > 0 {
-                // Each may leave something in the session.
-                meshrow_store::budget::check(0)?;
-            }
-            let schema = self.schema().await?;
-            let explicit = self.transaction.as_deref().is_some_and(|it| it.explicit);
-            self.commit_follows = last_commit > Some(at) || !explicit && last_begin < Some(at);
-            let command = Command::parse(statement, &schema.catalog)?;
-            let is_checked = match command {
-                Command::Read { locking } => locking || self.isolation() == Isolation::Serializable,
-                _ => matches!(command, Command::Write(_)),
-            };
-            if is_checked && at >= searched {
-                let (run, writes) = self.for_the_writer(&statements[at..], &schema);
-                searched = at + run;
-                if writes
-                    && let Some(ending) = self.commits_after(statements.get(searched), &schema)
-                {
-                    let last = &statements[at..searched];
-                    match self.finish_with(text, last, &schema, ending == 1).await {
-                        Ok(()) => (at, tried) = (searched + ending, None),
-                        Err(error) => {
-                            Box::pin(self.try_again(&mut tried, &command, error)).await?;
-                            searched = at;
-                        }
-                    }
-                    continue;
-                }
-            }
-            self.check_not_failed(&command)?;
-            let (prepared, values) = self.prepare_simple(command, (text, statement), &schema)?;
-            let (layout, last) = (Layout::of(&prepared), at + 1 == statements.len());
-            let outcome = match self.execute(&prepared, values, layout, last).await {
-                Ok(outcome) => outcome,
-                Err(error) => {
-                    Box::pin(self.try_again(&mut tried, &prepared.command, error)).await?;
-                    continue;
-                }
-            };
-            (at, tried) = (at + 1, None);
-            if last {
-                // Success is not reported before the commit, which can fail.
-                self.end_implicit_transaction().await?;
-            }
-            self.link.answer(outcome).await?;
-        }
-        Ok(())
     }
 }
 

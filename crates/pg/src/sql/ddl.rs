@@ -1,19 +1,19 @@
 //! Refuses DDL that PostgreSQL would accept, but whose expressions mean something else to SQLite.
 //!
-//! A stored expression is always read by SQLite, on every node, so it cannot be translated. Those of
-//! an index are let through, since they change no answer.
+//! SQLite reads a stored expression on every node, so it must mean the same there. Those of an index
+//! are let through, since they change no answer.
 
 use std::collections::HashMap;
 
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
-use meshrow_schema::{Catalog, TypeName};
+use meshrow_schema::{Catalog, TypeName, View};
 
-use super::dialect::type_name;
+use super::dialect::{plain, type_name};
 use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
 use crate::prepared::Request;
-use crate::translate::{Definitions, difference_in_query};
+use crate::translate::{Definitions, can_translate_view, difference_in_query, query_of};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -51,10 +51,12 @@ const BEFORE_NAME: &[&str] = &[".", "ADD", "AS", "COLUMN", "CONSTRAINT", "EXISTS
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
 
-pub(crate) fn check_ddl(request: Request) -> Result<()> {
+/// The statement as the node takes it.
+pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     let (tokens, catalog) = (request.tokens, &request.schema.catalog);
+    let sql = plain(request.source, tokens);
     if (1..tokens.len()).any(|at| is_sqlites_word(tokens, at) || is_sqlites(tokens, at)) {
-        return Ok(());
+        return Ok(sql);
     }
     let typed = typed_columns(tokens, catalog);
     let kind_of = |name: &Token| match name.is_any(&["CURRENT_DATE", "CURRENT_TIMESTAMP"]) {
@@ -73,7 +75,20 @@ pub(crate) fn check_ddl(request: Request) -> Result<()> {
              meshrow.dialect = sqlite"
         );
     }
-    Ok(())
+    Ok(if needs_translation(request) { View::marked(&sql) } else { sql })
+}
+
+/// Whether it makes a view with arithmetic, in which SQLite has no errors and no exact decimals.
+fn needs_translation(request: Request) -> bool {
+    let Request { source, tokens, schema, .. } = request;
+    let query = if starts_with(tokens, &["CREATE", "VIEW"]) { query_of(tokens) } else { &[] };
+    let is_operator = |pair: &[Token]| {
+        (pair[1].is_any(ARITHMETIC) || pair[1].is_any(&["<<", ">>"]))
+            && !starts_operand(Some(&pair[0]))
+            && !pair[0].is(".")
+    };
+    let reads_one = || schema.catalog.named_in(query).1.into_iter().any(View::is_marked);
+    (query.windows(2).any(is_operator) || reads_one()) && can_translate_view(source, query, schema)
 }
 
 /// Whether one of [`SQLITES_WORDS`] stands here as a type or an option, and not as a name.

@@ -4,13 +4,16 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
-use super::lexer::BEFORE_OPERAND;
+use super::lexer::{BEFORE_OPERAND, starts_operand};
 use crate::error::{Error, Result, fail};
 use crate::settings::Reading;
 use crate::translate::string_value;
 use crate::types::{Type, by_affinity, parse_bool};
+
+const WHY: &str = "in a statement that PostgreSQL would reject, and so is read as SQLite's,";
 
 /// `$1` becomes `?1`, `x::type` a `CAST`, `E'…'` a plain string, and the schema `public` goes.
 pub(crate) fn plain(source: &str, tokens: &[Token]) -> String {
@@ -27,7 +30,6 @@ pub(crate) fn mixed(
     reading: &Reading,
     looks_shared: bool,
 ) -> Result<String> {
-    const WHY: &str = "in a statement that PostgreSQL would reject, and so is read as SQLite's,";
     let (mut rewrite, mut refused) = (Rewrite::new(source, tokens), None);
     rewrite.common(&mut |name| match Type::called(name) {
         Some(Type::Numeric) => sqlite_cast("real"),
@@ -60,6 +62,30 @@ pub(crate) fn mixed(
         }
     }
     Ok(rewrite.render())
+}
+
+/// Refuses a `LIKE` on the user's tables that might match other rows in SQLite than in PostgreSQL.
+/// It is for the same statements as [`mixed`], where one word elsewhere would decide which.
+pub(crate) fn check_like(tokens: &[Token], catalog: &Catalog) -> Result<()> {
+    let differs = |(at, token): (usize, &Token)| {
+        let is_alike = |pattern: &Token| {
+            pattern.kind == Kind::String
+                && !pattern.text.contains(|it: char| it.is_ascii_alphabetic() || it == '\\')
+                && !starts_with(&tokens[at + 2..], &["||"])
+        };
+        let is_operator = || !starts_operand(tokens[..at].last()) || tokens[at - 1].is("NOT");
+        token.is("LIKE") && is_operator() && !tokens.get(at + 1).is_some_and(is_alike)
+    };
+    let names = || Vec::from_iter(tokens.iter().copied().filter(Token::is_name));
+    if tokens.iter().enumerate().any(differs) && !catalog.named_in(&names()).0.is_empty() {
+        fail!(
+            NOT_SUPPORTED,
+            "LIKE {WHY} is not supported, since it would ignore case. Write the rest as PostgreSQL \
+             has it, such as coalesce for ifnull and true for 1. For SQLite's LIKE, first \
+             SET meshrow.dialect = sqlite"
+        );
+    }
+    Ok(())
 }
 
 /// Whether the innermost open parenthesis is that of a `CAST`.

@@ -9,13 +9,15 @@ mod infer;
 mod lexer;
 mod route;
 mod search_path;
+mod syntax;
 
 pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
-pub(crate) use ddl::check_ddl;
-pub(crate) use dialect::{Rewrite, locking_clauses, mixed, parameter_number, plain};
+pub(crate) use ddl::checked_ddl;
+pub(crate) use dialect::{Rewrite, check_like, locking_clauses, mixed, parameter_number, plain};
 pub(crate) use infer::{Typer, result_list};
 pub(crate) use lexer::tokenize;
 pub(crate) use route::{Route, route};
 pub(crate) use search_path::{check_qualified, has_public, not_on_path};
+pub(crate) use syntax::{check_ahead, check_size};

@@ -61,7 +61,7 @@ impl Translator<'_> {
                 if [Type::Bool, Type::Uuid, Type::Bytes].into_iter().any(|kind| value.is(kind)) {
                     return no_function(name, &arguments);
                 }
-                Term::new(call(name, &value.collated()), value.kind)
+                Term::new(call(name, &value.collated()), value.kind).padded(value.padding)
             }
             ("bool_and" | "every" | "bool_or", [value]) => {
                 let value = self.coerce(value.clone(), Type::Bool)?;
@@ -77,7 +77,7 @@ impl Translator<'_> {
             }
             ("first_value" | "last_value" | "lag" | "lead", [value]) => {
                 let value = self.settle(value.clone())?;
-                Term::new(call(name, &value.sql), value.kind)
+                Term::new(call(name, &value.sql), value.kind).padded(value.padding)
             }
             ("sum" | "avg", [value]) => {
                 let is_window = function.over.is_some();
@@ -111,15 +111,16 @@ impl Translator<'_> {
     }
 
     fn window(&mut self, window: &WindowType) -> Result<String> {
-        // An audit needs no translation, and reads a named window where it is defined.
-        let is_audit = self.audit.is_some();
         match window {
-            WindowType::WindowSpec(it) if is_audit || it.window_name.is_none() => self.over(it),
-            WindowType::NamedWindow(_) if is_audit => Ok(String::new()),
+            WindowType::WindowSpec(it) if self.is_stored || it.window_name.is_none() => {
+                Ok(format!(" OVER {}", self.over(it)?))
+            }
+            WindowType::NamedWindow(name) if self.is_stored => Ok(format!(" OVER {name}")),
             _ => unsupported("a named window"),
         }
     }
 
+    /// A window's definition, in its parentheses.
     pub(super) fn over(&mut self, spec: &WindowSpec) -> Result<String> {
         let keys = self.terms(&spec.partition_by)?;
         keys.iter().try_for_each(check_comparable)?;
@@ -128,7 +129,8 @@ impl Translator<'_> {
             keys => format!("PARTITION BY {keys}"),
         };
         let frame = spec.window_frame.as_ref().map_or(Ok(String::new()), frame)?;
-        Ok(format!(" OVER ({partition}{}{frame})", self.order(&spec.order_by, &[])?))
+        let base = spec.window_name.as_ref().map_or(String::new(), |name| format!("{name} "));
+        Ok(format!("({base}{partition}{}{frame})", self.order(&spec.order_by, &[])?))
     }
 }
 

@@ -4,6 +4,7 @@ use meshrow_api::Value;
 use meshrow_schema::TypeName;
 use sqlparser::ast::DataType;
 
+use super::padding::Padding;
 use super::term::{Kind, Origin, Term, string};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
@@ -90,7 +91,8 @@ impl Translator<'_> {
     /// Brings terms to their common type.
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
-        terms.into_iter().map(|term| self.coerce_to_kind(term, kind)).collect()
+        let padding = Padding::common(&terms);
+        terms.into_iter().map(|term| Ok(self.coerce_to_kind(term, kind)?.padded(padding))).collect()
     }
 
     pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {
@@ -153,10 +155,11 @@ impl Translator<'_> {
     pub(super) fn cast(&mut self, term: Term, target: &DataType) -> Result<Term> {
         let (kind, sizes) = cast_target(target)?;
         let term = self.convert(term, kind, Context::Explicit)?;
-        Ok(match (kind, &sizes[..]) {
+        let term = match (kind, &sizes[..]) {
             (Type::Text, [length]) => Term::new(format!("substr({}, 1, {length})", term.sql), kind),
             _ => rounded(term, &sizes),
-        })
+        };
+        Ok(term.padded(Padding::of(&target.to_string())))
     }
 }
 

@@ -5,7 +5,9 @@ use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Expr, InTarget, Query};
 use super::casts::{cast_target, common_kind};
 use super::expressions::{bare, negate};
 use super::operators::{no_operator, wider};
-use super::term::{Kind, Origin, Term, list};
+use super::padding::Padding;
+use super::spellings::index_hint;
+use super::term::{Kind, Term, list};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::{Parameter, text_list};
@@ -31,41 +33,12 @@ pub(super) fn check_comparable(term: &Term) -> Result<()> {
     }
 }
 
-/// A test on a column as it is stored. It follows from the comparison, and lets SQLite use an index.
-fn index_hint(column: &Term, sign: &str, other: &Term) -> Option<String> {
-    let Origin::Irregular { stored, indexed: true } = &column.origin else { return None };
-    let value = &other.sql;
-    // Numbers, and text that starts with no digit, sort apart from the times. None may be missed.
-    let between = |from: bool, until: bool| {
-        let from = if from { format!("date({value}, '-2 day')") } else { "'0-'".into() };
-        let until = match until {
-            true => format!("date(min({value}, '9999-12-28'), '+2 day') || '~~'"),
-            false => "':'".into(),
-        };
-        let others =
-            format!("{stored} BETWEEN -9e999 AND '0-' OR {stored} BETWEEN ':' AND x'ffff'");
-        format!("({stored} >= {from} AND {stored} < {until} OR {others}) AND ")
-    };
-    match (column.kind.known()?, sign) {
-        _ if value.contains("random") => None,
-        (Type::Uuid, "=") => Some(format!("{stored} IN ({}) AND ", uuid_spellings(value))),
-        (kind, "=") if kind.is_time() => Some(between(true, true)),
-        (kind, ">" | ">=") if kind.is_time() => Some(between(true, false)),
-        (kind, "<" | "<=") if kind.is_time() => Some(between(false, true)),
-        _ => None,
-    }
-}
-
-pub(super) fn uuid_spellings(value: &str) -> String {
-    let digits = format!("replace({value}, '-', '')");
-    let braced = format!("'{{' || {value} || '}}'");
-    let texts = [value, &digits, &braced].map(|it| format!("{it}, upper({it})"));
-    format!("{}, unhex({digits})", texts.join(", "))
-}
-
 impl Translator<'_> {
     /// Brings two operands to the type in which they are compared.
     fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+        let paddings = (left.padding, right.padding);
+        let (left, right) =
+            (self.beside_char(paddings.1, left), self.beside_char(paddings.0, right));
         let kind = match (left.kind, right.kind) {
             (Kind::Known(one), Kind::Known(other)) if one.is_number() && other.is_number() => {
                 let kind = wider(one, other);
@@ -89,7 +62,8 @@ impl Translator<'_> {
         }
         check_comparable(&left)?;
         let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
-        let hints = [index_hint(&left, sign, &right), index_hint(&right, &mirrored, &left)];
+        let hints = [(&left, sign, &right), (&right, &mirrored, &left)]
+            .map(|(column, sign, other)| index_hint(column, sign, std::slice::from_ref(other)));
         let hints: String = hints.into_iter().flatten().collect();
         Ok(Term::new(
             format!("({hints}{} {sign} {})", left.collated(), right.collated()),
@@ -155,16 +129,12 @@ impl Translator<'_> {
         {
             return unsupported("IN with this mix of types");
         }
-        items.push(subject);
+        items = items.into_iter().map(|item| self.beside_char(subject.padding, item)).collect();
+        items.push(self.beside_char(Padding::common(&items), subject));
         let items = self.unify(items)?;
         let (subject, items) = items.split_last().expect("the subject is there");
         check_comparable(subject)?;
-        let hint = match &subject.origin {
-            Origin::Irregular { stored, indexed: true } if subject.is(Type::Uuid) => {
-                format!("{stored} IN ({}) AND ", list(items, |item| uuid_spellings(&item.sql)))
-            }
-            _ => String::new(),
-        };
+        let hint = index_hint(subject, "=", items).unwrap_or_default();
         let items = list(items, Term::collated);
         Ok(Term::new(format!("({hint}{} IN ({items}))", subject.collated()), Type::Bool))
     }
@@ -188,11 +158,14 @@ impl Translator<'_> {
         rows.iter().try_for_each(|row| check_width(row.len(), rows[0].len()))?;
         let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
         let kinds = (0..rows[0].len()).map(kind).collect::<Result<Vec<_>>>()?;
+        // The first row is the subject of `IN`, if the others are compared with it.
+        let first: Vec<_> = rows[0].iter().map(|term| term.padding).collect();
         let unified = |row: Vec<Term>| {
-            row.into_iter()
-                .zip(&kinds)
-                .map(|(term, &kind)| self.coerce_to_kind(term, kind))
-                .collect()
+            let unified = |(at, term)| {
+                let term = self.beside_char(first[at], term);
+                self.coerce_to_kind(term, kinds[at])
+            };
+            row.into_iter().enumerate().map(unified).collect()
         };
         rows.into_iter().map(unified).collect()
     }
@@ -228,16 +201,23 @@ impl Translator<'_> {
             Some(_) => return unsupported("an array of a type with a size"),
             None => subject.kind.known().unwrap_or(Type::Text),
         };
+        let padding = element.map_or(Padding::Varying(None), |it| Padding::of(&it.to_string()));
         let items = match array {
             Expr::Array(ast::Array { elem, named: true }) => self.terms(elem)?,
             Expr::Value(value) => match &value.value {
                 ast::Value::Placeholder(name) => {
-                    return self.is_in_parameter(subject, name, element_kind, element.is_some());
+                    return self.is_in_parameter(
+                        subject,
+                        name,
+                        element_kind,
+                        element.map(|_| padding),
+                    );
                 }
                 ast::Value::SingleQuotedString(text) => {
                     let items = text_list(text, element_kind, &self.reading.zone);
                     let items = items.map_err(super::Stop::Refused)?.into_iter();
-                    let items = items.map(|item| Term::constant(item, element_kind)).collect();
+                    let item = |item| Term::constant(item, element_kind).padded(padding);
+                    let items = items.map(item).collect();
                     return self.is_in_list(subject, items);
                 }
                 _ => return unsupported("ANY of this kind of array"),
@@ -257,7 +237,7 @@ impl Translator<'_> {
         subject: Term,
         name: &str,
         kind: Type,
-        is_cast: bool,
+        cast: Option<Padding>,
     ) -> Result<Term> {
         let at = self.parameter_index(name)?;
         self.array_uses.listed.insert(at);
@@ -270,9 +250,10 @@ impl Translator<'_> {
         };
         let value = format!("pg_cast_any(value, {}, 'UTC')", own.oid());
         let mut value = Term::new(value, own);
-        if is_cast {
+        if cast.is_some() {
             value = self.convert(value, kind, super::casts::Context::Explicit)?;
         }
+        let value = value.padded(cast.unwrap_or(Padding::Varying(None)));
         let (subject, value) = self.pair(subject, "=", value)?;
         check_comparable(&subject)?;
         let values = format!("SELECT {} FROM json_each(?{})", value.collated(), at + 1);

@@ -258,7 +258,7 @@ impl Translator<'_> {
             None => format!("ELSE {} ", result.sql),
         };
         let arms: String = results.iter().enumerate().map(arm).collect();
-        Ok(Term::new(format!("(CASE {arms}END)"), results[0].kind))
+        Ok(Term::new(format!("(CASE {arms}END)"), results[0].kind).padded(results[0].padding))
     }
 
     /// The name that PostgreSQL gives to the column of an expression that has just been translated.

@@ -106,7 +106,8 @@ impl Translator<'_> {
                 if value.sql.contains("random") {
                     return unsupported("nullif of a random value");
                 }
-                Ok(Term::new(format!("iif({equal}, NULL, {})", value.sql), value.kind))
+                Ok(Term::new(format!("iif({equal}, NULL, {})", value.sql), value.kind)
+                    .padded(value.padding))
             }
             // SQLite ignores the last argument if the second is empty, even where it is NULL.
             ("replace", [_, _, last]) if !last.not_null => {
@@ -184,7 +185,8 @@ impl Translator<'_> {
             return Ok(Term::new(
                 format!("coalesce({}, NULL)", list(&terms, plain)),
                 terms[0].kind,
-            ));
+            )
+            .padded(terms[0].padding));
         }
         check_comparable(&terms[0])?;
         if terms.len() > 8 || terms.iter().any(|term| term.sql.contains("random")) {
@@ -204,7 +206,7 @@ impl Translator<'_> {
             "least" => format!("min({values})"),
             _ => format!("max({values})"),
         };
-        Ok(Term::new(sql, terms[0].kind))
+        Ok(Term::new(sql, terms[0].kind).padded(terms[0].padding))
     }
 
     /// The values as a client would see them.

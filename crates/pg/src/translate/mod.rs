@@ -10,13 +10,16 @@ mod casts;
 mod comparisons;
 mod expressions;
 mod functions;
-mod old_keys;
 mod operators;
+mod padding;
 mod parser;
 mod queries;
 mod sources;
+mod spellings;
 mod stored;
 mod term;
+mod upserts;
+mod views;
 mod writes;
 
 use meshrow_schema::lexer::Token;
@@ -28,7 +31,11 @@ use self::sources::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{Definitions, difference_in_query};
 use self::term::Kind;
-pub(crate) use self::{parser::string_value, sources::column_type};
+pub(crate) use self::views::{can_translate_view, query_of};
+pub(crate) use self::{
+    parser::{check_syntax, string_value},
+    sources::column_type,
+};
 use crate::error::{Error, state};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
@@ -105,7 +112,9 @@ struct Translator<'a> {
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     array_uses: ArrayUses,
-    /// Present if this reads SQL of the schema, which SQLite runs as it is written.
+    /// It is reading SQL of the schema.
+    is_stored: bool,
+    /// Present if SQLite will run that as it is written.
     audit: Option<Audit>,
     view_kinds: ViewKinds,
     counts: Counts,
@@ -162,6 +171,7 @@ impl<'a> Translator<'a> {
             doubt: None,
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
+            is_stored: false,
             audit: None,
             view_kinds: ViewKinds::default(),
             counts: Counts::default(),

@@ -49,6 +49,8 @@ fn listed(operator: &BinaryOperator) -> Option<(&'static str, Binding)> {
         Question => ("?", Binding::Other),
         BitwiseAnd => ("&", Binding::Other),
         BitwiseOr => ("|", Binding::Other),
+        PGBitwiseShiftLeft => ("<<", Binding::Other),
+        PGBitwiseShiftRight => (">>", Binding::Other),
         Plus => ("+", Binding::Sum),
         Minus => ("-", Binding::Sum),
         Multiply => ("*", Binding::Product),
@@ -108,7 +110,8 @@ pub(super) fn sqlite_regroups(expr: &Expr) -> bool {
     };
     left.into_iter().chain(right).any(|operand| {
         is_test(own) && shape(operand).is_some_and(|it| is_test(it.0))
-            || has_sign(expr, &["||"]) && has_sign(operand, &["+", "-", "*", "/", "%", "&", "|"])
+            || has_sign(expr, &["||"])
+                && has_sign(operand, &["+", "-", "*", "/", "%", "&", "|", "<<", ">>"])
     })
 }
 
@@ -159,6 +162,7 @@ impl Translator<'_> {
             "+" if other.is_time() && other != Date => Interval,
             "*" | "/" if other == Interval => Float8,
             "^" if other != Type::Numeric => Float8,
+            "<<" | ">>" => Type::Int4,
             _ => other,
         };
         let (one, other) = match (left.kind, right.kind) {
@@ -177,6 +181,11 @@ impl Translator<'_> {
             ))
         };
         let (sql, kind) = match (one, sign, other) {
+            (_, "<<" | ">>", _) if one.is_integer() && other.is_integer() => {
+                let (left, right) = (self.coerce(left, one)?.sql, self.coerce(right, other)?.sql);
+                (format!("pg_arithmetic({left}, '{sign}', {right}, {})", one.oid()), one)
+            }
+            (_, "<<" | ">>", _) => return no_operator(&left, sign, &right),
             _ if one.is_number() && other.is_number() => {
                 let kind = match (sign, wider(one, other)) {
                     ("^", Type::Numeric) => return unsupported("a power of a numeric"),

@@ -40,6 +40,12 @@ pub(super) fn with_statement<'t, T>(
     with_stack(chain, || work(&parse(&text, Parser::parse_statement)?, rows))
 }
 
+/// Parses a statement, and no more.
+pub(crate) fn check_syntax(source: &str, tokens: Tokens) -> crate::error::Result<()> {
+    with_statement(source, tokens, |_, _| Ok(()))
+        .map_err(|(Stop::Refused(error) | Stop::NotPostgres(error))| error)
+}
+
 /// Runs `work` on one parsed expression.
 pub(super) fn with_expression<T>(
     source: &str,

@@ -10,8 +10,8 @@ use super::comparisons::check_comparable;
 use super::expressions::{bare, deeper, written_number};
 use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
 use super::term::{Kind, Origin, Term, list};
-use super::{Result, Translator, folded, refuse_any, rejected, unsupported};
-use crate::error::state;
+use super::{Result, Stop, Translator, folded, refuse_any, rejected, unsupported};
+use crate::error::{Error, state};
 use crate::types::Type;
 
 /// A translated query, whose list of columns is not yet text.
@@ -223,7 +223,7 @@ impl Translator<'_> {
             true => format!("({})", select.render()),
             false => format!("(SELECT pg_only(c0) FROM ({}))", select.render()),
         };
-        Ok(Term::new(sql, term.kind))
+        Ok(Term::new(sql, term.kind).padded(term.padding))
     }
 
     fn select(&mut self, select: &ast::Select, keys: &[OrderByExpr]) -> Result<Select> {
@@ -234,7 +234,7 @@ impl Translator<'_> {
         refuse_any(&[
             (matches!(select.distinct, Some(Distinct::On(_))), "DISTINCT ON"),
             (select.into.is_some(), "SELECT INTO"),
-            (!select.named_window.is_empty() && self.audit.is_none(), "a named window"),
+            (!select.named_window.is_empty() && !self.is_stored, "a named window"),
             (select.projection.is_empty(), "a SELECT of no columns"),
             (select.top.is_some() || select.qualify.is_some(), "TOP or QUALIFY"),
             (select.prewhere.is_some() || !select.connect_by.is_empty(), "PREWHERE or CONNECT BY"),
@@ -253,11 +253,16 @@ impl Translator<'_> {
             tail += &format!(" GROUP BY {}", group_keys.join(", "));
         }
         tail += &self.clause("HAVING", select.having.as_ref())?;
-        for window in &select.named_window {
-            match &window.1 {
-                ast::NamedWindowExpr::WindowSpec(spec) => self.over(spec)?,
-                ast::NamedWindowExpr::NamedWindow(_) => return unsupported("this named window"),
+        for (at, ast::NamedWindowDefinition(name, window)) in select.named_window.iter().enumerate()
+        {
+            let ast::NamedWindowExpr::WindowSpec(spec) = window else {
+                return unsupported("this named window");
             };
+            tail += &format!(
+                "{} {name} AS {}",
+                if at == 0 { " WINDOW" } else { "," },
+                self.over(spec)?
+            );
         }
         tail += &self.order(keys, &columns)?;
         self.scopes.pop();
@@ -326,25 +331,37 @@ impl Translator<'_> {
             refuse_any(&[(fetch.with_ties || fetch.percent, "FETCH … WITH TIES")])?;
             limit = Some(fetch.quantity.as_ref().unwrap_or(&one));
         }
-        let mut count = |expr: Option<&Expr>, if_null: &str| {
+        let mut count = |expr: Option<&Expr>, is_limit: bool| {
+            let (if_null, state, message) = match is_limit {
+                true => {
+                    ("-1", "2201W", "LIMIT must not be negative: for no limit, write LIMIT ALL")
+                }
+                false => ("0", "2201X", "OFFSET must not be negative"),
+            };
             let Some(expr) = expr else { return Ok(if_null.to_owned()) };
             let term = self.term(expr)?;
             let term = self.convert(term, Type::Int8, Context::Assignment)?;
             match term.origin {
+                // SQLite has no other way to write an OFFSET alone.
+                Origin::Constant(meshrow_api::Value::Integer(count @ ..0))
+                    if self.is_stored || count == -1 && is_limit && offset.is_some() =>
+                {
+                    rejected(state, message)
+                }
                 Origin::Constant(meshrow_api::Value::Integer(..0)) => {
-                    rejected("2201W", "LIMIT and OFFSET must not be negative")
+                    Err(Stop::Refused(Error::new(state, message)))
                 }
                 Origin::Constant(meshrow_api::Value::Integer(_)) => Ok(term.sql),
                 _ => Ok(format!("coalesce(pg_count({}), {if_null})", term.sql)),
             }
         };
         if limit.is_some() || offset.is_some() {
-            let limit = count(limit, "-1")?;
+            let limit = count(limit, true)?;
             select.is_single |= limit == "1";
             select.tail += &format!(" LIMIT {limit}");
         }
         if offset.is_some() {
-            select.tail += &format!(" OFFSET {}", count(offset, "0")?);
+            select.tail += &format!(" OFFSET {}", count(offset, false)?);
         }
         Ok(())
     }

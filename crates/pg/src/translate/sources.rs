@@ -8,6 +8,8 @@ use sqlparser::ast::{
 
 use super::casts::rounded;
 use super::expressions::deeper;
+use super::padding::Padding;
+use super::spellings::Index;
 use super::term::{Kind, Origin, Term};
 use super::{
     MAX_COLUMNS, Result, Stop, Translator, folded, rejected, too_large, unqualified, unsupported,
@@ -89,7 +91,7 @@ fn find<'c>(columns: &'c [Column], name: &str) -> Result<Option<&'c Column>> {
 pub(super) fn columns_of(alias: &str, inner: &[Column]) -> Vec<Column> {
     let outer = |(at, Column { name, term }): (usize, &Column)| {
         let sql = format!("{alias}.c{at}");
-        let term = Term { sql, origin: Origin::Column, kind: term.kind, not_null: term.not_null };
+        let term = Term { sql, origin: Origin::Column, ..*term };
         Column { name: name.clone(), term }
     };
     inner.iter().enumerate().map(outer).collect()
@@ -132,14 +134,14 @@ pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: boo
         Some(kind) if kind.is_json() => {
             let stored = format!("iif(typeof({sql}) = 'blob', json({sql}), {sql})");
             let term = regular(&stored, kind);
-            Term { origin: Origin::Irregular { stored, indexed: false }, ..term }
+            Term { origin: Origin::Irregular { stored, indexed: false, index: None }, ..term }
         }
         Some(Type::Numeric) => rounded(regular(&sql, Type::Numeric), &sizes),
         Some(kind) if !is_regular && kind.has_one_form() => Term {
-            origin: Origin::Irregular { stored: sql.clone(), indexed },
+            origin: Origin::Irregular { stored: sql.clone(), indexed, index: None },
             ..regular(&sql, kind)
         },
-        _ => Term { origin: Origin::Column, ..Term::new(sql, kind) },
+        _ => Term { origin: Origin::Column, ..Term::new(sql, kind) }.padded(Padding::of(declared)),
     }
 }
 
@@ -276,7 +278,7 @@ impl Translator<'_> {
                     let names = names.iter().map(|name| unqualified(name, ""));
                     self.using(&names.collect::<Result<Vec<_>>>()?, word, &mut scope, right)?
                 }
-                JoinConstraint::Natural if self.audit.is_some() => {
+                JoinConstraint::Natural if self.is_stored => {
                     let names = scope.columns.iter().map(|column| column.name.clone());
                     let is_shared = |name: &String| !matches!(find(&right.columns, name), Ok(None));
                     let names: Vec<_> = names.filter(is_shared).collect();
@@ -389,31 +391,13 @@ impl Translator<'_> {
         if let Some(table) = self.schema.catalog.table(name) {
             return Ok((quote(&table.name), self.table_columns(table, alias)));
         }
-        let Some(view) = self.schema.view_columns(name).map_err(Stop::Refused)? else {
-            return match name.starts_with("pg_") || name == "only" {
-                true => unsupported(format_args!("reading {name} here")),
-                false => rejected("42P01", format!("no such table: {name}")),
-            };
-        };
-        let kinds = self.kinds_of_view(name);
-        let column = |(at, it): (usize, crate::schema::ViewColumn)| {
-            let sql = format!("{alias}.{}", quote(&it.name));
-            // SQLite cannot tell that it has computed a time, a UUID, a boolean or JSON.
-            let translated = kinds.get(at).and_then(|kind| kind.known());
-            // The normaliser reads all of SQLite's dialect, but takes any number for a boolean.
-            let traced =
-                || self.schema.stored.normaliser().type_of(name, at).filter(|&it| it != Type::Bool);
-            let computed = translated.or_else(traced).filter(|&kind| {
-                (kind.has_one_form() || kind.is_json())
-                    && column_type(&it.declared_type) != Some(kind)
-            });
-            let term = match computed {
-                Some(kind) => stored(sql, kind.short_name(), false, false),
-                None => stored(sql, &it.declared_type, it.is_regular, true),
-            };
-            Column { term, name: it.name }
-        };
-        Ok((quote(name), view.into_iter().enumerate().map(column).collect()))
+        match self.schema.view_columns(name).map_err(Stop::Refused)? {
+            Some(columns) => Ok(self.view(name, columns, alias)),
+            None if name.starts_with("pg_") || name == "only" => {
+                unsupported(format_args!("reading {name} here"))
+            }
+            None => rejected("42P01", format!("no such table: {name}")),
+        }
     }
 
     pub(super) fn table_columns(&self, table: &Table, alias: &str) -> Vec<Column> {
@@ -424,7 +408,10 @@ impl Translator<'_> {
             let indexed = is_key || indexes().any(|index| index.sql.contains(&column.name));
             let is_regular = regular.iter().any(|(it, _)| it.id == column.id);
             let sql = format!("{alias}.{}", quote(&column.name));
-            let term = stored(sql, &column.declared_type, is_regular, indexed);
+            let mut term = stored(sql, &column.declared_type, is_regular, indexed);
+            if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
+                *index = Index::starting_with(&self.schema.catalog, table, column);
+            }
             Column {
                 name: column.name.clone(),
                 term: Term { not_null: is_key || column.not_null, ..term },

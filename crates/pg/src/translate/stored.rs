@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use meshrow_schema::lexer::{Token, outermost, tokenize};
+use meshrow_schema::lexer::{Token, tokenize};
 use sqlparser::ast::{Expr, FunctionArguments, Statement};
 
 use super::casts::Context;
@@ -14,7 +14,7 @@ use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
 use super::sources::{Column, Scope, column_type, stored};
 use super::term::{Kind, Origin, Term};
-use super::{Result, Stop, Translator, parser, refuse_any, unsupported};
+use super::{Result, Stop, Translator, parser, query_of, refuse_any, unsupported};
 use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
@@ -85,7 +85,11 @@ pub(crate) fn difference_in_query(
 
 impl<'a> Translator<'a> {
     fn auditor(source: &'a str, schema: &'a Schema, reading: &'a Reading) -> Self {
-        Self { audit: Some(Audit::default()), ..Self::new(source, schema, reading) }
+        Self {
+            audit: Some(Audit::default()),
+            is_stored: true,
+            ..Self::new(source, schema, reading)
+        }
     }
 
     /// Empty if they cannot be told.
@@ -99,11 +103,10 @@ impl<'a> Translator<'a> {
         }
         let (source, reading) = (with_same_types(&view.sql), Reading::default());
         let tokens = tokenize(&source);
-        let body = outermost(&tokens).find(|(_, token)| token.is("AS")).map_or(0, |(at, _)| at + 1);
         let mut inner = Translator::auditor(&source, self.schema, &reading);
         inner.view_kinds = std::mem::take(&mut self.view_kinds);
         let kinds: Arc<[Kind]> =
-            deeper(|| inner.kinds_of(&tokens[body..])).unwrap_or_default().into();
+            deeper(|| inner.kinds_of(query_of(&tokens))).unwrap_or_default().into();
         self.view_kinds = inner.view_kinds;
         self.view_kinds.insert(view.name.clone(), kinds.clone());
         kinds
@@ -231,7 +234,9 @@ impl<'a> Translator<'a> {
                 let is_float = |it: &Term| {
                     it.is(Type::Float8) && !it.sql.contains(".c") && !it.sql.contains("SELECT")
                 };
-                let is_real = |it: &Term| (has_fraction(it) || is_float(it)) && !chooses(it);
+                // Beside a float, an integer constant is translated with a fraction too.
+                let is_decimal = |it: &Term| it.is(Type::Numeric) && has_fraction(it);
+                let is_real = |it: &Term| (is_decimal(it) || is_float(it)) && !chooses(it);
                 audit.has_quotient |= !is_real(left) && !is_real(right);
             }
             _ => {}
@@ -276,7 +281,7 @@ fn has_fraction(term: &Term) -> bool {
 }
 
 /// Whether it is `numeric` to PostgreSQL and may be an integer to SQLite, as the sum of a `bigint` is.
-fn is_sum(term: &Term) -> bool {
+pub(super) fn is_sum(term: &Term) -> bool {
     term.is(Type::Numeric) && !has_fraction(term) && !term.sql.contains("'/'")
 }
 

@@ -2,6 +2,8 @@
 
 use meshrow_api::Value;
 
+use super::padding::Padding;
+use super::spellings::Index;
 use crate::types::Type;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +31,8 @@ pub(super) enum Origin {
     Irregular {
         stored: String,
         indexed: bool,
+        /// An index that starts with it.
+        index: Option<Index>,
     },
 }
 
@@ -39,6 +43,7 @@ pub(super) struct Term {
     pub kind: Kind,
     pub origin: Origin,
     pub not_null: bool,
+    pub padding: Padding,
 }
 
 pub(super) fn string(text: &str) -> String {
@@ -63,7 +68,13 @@ impl From<Type> for Kind {
 
 impl Term {
     pub fn new(sql: String, kind: impl Into<Kind>) -> Self {
-        Self { sql, kind: kind.into(), origin: Origin::Computed, not_null: false }
+        Self {
+            sql,
+            kind: kind.into(),
+            origin: Origin::Computed,
+            not_null: false,
+            padding: Padding::None,
+        }
     }
 
     pub fn constant(value: Value, kind: impl Into<Kind>) -> Self {
@@ -78,7 +89,7 @@ impl Term {
             other => other.to_string(),
         };
         let not_null = value != Value::Null;
-        Self { sql, kind: kind.into(), origin: Origin::Constant(value), not_null }
+        Self { origin: Origin::Constant(value), not_null, ..Self::new(sql, kind) }
     }
 
     /// `at` counts from 0. A node refuses a bare blob parameter that might reach a JSON function.
@@ -87,7 +98,11 @@ impl Term {
             Kind::Known(Type::Bytes) => format!("CAST(?{} AS BLOB)", at + 1),
             _ => format!("?{}", at + 1),
         };
-        Self { sql, kind, origin: Origin::Parameter(at), not_null: false }
+        Self { origin: Origin::Parameter(at), ..Self::new(sql, kind) }
+    }
+
+    pub fn padded(self, padding: Padding) -> Self {
+        Self { padding, ..self }
     }
 
     pub fn is(&self, kind: Type) -> bool {

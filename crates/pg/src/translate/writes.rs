@@ -8,9 +8,11 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, as_sqlite_value, rounded};
-use super::old_keys::OldKey;
+use super::padding::Padding;
 use super::sources::{Scope, column_kind};
+use super::spellings::OldKey;
 use super::term::{Kind, Term};
+use super::upserts::{holding_once, without_repeats};
 use super::{Result, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported};
 use crate::error::state;
 use crate::types::{Field, Type};
@@ -32,12 +34,10 @@ impl<'t> Target<'t> {
     fn as_text(&self, sql: String) -> String {
         let declared = self.column.declared_type.to_ascii_uppercase();
         let is_text = ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word));
-        let is_padded = declared.starts_with("CHAR") && !declared.contains("VARYING");
-        match self.sizes[..] {
+        match Padding::of(&self.column.declared_type) {
             _ if !is_text => format!("pg_text_storable({sql})"),
-            [length] if self.kind != Kind::Opaque && declared.contains("CHAR") => {
-                format!("pg_fit({sql}, {length}, {})", u8::from(is_padded))
-            }
+            Padding::Fixed(length) => format!("pg_fit({sql}, {length}, 1)"),
+            Padding::Varying(Some(length)) => format!("pg_fit({sql}, {length}, 0)"),
             _ => sql,
         }
     }
@@ -136,18 +136,30 @@ impl<'a> Translator<'a> {
         let (table, scope) = self.written(name, alias)?;
         let listed = insert.columns.iter().map(|name| Target::named(table, name));
         let mut targets = listed.collect::<Result<Vec<_>>>()?;
+        let listed_rows = insert.source.as_deref().and_then(plain_rows);
+        let has_several =
+            listed_rows.as_ref().is_none_or(|rows| rows.len() + self.more_rows.len() > 1);
         let rows = match insert.source.as_deref() {
             None => "DEFAULT VALUES".to_owned(),
             Some(query) => {
-                let rows = match plain_rows(query) {
+                let (mut rows, name): (_, fn(usize) -> String) = match &listed_rows {
                     Some(rows) => {
                         fit(&mut targets, table, rows[0].len())?;
-                        self.inserted_rows(&rows, table, &targets)?
+                        let rows = self.inserted_rows(rows, table, &targets)?;
+                        (rows, |at| format!("column{}", at + 1))
                     }
-                    None => self.inserted_query(query, table, &mut targets)?,
+                    None => {
+                        (self.inserted_query(query, table, &mut targets)?, |at| format!("c{at}"))
+                    }
                 };
-                let stored = targets.iter().filter(|target| target.column.generated.is_none());
-                let names: Vec<_> = stored.map(|target| quote(&target.column.name)).collect();
+                let given = stored_columns(&targets);
+                if let Some(OnInsert::OnConflict(conflict)) = &insert.on
+                    && let OnConflictAction::DoUpdate(update) = &conflict.action
+                    && has_several
+                {
+                    rows = without_repeats(rows, name, (table, &given), update.selection.is_some());
+                }
+                let names: Vec<_> = given.iter().map(|column| quote(&column.name)).collect();
                 // With no list, the statement outlasts a rename before its commit.
                 let is_whole = insert.columns.is_empty() && targets.len() == table.columns.len();
                 if is_whole { rows } else { format!("({}) {rows}", names.join(", ")) }
@@ -158,7 +170,7 @@ impl<'a> Translator<'a> {
         match &insert.on {
             None => {}
             Some(OnInsert::OnConflict(conflict)) if insert.source.is_some() => {
-                sql += &self.on_conflict(table, conflict)?;
+                sql += &self.on_conflict(table, conflict, has_several)?;
             }
             Some(_) => return unsupported("this form of ON CONFLICT"),
         }
@@ -228,7 +240,12 @@ impl<'a> Translator<'a> {
         Ok(select.render() + " WHERE 1")
     }
 
-    fn on_conflict(&mut self, table: &Table, conflict: &OnConflict) -> Result<String> {
+    fn on_conflict(
+        &mut self,
+        table: &Table,
+        conflict: &OnConflict,
+        has_several: bool,
+    ) -> Result<String> {
         let target = match &conflict.conflict_target {
             Some(ConflictTarget::Columns { columns, predicate: None }) => {
                 let names = columns.iter().map(|name| folded(name).map(|name| quote(&name)));
@@ -249,7 +266,10 @@ impl<'a> Translator<'a> {
         self.scopes.push(Scope { tables: vec![excluded], ..Scope::default() });
         let queries = self.counts.queries;
         let set = self.assignments(table, &update.assignments)?;
-        let condition = self.clause("WHERE", update.selection.as_ref())?;
+        let condition = match update.selection.as_ref().filter(|_| has_several) {
+            Some(it) => format!(" WHERE {}", holding_once(&self.condition(it)?, table)),
+            None => self.clause("WHERE", update.selection.as_ref())?,
+        };
         self.scopes.pop();
         // SQLite would let it see the rows that the statement has already written.
         refuse_any(&[(queries != self.counts.queries, "a subquery in DO UPDATE")])?;
@@ -368,9 +388,12 @@ fn fit<'t>(targets: &mut Vec<Target<'t>>, table: &'t Table, count: usize) -> Res
     }
 }
 
+fn stored_columns<'t>(targets: &[Target<'t>]) -> Vec<&'t meshrow_schema::Column> {
+    targets.iter().map(|it| it.column).filter(|it| it.generated.is_none()).collect()
+}
+
 fn old_key(table: &Table, targets: &[Target]) -> Option<OldKey> {
-    let stored = targets.iter().map(|it| it.column).filter(|it| it.generated.is_none());
-    OldKey::of(table, &stored.collect::<Vec<_>>())
+    OldKey::of(table, &stored_columns(targets))
 }
 
 fn generated<T>(target: &Target) -> Result<T> {

@@ -19,7 +19,7 @@ use meshrow_values::{Type, is_inexact_key};
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthContext, Authorization};
 
-use self::flow::Storage;
+use self::flow::{Nature, Storage};
 use self::reader::Reader;
 pub use self::relations::MEMBERS_COLUMNS;
 use self::relations::Relations;
@@ -66,10 +66,14 @@ impl Normaliser {
         Self { relations, names, keys }
     }
 
-    /// The type of a table's or a view's column, if all its values come from columns of that type.
+    /// The type of a table's or a view's column, if all its values come from columns of that type,
+    /// or from SQLite's functions for times.
     pub fn type_of(&self, relation: &str, at: usize) -> Option<Type> {
         let nature = self.relations.columns.get(&relation.to_ascii_lowercase())?.get(at)?.nature;
-        nature.kind().filter(|&kind| nature.fits(kind))
+        match nature {
+            Nature::Shaped(kind) if kind.is_time() => Some(kind),
+            _ => nature.kind().filter(|&kind| nature.fits(kind)),
+        }
     }
 
     /// Whether [`apply`](Self::apply) may change the statement.
@@ -124,7 +128,7 @@ impl Normaliser {
         let mut reader = Reader::new(&self.relations, &tokens);
         let rewritten = match reader.statement() {
             Ok(()) => rewrite(&reader, &statement.sql, &mut statement.params),
-            Err(_) if is_malformed(&statement.sql) => return,
+            Err(_) if syntax_error(&statement.sql).is_some() => return,
             Err(_) => Err(crate::Error::refused(UNREAD)),
         };
         match rewritten {
@@ -137,8 +141,8 @@ impl Normaliser {
     }
 }
 
-/// Whether SQLite's parser rejects the text, which then gets SQLite's own error.
-fn is_malformed(sql: &str) -> bool {
+/// The error of SQLite's parser, if that rejects the text.
+pub fn syntax_error(sql: &str) -> Option<String> {
     const SIGNS: [&str; 4] = ["syntax error", "incomplete input", "unrecognized token", "too many"];
     let parse = || {
         let mut conn = Connection::open_in_memory()?;
@@ -146,8 +150,7 @@ fn is_malformed(sql: &str) -> bool {
         conn.prepare(sql).map(drop)
     };
     let message = parse().err().map(|error| crate::error::sqlite_message(&error));
-    message
-        .is_some_and(|it| !it.starts_with("no such") && SIGNS.iter().any(|sign| it.contains(sign)))
+    message.filter(|it| !it.starts_with("no such") && SIGNS.iter().any(|sign| it.contains(sign)))
 }
 
 fn lower(name: &Token, into: &mut String) {

@@ -9,8 +9,9 @@ use meshrow_values::Type;
 use super::flow::{Id, Nature, Role, Value};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Column, Columns, Scope, Source};
-use crate::lexer::Kind;
+use crate::lexer::{Kind, Token, items, outermost, starts_with};
 use crate::quote;
+use crate::syntax::{Tokens, canonical};
 
 /// SQLite's limit on the columns of a result.
 const MAX_COLUMNS: usize = 2_000;
@@ -53,6 +54,10 @@ pub(super) enum Unlisted {
     Table,
     /// The query of an `INSERT`. Its columns go by their places, since a `*` may hide any names.
     Query,
+    /// A view that is joined by `USING`. Without an alias, it needs its name as one.
+    View {
+        has_alias: bool,
+    },
 }
 
 pub(super) struct Star {
@@ -73,6 +78,13 @@ pub(super) struct Cte {
     is_open: bool,
     is_recursive: bool,
     columns: Option<Columns>,
+}
+
+/// The words of an expression, without its columns' tables.
+fn unqualified(tokens: Tokens) -> Vec<String> {
+    let is_kept =
+        |&(at, it): &(usize, &Token)| !it.is(".") && !starts_with(&tokens[at + 1..], &["."]);
+    canonical(&tokens.iter().enumerate().filter(is_kept).map(|it| *it.1).collect::<Vec<_>>())
 }
 
 impl Reader<'_> {
@@ -183,7 +195,7 @@ impl Reader<'_> {
                     it.flow.sort_by(output.value, !compares);
                 }
             }
-            it.order_and_limit(&outputs)?;
+            it.order_and_limit(&outputs, if arms.len() > 1 { &arms } else { &[] })?;
             it.scopes.pop();
             it.ctes.truncate(outer);
             Ok(outputs)
@@ -300,6 +312,7 @@ impl Reader<'_> {
             }
             for name in names {
                 self.spend(scope.width() + BYTE_WORK * name.len())?;
+                self.open_views(scope, &name)?;
                 let keeps = |side| has(side) || has("FULL");
                 self.merge(scope, first, &name, [keeps("LEFT"), keeps("RIGHT")]);
             }
@@ -310,8 +323,10 @@ impl Reader<'_> {
     }
 
     fn source(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
+        let (first, mut site) = (self.at, None);
         let (name, columns) = if !self.eat(&["("]) {
             let (name, columns) = self.relation()?;
+            site = Some(first..self.at).filter(|_| self.relations.columns.contains_key(&name));
             if self.sees(&["("]) {
                 // A function's arguments read as a row.
                 let start = self.at;
@@ -335,8 +350,26 @@ impl Reader<'_> {
             scope.merged.extend(inner.merged);
             return Ok(());
         };
-        scope.sources.push(Source::new(self.alias(true)?.or(name), columns));
+        let alias = self.alias(true)?;
+        let site = site.map(|site| (site, alias.is_some()));
+        scope.sources.push(Source { site, ..Source::new(alias.or(name), columns) });
         self.index_hint();
+        Ok(())
+    }
+
+    /// Takes each view that computes the column `name` for a subquery that selects all of it, so that
+    /// a join by that column has a place to convert it.
+    fn open_views(&mut self, scope: &mut Scope, name: &str) -> Read {
+        let is_computed = |it: &Column| {
+            let is_stored = matches!(it.nature, Nature::Typed(_) | Nature::Stored { .. });
+            it.is(name) && it.origin.is_none() && !is_stored
+        };
+        for source in scope.sources.iter_mut().filter(|it| it.visible().any(is_computed)) {
+            let Some((site, has_alias)) = source.site.take() else { continue };
+            let view = Scope::of(Source::new(None, source.columns.clone()));
+            let outputs = self.star(&view, None, site, Unlisted::View { has_alias })?;
+            source.columns = Some(self.columns(&outputs, None)?);
+        }
         Ok(())
     }
 
@@ -362,6 +395,11 @@ impl Reader<'_> {
             value.nature.fits(Type::Date) && !value.has_parts()
         };
         self.joins_date_to_time |= is_late && sides.iter().any(is_stuck);
+        let is_listed = |side: &Id| {
+            let value = &self.flow.values[*side];
+            value.nature == Nature::Given && !value.has_parts()
+        };
+        self.joins_function |= kind.is_some() && sides.iter().any(is_listed);
         let [a, b] = sides.map(|side| match (self.flow.nature(side), kind) {
             (nature @ (Nature::Typed(_) | Nature::Stored { .. }), _) | (nature, None) => nature,
             (_, Some(kind)) => Nature::Mixed(kind),
@@ -478,11 +516,33 @@ impl Reader<'_> {
         Ok(values)
     }
 
-    pub fn order_and_limit(&mut self, outputs: &[Output]) -> Read {
+    pub fn order_and_limit(&mut self, outputs: &[Output], arms: &[Vec<Output>]) -> Read {
         if self.eat(&["ORDER", "BY"]) {
+            let start = self.at;
             self.sort_terms(outputs, true)?;
+            self.note_repeats(start..self.at, arms)?;
         }
         ["LIMIT", "OFFSET", ","].iter().try_for_each(|word| self.clause(word))
+    }
+
+    /// SQLite matches the terms of a compound's `ORDER BY` with the expressions of its `arms`.
+    fn note_repeats(&mut self, terms: Range<usize>, arms: &[Vec<Output>]) -> Read {
+        let (tokens, mut start) = (self.tokens, terms.start);
+        for term in items(&tokens[terms]).into_iter().filter(|_| !arms.is_empty()) {
+            let is_after = |it: &Token| it.is_any(&["COLLATE", "ASC", "DESC", "NULLS"]);
+            let length = outermost(term).find(|it| is_after(it.1)).map_or(term.len(), |it| it.0);
+            let results = || arms.iter().flat_map(|arm| arm.iter().zip(1..));
+            self.spend(results().map(|(it, _)| BYTE_WORK * (it.site.len() + 1)).sum())?;
+            let find = |form: fn(Tokens) -> Vec<String>| {
+                let term = form(&term[..length]);
+                results().find(|(it, _)| form(&tokens[it.site.clone()]) == term)
+            };
+            // A lone word is first a result's name, which no conversion changes.
+            let found = find(canonical).or_else(|| find(unqualified)).filter(|_| length > 1);
+            self.repeats.extend(found.map(|(it, at)| (start..start + length, it.site.clone(), at)));
+            start += term.len() + 1;
+        }
+        Ok(())
     }
 
     /// A term may be the number of one of `outputs`, or with `by_name` the name of one.

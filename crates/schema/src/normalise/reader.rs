@@ -3,6 +3,8 @@
 //! It need not reject all that SQLite rejects. This file has the writes, `queries` the clauses of
 //! a `SELECT`, and `expressions` the rest.
 
+use std::ops::Range;
+
 use meshrow_values::normalise;
 
 use super::flow::{Flow, Id, Nature, Role, Storage, Value};
@@ -38,6 +40,11 @@ pub(super) struct Reader<'t> {
     pub unnamed: Vec<Output>,
     /// A `USING` matches a timestamp with a date of a table or a view, which has no text to convert.
     pub joins_date_to_time: bool,
+    /// A `USING` matches a typed column with the values of a function, which have no text either.
+    pub joins_function: bool,
+    /// The terms of a compound's `ORDER BY` that repeat a result's text: each with that text, and the
+    /// result's number.
+    pub repeats: Vec<(Range<usize>, Range<usize>, usize)>,
     depth: usize,
     work: usize,
 }
@@ -65,6 +72,8 @@ impl<'t> Reader<'t> {
             stars,
             unnamed,
             joins_date_to_time: false,
+            joins_function: false,
+            repeats: Vec::new(),
             depth,
             work,
         }
@@ -248,7 +257,7 @@ impl<'t> Reader<'t> {
         if self.eat(&["RETURNING"]) {
             self.outputs(true)?;
         }
-        self.order_and_limit(&[])
+        self.order_and_limit(&[], &[])
     }
 
     fn insert(&mut self, table: &Source, targets: &Targets) -> Read {

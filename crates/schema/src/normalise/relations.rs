@@ -1,6 +1,7 @@
 //! The columns of tables, views and subqueries, and which of them a name stands for.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use meshrow_values::Type;
@@ -144,6 +145,8 @@ pub(super) struct Source {
     pub columns: Option<Columns>,
     /// The columns that only a qualified name reaches, as on the right of `USING`.
     pub hidden: Vec<bool>,
+    /// For a table or a view: the tokens of its name, and whether an alias follows.
+    pub site: Option<(Range<usize>, bool)>,
 }
 
 impl Source {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use meshrow_api::Params;
 use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
@@ -102,6 +103,9 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
     if reader.joins_date_to_time {
         refuse!("USING and NATURAL cannot match a date with a timestamp. Compare them with ON");
     }
+    if reader.joins_function {
+        refuse!("USING and NATURAL cannot convert the values of a JSON list. Compare them with ON");
+    }
     let (risks_json, risks_key) = (risks_json(params), params.is_empty() || risks_key(params));
     let mut rewriter = Rewriter { reader, params, places: None, risks_json, risks_key };
     // By first token, the longest first. A recursive query is read twice, and the last reading holds.
@@ -130,6 +134,11 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
         match star.form {
             Unlisted::Asterisk => edit.instead = Some(format!(" {list} ")),
             Unlisted::Table => edit.wrap((format!(" (SELECT {list} FROM "), ")".into())),
+            Unlisted::View { has_alias } => {
+                let name = quote(&reader.tokens[star.site.end - 1].unquoted());
+                let end = if has_alias { ") ".into() } else { format!(") AS {name} ") };
+                edit.wrap((format!(" (SELECT {list} FROM "), end));
+            }
             Unlisted::Query => {
                 let names: Vec<_> = star.columns.iter().map(|it| it.2.as_str()).collect();
                 let head = format!(" WITH {INSERTED} ({}) AS (", names.join(", "));
@@ -139,11 +148,24 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
         }
         edits.extend(is_changed.then_some(((star.site.start, Reverse(star.site.end)), edit)));
     }
+    // A term would no longer match a result whose text has changed.
+    for (term, result, number) in &reader.repeats {
+        if edits.range(within(result)).chain(edits.range(within(term))).next().is_some() {
+            edits.extract_if(within(term), |_, _| true).for_each(drop);
+            let edit = Edit { instead: Some(format!(" {number} ")), ..Edit::default() };
+            edits.insert((term.start, Reverse(term.end)), edit);
+        }
+    }
     keep_names(reader, sql, &mut edits)?;
     Ok(edited(sql, reader.tokens, &edits))
 }
 
 type Edits = BTreeMap<(usize, Reverse<usize>), Edit>;
+
+/// The places of the edits to these tokens.
+fn within(site: &Range<usize>) -> Range<(usize, Reverse<usize>)> {
+    (site.start, Reverse(site.end))..(site.end, Reverse(usize::MAX))
+}
 
 /// Whether a use of this very value, and not only of its parts, may need a conversion.
 fn is_asked(value: &Value) -> bool {
@@ -155,7 +177,7 @@ fn keep_names(reader: &Reader, sql: &str, edits: &mut Edits) -> Result<(), Error
     let (mut room, mut aliases) = (NAME_BYTES + 2 * sql.len(), BTreeMap::new());
     for output in &reader.unnamed {
         let (start, end) = (output.site.start, output.site.end);
-        if edits.range((start, Reverse(end))..(end, Reverse(usize::MAX))).next().is_some() {
+        if edits.range(within(&output.site)).next().is_some() {
             let next = reader.tokens.get(end).map_or(sql.len(), |token| token.offset);
             let name =
                 output.name.as_deref().unwrap_or(sql[reader.tokens[start].offset..next].trim_end());

@@ -59,13 +59,13 @@ impl Typed {
     }
 
     #[track_caller]
-    fn first(&self, sql: &str, values: &[Value]) -> Vec<Cell> {
+    pub fn first(&self, sql: &str, values: &[Value]) -> Vec<Cell> {
         let (_, rows) = self.try_with(sql, values).unwrap_or_else(|error| panic!("{sql}: {error}"));
         rows.into_iter().next().unwrap_or_default()
     }
 
     #[track_caller]
-    fn refuses(&self, sql: &str, values: &[Value], words: &str) {
+    pub fn refuses(&self, sql: &str, values: &[Value], words: &str) {
         let error = self.try_with(sql, values).expect_err(sql);
         assert!(error.contains(words), "{sql}: {error}");
     }
@@ -185,7 +185,7 @@ fn a_blob_for_a_json_column_is_kept_if_it_is_a_document_and_otherwise_refused() 
         for blob in [&binary[..], br#"{"port": 81}"#] {
             assert_eq!(typed.first(&sql, &[blob.into()]), [blob.to_vec().into()]);
         }
-        for list in [&[80_u8, 81][..], &[19, 49], &[]] {
+        for list in [&[80_u8, 81][..], &[19, 49], &[], &[12], &[11], &[91, 93], &[43, 19, 49]] {
             typed.refuses(&sql, &[list.into()], "CAST(? AS BLOB)");
         }
     }

@@ -160,10 +160,54 @@ fn a_file_matches_once_applied_beside_a_clause_that_is_older_than_the_rules() {
 }
 
 #[test]
-#[should_panic(expected = "does not match any column")]
-fn known_issue_that_a_compound_for_a_numeric_key_cannot_be_ordered_by_its_expression() {
-    let sql = "INSERT INTO c (n) SELECT n + 20 FROM c UNION SELECT 9 ORDER BY n + 20";
-    certs().run(Statement::new(sql, [])).unwrap();
+fn a_compound_is_ordered_by_an_expression_that_is_converted() {
+    let typed = certs();
+    for (query, expected) in [
+        ("SELECT n + 20 FROM c UNION SELECT 9 ORDER BY n + 20 DESC", 23),
+        ("SELECT 99 UNION SELECT c.n + 30 FROM c ORDER BY N+30 COLLATE BINARY", 31),
+    ] {
+        let sql = format!("INSERT INTO c (n) {query} LIMIT 1 RETURNING n");
+        assert_eq!(typed.first(&sql, &[]), [expected.into()]);
+    }
+}
+
+#[test]
+fn using_converts_a_column_that_a_view_computes() {
+    let ddl = "CREATE TABLE u (id UUID PRIMARY KEY, n);
+        CREATE VIEW loud AS SELECT upper(id) AS id, n AS m FROM u";
+    let typed = Typed::with(ddl);
+    typed
+        .first("INSERT INTO u VALUES ('abcdef87-2436-4587-8564-51e415501559', 7) RETURNING n", &[]);
+    for from in [
+        "u JOIN loud USING (id)",
+        "loud AS l JOIN u USING (id) WHERE l.m = 7",
+        "u NATURAL JOIN main.loud WHERE loud.m = 7",
+        "(SELECT 1), (loud l LEFT JOIN u USING (id)) WHERE n = 7",
+        "u JOIN (SELECT * FROM loud) USING (id)",
+    ] {
+        assert_eq!(typed.first(&format!("SELECT sum(m) FROM {from}"), &[]), [7.into()], "{from}");
+    }
+    let list = "SELECT 1 FROM (SELECT id AS value FROM u) JOIN json_each('[]') USING (value)";
+    typed.refuses(list, &[], "with ON");
+    let view = "CREATE VIEW pairs AS SELECT m FROM u JOIN loud USING (id)";
+    assert!(typed.node.migrate(view).unwrap_err().to_string().contains("stored form"));
+}
+
+#[test]
+fn a_view_keeps_its_mark_through_renames_and_schema_files() {
+    let node = Node::with(
+        "CREATE TABLE t (id PRIMARY KEY, a, b);
+         CREATE VIEW v /* postgres */ AS SELECT a + 1 AS n FROM t; CREATE VIEW w AS SELECT '/* postgres */' AS s",
+    );
+    let marks = |catalog: meshrow_schema::Catalog| {
+        Vec::from_iter(catalog.views.into_iter().filter(|it| it.is_marked()).map(|it| it.name))
+    };
+    node.migrate("ALTER TABLE t RENAME a TO c").unwrap();
+    let copy = meshrow_schema::Catalog::from_ddl(&[node.catalog().to_string()]).unwrap();
+    assert_eq!(marks(copy), ["v"]);
+    let file = "CREATE TABLE t (id PRIMARY KEY, c); CREATE VIEW v AS SELECT c + 1 AS n FROM t";
+    node.migrate(&diff(&node.catalog(), file).unwrap().ddl().join(";")).unwrap();
+    assert_eq!(marks(node.catalog()), ["v"]);
 }
 
 /// The last release saved an idempotency key with a hash of the converted statement.

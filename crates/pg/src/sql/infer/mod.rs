@@ -3,7 +3,7 @@
 
 mod parameters;
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, tokenize};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with, tokenize};
 use meshrow_schema::{Catalog, Table, View};
 use meshrow_store::Description;
 
@@ -14,9 +14,8 @@ use crate::types::{Field, Type, by_affinity, in_sqlite};
 const MAX_DEPTH: u32 = 16;
 const COMPARISONS: &[&str] = &["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS", "BETWEEN"];
 const ARITHMETIC: &[&str] = &["+", "-", "*", "/", "%"];
-const GIVE_INTEGERS: &[&str] = &[
-    "AND", "OR", "NOT", "IN", "LIKE", "GLOB", "ISNULL", "NOTNULL", "EXISTS", "&", "|", "<<", ">>",
-];
+const TESTS: &[&str] = &["AND", "OR", "NOT", "IN", "LIKE", "GLOB", "ISNULL", "NOTNULL", "EXISTS"];
+const ON_BITS: &[&str] = &["&", "|", "<<", ">>"];
 /// Functions whose result has the type of their arguments.
 const TRANSPARENT: &str = "abs coalesce ifnull max min nullif sum";
 const FUNCTIONS: &[(Type, &str)] = &[
@@ -63,27 +62,45 @@ impl<'t> Typer<'t> {
         Self { tokens, description, catalog, parameters }
     }
 
-    /// Call [`parameters`](Self::parameters) first.
-    pub fn fields(&self) -> Vec<Field> {
-        let (list, columns) = (result_list(self.tokens), &self.description.columns);
+    /// The expression of each result column, unless a `*` hides it.
+    fn items(&self) -> Vec<Option<Tokens<'t>>> {
+        let (list, count) = (result_list(self.tokens), self.description.columns.len());
         let is_star = |item: &Tokens| item.last().is_some_and(|it| it.is("*"));
         let before = list.iter().position(is_star).unwrap_or(list.len());
         let after = list.iter().rev().position(is_star).unwrap_or(0);
-        let field = |(at, (name, declared)): (usize, &(String, Option<String>))| {
-            let from_end = columns.len() - at;
-            let item = match () {
-                () if at < before => Some(list[at]),
-                () if from_end <= after => Some(list[list.len() - from_end]),
-                () => None,
-            };
+        let item = |at| match () {
+            () if at < before => Some(without_alias(list[at])),
+            () if count - at <= after => Some(without_alias(list[list.len() - (count - at)])),
+            () => None,
+        };
+        (0..count).map(item).collect()
+    }
+
+    /// For each result column, whether it is a comparison or the like on every row.
+    pub fn tests(&self) -> Vec<bool> {
+        let has = |tokens, words: &[&str]| outermost(tokens).any(|(_, it)| it.is_any(words));
+        let is_compound = has(self.tokens, &["UNION"]);
+        let is_test = |item: Option<Tokens<'t>>| {
+            let Some(mut item) = item.filter(|_| !is_compound) else { return false };
+            while starts_with(item, &["("]) && closing(item, 0) == Some(item.len() - 1) {
+                item = &item[1..item.len() - 1];
+            }
+            !has(item, &["CASE", "SELECT"]) && (has(item, COMPARISONS) || has(item, TESTS))
+        };
+        self.items().into_iter().map(is_test).collect()
+    }
+
+    /// Call [`parameters`](Self::parameters) first.
+    pub fn fields(&self) -> Vec<Field> {
+        let field = |(item, (name, declared)): (Option<Tokens>, &(String, Option<String>))| {
             let inferred = || match item {
-                Some(item) => self.of(without_alias(item), 0),
+                Some(item) => self.of(item, 0),
                 None => self.column(None, name, 0),
             };
             let kind = declared.as_deref().map_or_else(inferred, by_affinity);
             Field { name: name.clone(), kind }
         };
-        columns.iter().enumerate().map(field).collect()
+        self.items().into_iter().zip(&self.description.columns).map(field).collect()
     }
 
     /// The type of an expression.
@@ -104,7 +121,7 @@ impl<'t> Typer<'t> {
         }
         let find =
             |words: &[&str]| outermost(tokens).find(|(_, it)| it.is_any(words)).map(|it| it.0);
-        if find(COMPARISONS).or_else(|| find(GIVE_INTEGERS)).is_some() {
+        if [COMPARISONS, TESTS, ON_BITS].into_iter().any(|words| find(words).is_some()) {
             return Some(Type::Int8);
         }
         if let Some(at) = find(ARITHMETIC) {
@@ -257,7 +274,7 @@ fn without_alias<'t>(item: Tokens<'t>) -> Tokens<'t> {
             if alias.is_name()
                 && !alias.is_any(&not_aliases)
                 && (previous.is(")") || previous.kind != Kind::Symbol)
-                && ![COMPARISONS, GIVE_INTEGERS, &operators]
+                && ![COMPARISONS, TESTS, ON_BITS, &operators]
                     .iter()
                     .any(|it| previous.is_any(it)) =>
         {

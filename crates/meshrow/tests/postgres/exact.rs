@@ -1,0 +1,283 @@
+//! Statements that once got another answer than PostgreSQL's, with no error to say so. The ignored
+//! test checks the expected answers against a real server.
+
+use futures_util::SinkExt;
+
+use crate::dialect::{http, rows};
+use crate::differential::wire::{Client, Postgres};
+use crate::{Cluster, state, text};
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id bigint PRIMARY KEY, c char(3), v varchar(9), f float8, word text);
+    INSERT INTO t VALUES (1, 'abc', 'abc ', NULL, 'abc ');
+    CREATE TABLE p (a text, b bigint DEFAULT 7, n bigint, PRIMARY KEY (a, b));
+    INSERT INTO p VALUES ('x', 7, 5)";
+
+/// Each runs in a transaction that is rolled back. It gives its last rows, or its SQLSTATE.
+type Cases = &'static [(&'static str, &'static str)];
+
+const UPSERTS: Cases = &[
+    ("INSERT INTO t (id) VALUES (2), (2) ON CONFLICT (id) DO UPDATE SET f = 1", "21000"),
+    ("INSERT INTO t (id) VALUES (1), (3), ('1') ON CONFLICT (id) DO UPDATE SET f = 1", "21000"),
+    ("INSERT INTO t (id) SELECT 2 FROM t, (VALUES (1), (2)) x ON CONFLICT (id) DO UPDATE SET f = 1", "21000"),
+    ("INSERT INTO p (a) VALUES ('y'), ('y') ON CONFLICT (a, b) DO UPDATE SET n = 1", "21000"),
+    ("INSERT INTO t (id) VALUES (2), (2) ON CONFLICT (id) DO UPDATE SET f = 1 WHERE false", "21000"),
+    (
+        "INSERT INTO p VALUES ('x', 7, 9), ('x', 7, 1) ON CONFLICT (a, b)
+         DO UPDATE SET n = excluded.n WHERE excluded.n > p.n",
+        "21000",
+    ),
+    (
+        "INSERT INTO p VALUES ('x', 7, 1), ('x', 7, NULL), ('x', 7, 9) ON CONFLICT (a, b)
+         DO UPDATE SET n = excluded.n WHERE excluded.n > p.n RETURNING n",
+        "9",
+    ),
+    ("INSERT INTO t (id) VALUES (2), (2) ON CONFLICT DO NOTHING RETURNING id", "2"),
+    (
+        "INSERT INTO p (a, b) VALUES ('x', 7), ('x', 8), ('X', 7) ON CONFLICT (a, b) DO UPDATE SET n = 0;
+         INSERT INTO p (a, b) VALUES ('x', 7), ('x', 8), ('X', 7) ON CONFLICT (a, b) DO UPDATE SET n = 0;
+         SELECT count(*), count(n) FROM p",
+        "3|3",
+    ),
+];
+
+const CHARS: Cases = &[
+    ("SELECT count(*) FROM t WHERE c = 'abc '", "1"),
+    ("SELECT 'abc  ' = c, c <> 'abc ', c < 'abc ', c >= 'abc ', c = 'ab ' FROM t", "t|f|f|t|f"),
+    ("SELECT c IN ('x', 'abc '), c = ANY('{\"abc \"}'), 'abc ' IN (c, c) FROM t", "t|t|t"),
+    ("SELECT (id, c) = (1, 'abc '), (id, c) IN ((1, 'abc '), (2, 'x')) FROM t", "t|t"),
+    (
+        "SELECT c = v, c = word, c = 'abc '::varchar, c::text = 'abc ', v = 'abc' FROM t",
+        "t|f|t|f|f",
+    ),
+    ("SELECT coalesce(c, 'x') = 'abc ', nullif(c, 'abc ') IS NULL, c LIKE 'abc ' FROM t", "t|t|f"),
+    ("SELECT max(x) = 'abc ' FROM (SELECT c AS x FROM t) q WHERE x IN (SELECT v FROM t)", "t"),
+    ("SELECT CASE c WHEN 'abc ' THEN 1 END, (SELECT c FROM t) = 'abc ' FROM t", "1|t"),
+    ("CREATE VIEW w AS SELECT c FROM t; SELECT count(*) FROM w WHERE c = 'abc '", "1"),
+];
+
+const VIEWS: Cases = &[
+    ("CREATE VIEW w AS SELECT id / (id - 1) AS q FROM t; SELECT q FROM w", "22012"),
+    ("CREATE VIEW w AS SELECT id FROM t WHERE id % (id - 1) = 0; SELECT * FROM w", "22012"),
+    ("CREATE VIEW w AS SELECT id + 9223372036854775807 AS n FROM t; SELECT n FROM w", "22003"),
+    ("CREATE VIEW w AS SELECT id * 0.1 + 0.2 AS n FROM t; SELECT n FROM w", "0.3"),
+    ("CREATE VIEW w AS SELECT id FROM t WHERE id * 0.1 + 0.2 = 0.3; SELECT * FROM w", "1"),
+    (
+        "CREATE VIEW w (n) AS SELECT id * 0.1 FROM t; CREATE VIEW x AS SELECT n * 3 AS m FROM w;
+         CREATE VIEW y AS SELECT * FROM x; WITH t AS (SELECT 5 AS id) SELECT m, id FROM y, t",
+        "0.3|5",
+    ),
+    (
+        "CREATE VIEW w AS SELECT 1 / (count(*) OVER o - 1) AS q FROM t NATURAL JOIN (SELECT 1 AS id) x
+         WINDOW o AS (PARTITION BY id); SELECT q FROM w",
+        "22012",
+    ),
+    (
+        "CREATE VIEW w AS SELECT sum(id) + 9007199254740992 AS n FROM t; SELECT n FROM w",
+        "9007199254740993",
+    ),
+    ("CREATE VIEW w AS SELECT id << 40 AS a, 12 >> 1 + 1 AS b FROM t; SELECT * FROM w", "1099511627776|3"),
+    ("SELECT 1 << 31, 1 << 33, -8 >> 1, 1::int2 << 15, id << 64, id << '2' FROM t", "-2147483648|2|-4|-32768|1|4"),
+];
+
+const SETTINGS: Cases = &[
+    ("SELECT id FROM t LIMIT -1", "2201W"),
+    ("SELECT id FROM t OFFSET -1", "2201X"),
+    ("SET synchronous_commit = nonsense", "22023"),
+    ("SET synchronous_commit = false; SHOW synchronous_commit", "off"),
+    ("SET synchronous_commit = remote_apply; SET lock_timeout = '2s'; SHOW lock_timeout", "2s"),
+    ("SET lock_timeout = 'soon'", "22023"),
+];
+
+fn answer(client: &mut Client, sql: &str) -> String {
+    let line = |row: Vec<Option<String>>| row.into_iter().flatten().collect::<Vec<_>>().join("|");
+    match client.simple(sql) {
+        Ok(answer) => answer.rows.into_iter().map(line).collect::<Vec<_>>().join(","),
+        Err(failure) => failure.state,
+    }
+}
+
+fn check(client: &mut Client, cases: Cases) {
+    for (sql, expected) in cases {
+        assert_eq!(answer(client, &format!("BEGIN; {sql}")), *expected, "{sql}");
+        client.simple("ROLLBACK").unwrap();
+    }
+}
+
+fn check_parameters(client: &mut Client) {
+    for (condition, oid, value, count) in [
+        ("c = $1 AND c <= $1", 0, "abc ", 1),
+        ("c = $1", 1043, "abc ", 1),
+        ("c = $1", 25, "abc ", 0),
+        ("c = ANY($1)", 0, "{\"abc \"}", 1),
+    ] {
+        let sql = format!("SELECT id FROM t WHERE {condition}");
+        let found = client.extended(&sql, &[(oid, value.to_owned())], false).unwrap();
+        assert_eq!(found.rows.len(), count, "{sql} with {oid}");
+    }
+}
+
+fn check_later_mistakes(client: &mut Client) {
+    for mistake in ["SELEC 1", "SELECT (1", "SELECT 'a", "CREATE TABLE (", "BEGIN SOON"] {
+        let sql = format!("BEGIN; DELETE FROM t; COMMIT; SELECT 1; {mistake}");
+        assert!(["42601", "0A000"].contains(&&*answer(client, &sql)), "{sql}");
+        assert_eq!(answer(client, "SELECT count(*) FROM t"), "1", "{sql}");
+    }
+    let sql = "BEGIN; DELETE FROM p; COMMIT; SELECT * FROM nowhere";
+    assert_eq!(answer(client, sql), "42P01");
+    assert_eq!(answer(client, "SELECT count(*) FROM p"), "0");
+}
+
+fn start() -> (Cluster, Client) {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    client.simple(SCHEMA).unwrap();
+    (cluster, client)
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn the_expected_answers_are_those_of_postgresql() {
+    let server = Postgres::start();
+    let mut client = server.connect();
+    client.simple(SCHEMA).unwrap();
+    [UPSERTS, CHARS, VIEWS, SETTINGS].into_iter().for_each(|cases| check(&mut client, cases));
+    check_parameters(&mut client);
+    check_later_mistakes(&mut client);
+}
+
+#[test]
+fn an_upsert_writes_no_row_twice() {
+    let (_cluster, mut client) = start();
+    check(&mut client, UPSERTS);
+    client.simple("CREATE TABLE k (name TEXT COLLATE NOCASE PRIMARY KEY, n bigint)").unwrap();
+    let mut upsert = |names: &[String]| {
+        let names = names.join("'), ('");
+        let sql =
+            format!("INSERT INTO k VALUES ('{names}') ON CONFLICT (name) DO UPDATE SET n = 1");
+        answer(&mut client, &sql)
+    };
+    let mut names: Vec<_> = (0..3000).map(|number| format!("n{number}")).collect();
+    assert_eq!([upsert(&names), upsert(&names)], ["", ""]);
+    names.push("N7".into());
+    assert_eq!(upsert(&names), "21000");
+}
+
+#[test]
+fn spaces_at_the_end_do_not_count_beside_a_char() {
+    let (_cluster, mut client) = start();
+    check(&mut client, CHARS);
+    check_parameters(&mut client);
+    assert_eq!(answer(&mut client, "CREATE VIEW w AS SELECT id FROM t WHERE c = 'abc '"), "0A000");
+    client.simple("CREATE INDEX by_c ON t (c)").unwrap();
+    let plan = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE c = 'abc '";
+    assert!(answer(&mut client, plan).contains("SEARCH"));
+}
+
+#[test]
+fn a_view_that_is_made_on_this_port_computes_as_in_postgresql() {
+    let (_cluster, mut client) = start();
+    check(&mut client, VIEWS);
+    let cut = "CREATE VIEW w AS SELECT (x + 2) / 2 AS h FROM (SELECT coalesce(f, 1) AS x FROM t) q";
+    assert_eq!(answer(&mut client, cut), "0A000");
+    client.simple("CREATE VIEW w AS SELECT id, id * 0.5 AS half, 1 + 1 AS two FROM t").unwrap();
+    let types: Vec<_> =
+        client.simple("SELECT * FROM w").unwrap().columns.into_iter().map(|it| it.1).collect();
+    assert_eq!(types, [20, 701, 20]);
+    assert!(
+        answer(&mut client, "EXPLAIN QUERY PLAN SELECT * FROM w WHERE id = 1").contains("SEARCH")
+    );
+}
+
+#[tokio::test]
+async fn other_views_and_other_interfaces_keep_sqlites_arithmetic() {
+    let (cluster, _) = start();
+    let client = cluster.connect("n0").await;
+    let view = |name| format!("CREATE VIEW {name} AS SELECT id / (id - 1) AS q FROM t");
+    let both = format!("{}; SET meshrow.dialect = sqlite; {}; RESET ALL", view("a"), view("b"));
+    client.batch_execute(&both).await.unwrap();
+    assert_eq!(text(&client, "SELECT q FROM b").await, "NULL");
+    assert_eq!(rows(&http(&cluster), "SELECT q FROM a", &[]).await, "NULL");
+    let read = client.prepare("SELECT q FROM a").await.unwrap();
+    assert_eq!(state(client.query(&read, &[]).await), "22012");
+    let replace = "DROP VIEW a; CREATE VIEW a AS SELECT id / (id + 1) AS q FROM t";
+    cluster.connect("n0").await.batch_execute(replace).await.unwrap();
+    assert_eq!(client.query_one(&read, &[]).await.unwrap().get::<_, i64>(0), 0);
+}
+
+#[test]
+fn bad_counts_and_settings_are_refused() {
+    let (_cluster, mut client) = start();
+    check(&mut client, SETTINGS);
+    assert_eq!(answer(&mut client, "SELECT id FROM t LIMIT -1 OFFSET 0"), "1");
+}
+
+#[test]
+fn nothing_commits_before_a_syntax_error_in_its_query_string() {
+    let (_cluster, mut client) = start();
+    check_later_mistakes(&mut client);
+    let either = "BEGIN; COMMIT; SELECT now() AT TIME ZONE 'UTC' WHERE false; SELECT `id` FROM t";
+    assert_eq!(answer(&mut client, either), "1");
+}
+
+#[test]
+fn one_word_of_sqlites_does_not_make_like_ignore_case() {
+    let (_cluster, mut client) = start();
+    for (sql, expected) in [
+        ("SELECT count(*) FROM t WHERE word LIKE 'A%' AND ifnull(id, 0) = 1", "0A000"),
+        ("DELETE FROM t WHERE id AND word NOT LIKE '%' || 'A'", "0A000"),
+        ("SELECT hex(id) FROM t WHERE word LIKE '% '", "31"),
+        ("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'P'", "1"),
+        ("SET meshrow.dialect = sqlite; SELECT id FROM t WHERE word LIKE 'A%'", "1"),
+    ] {
+        assert_eq!(answer(&mut client, sql), expected, "{sql}");
+    }
+}
+
+/// PostgreSQL has no such views, but its clients expect a comparison to give a boolean.
+#[test]
+fn booleans_and_times_have_their_types_in_a_view_that_only_sqlite_can_read() {
+    let (_cluster, mut client) = start();
+    let view =
+        "CREATE VIEW w AS SELECT id > 0 AS ok, (word GLOB 'b*'), CASE WHEN id > 0 THEN 1 END,
+        id & 1, datetime('2027-01-05 12:00') AS at FROM t LIMIT 0, 9";
+    client.simple(view).unwrap();
+    assert_eq!(answer(&mut client, "SELECT * FROM w"), "t|f|1|1|2027-01-05 12:00:00");
+    assert_eq!(answer(&mut client, "SELECT at < '2027-01-05T08:00Z' FROM w"), "f");
+}
+
+#[tokio::test]
+async fn copy_reads_a_character_as_postgresql_does_or_refuses_it() {
+    let (cluster, _) = start();
+    let client = cluster.connect("n0").await;
+    for (encoding, bytes, expected) in [
+        ("koi8-u", &b"\xae\xbe\xa4"[..], "╝╬є"),
+        ("big5", b"\xa4\xa1\x45", "丑E"),
+        ("big5", b"\xa4\xa1\xa1\x45", "0A000"),
+        ("gb18030", b"\xa3\xa0", "0A000"),
+    ] {
+        let copy = format!("COPY p (a) FROM STDIN (ENCODING '{encoding}')");
+        client.batch_execute("DELETE FROM p").await.unwrap();
+        let mut sink = std::pin::pin!(client.copy_in(&copy).await.unwrap());
+        for byte in bytes.chunks(1) {
+            sink.send(byte).await.unwrap();
+        }
+        let got = match sink.finish().await {
+            Ok(_) => text(&client, "SELECT a FROM p").await,
+            failure => state(failure),
+        };
+        assert_eq!(got, expected, "{encoding}");
+    }
+}
+
+#[test]
+fn a_statement_that_would_take_minutes_to_prepare_is_refused() {
+    let (_cluster, mut client) = start();
+    let nest = |open: &str| format!("{}1{}", open.repeat(60_000), ")".repeat(60_000));
+    for sql in [
+        format!("SELECT 1 FROM pg_class WHERE {}", nest("1 = ANY (")),
+        format!("SELECT {}", nest("date(")),
+    ] {
+        assert_eq!(answer(&mut client, &sql), "54000");
+    }
+}

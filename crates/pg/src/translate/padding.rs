@@ -1,0 +1,71 @@
+//! The spaces at the end of a value that is compared with a `CHAR(n)`, which do not count.
+
+use meshrow_schema::TypeName;
+
+use super::Translator;
+use super::term::{Kind, Origin, Term};
+use crate::parameter::Parameter;
+use crate::types::Type;
+
+/// Which of PostgreSQL's types a text has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Padding {
+    /// `text`, whose spaces always count.
+    None,
+    /// `varchar`, whose spaces count except beside a `char`.
+    Varying(Option<i64>),
+    /// `char`.
+    Fixed(i64),
+}
+
+impl Padding {
+    pub fn of(declared: &str) -> Self {
+        let TypeName { name, sizes } = TypeName::parse(declared);
+        let is_fixed = (name.starts_with("char") || name == "bpchar") && !name.contains("varying");
+        match sizes[..] {
+            _ if !name.contains("char") || name.contains('[') => Self::None,
+            [length] if is_fixed => Self::Fixed(length),
+            [length] => Self::Varying(Some(length)),
+            _ => Self::Varying(None),
+        }
+    }
+
+    /// That of a choice among these. Of the types of text, PostgreSQL keeps the first.
+    pub fn common<'t>(terms: impl IntoIterator<Item = &'t Term>) -> Self {
+        let first = terms.into_iter().find(|term| term.kind != Kind::Unknown);
+        first.map_or(Self::None, |term| term.padding)
+    }
+}
+
+impl Translator<'_> {
+    /// Gives `term` the form in which a `char` stores it, if it is compared with one. The column
+    /// stays as it is, so that its index serves.
+    pub(super) fn beside_char(&mut self, other: Padding, term: Term) -> Term {
+        let Padding::Fixed(length) = other else { return term };
+        let is_padded = match (term.kind, &term.origin) {
+            (Kind::Unknown | Kind::Known(Type::Text), &Origin::Parameter(at)) => {
+                if self.parameters[at] == Parameter::Unknown {
+                    self.parameters[at] = Parameter::Exact(Type::Text, CHAR_OID);
+                }
+                matches!(self.parameters[at], Parameter::Exact(Type::Text, oid) if oid != Type::Text.oid())
+            }
+            (Kind::Unknown, _) => true,
+            (kind, _) if kind != Type::Text.into() => false,
+            _ => {
+                matches!(term.padding, Padding::Varying(most) if most.is_none_or(|it| it > length))
+            }
+        };
+        match term.text().map(|text| (text, meshrow_values::without_padding(text, length))) {
+            _ if !is_padded => term,
+            Some((text, kept)) if text == kept => term,
+            Some((_, kept)) => {
+                self.differs(|| "a space at the end of a value beside a CHAR".into());
+                Term::constant(kept.into(), term.kind)
+            }
+            None => Term::new(format!("pg_unpadded({}, {length})", term.sql), Type::Text),
+        }
+    }
+}
+
+/// That of `character`.
+const CHAR_OID: u32 = 1042;

@@ -1,0 +1,167 @@
+//! Finds UUIDs and times in columns that no constraint holds to one form, without reading every row.
+
+use meshrow_schema::lexer::{starts_with, tokenize};
+use meshrow_schema::{Catalog, Column, Table, quote};
+
+use super::sources::column_type;
+use super::term::{Origin, Term};
+use super::{Result, Translator};
+use crate::types::Type;
+
+/// The ways in which programs write a boolean.
+const BOOLEANS: &str = "0, 1, 't', 'f', 'T', 'F', 'true', 'false', 'True', 'False', 'TRUE', 'FALSE', \
+    'y', 'n', 'Y', 'N', 'yes', 'no', 'Yes', 'No', 'YES', 'NO', 'on', 'off', 'On', 'Off', 'ON', 'OFF'";
+
+/// The stored values of a column, in the order of an index.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Index {
+    /// A table or a view, in quotes like the column.
+    pub relation: String,
+    column: String,
+    ignores_case: bool,
+}
+
+impl Index {
+    fn new(table: &Table, column: &Column) -> Self {
+        let part = table.key.iter().find(|part| part.column == column.id);
+        let ignores_case = part.is_some_and(|part| part.collation == "NOCASE");
+        Self { relation: quote(&table.name), column: quote(&column.name), ignores_case }
+    }
+
+    /// Nothing, unless the key or an index starts with the column.
+    pub fn starting_with(catalog: &Catalog, table: &Table, column: &Column) -> Option<Self> {
+        let starts = |index: &meshrow_schema::Index| {
+            let tokens = tokenize(&index.sql);
+            let first = tokens.iter().skip_while(|token| !token.is("(")).nth(1);
+            first.is_some_and(|it| it.unquoted().eq_ignore_ascii_case(&column.name))
+                && !(0..tokens.len()).any(|at| starts_with(&tokens[at..], &[")", "WHERE"]))
+        };
+        let mut indexes = catalog.indexes.iter().filter(|it| it.table == table.name);
+        (table.key[0].column == column.id || indexes.any(starts)).then(|| Self::new(table, column))
+    }
+
+    /// A query for the stored spellings of the `values`, among the rows `k` that meet `earlier`.
+    /// It also gives a NULL, so that a test against it never overrules the exact comparison's NULL.
+    fn spellings(&self, values: &[&str], kind: Type, earlier: &str) -> String {
+        let Self { relation, column, ignores_case } = self;
+        let (oid, folds) = (kind.oid(), u8::from(*ignores_case));
+        let sorted =
+            format!("k.{column} COLLATE {}", if *ignores_case { "NOCASE" } else { "BINARY" });
+        let starts: Vec<_> = values.iter().map(|value| format!("({value}, '')")).collect();
+        let next = format!(
+            "SELECT k.{column} FROM {relation} AS k WHERE {earlier}{sorted} > \
+             pg_next_spelling(\"#w\".wanted, {oid}, {folds}, \"#w\".found) ORDER BY {sorted} LIMIT 1"
+        );
+        let blob = match kind {
+            Type::Uuid => " UNION ALL SELECT unhex(wanted, '-') FROM \"#w\" WHERE found = ''",
+            _ => "",
+        };
+        format!(
+            "WITH RECURSIVE \"#w\" (wanted, found) AS (SELECT * FROM (VALUES {}) UNION \
+             SELECT wanted, ({next}) FROM \"#w\" WHERE found NOT NULL ORDER BY 1) \
+             SELECT found FROM \"#w\" WHERE found IS NULL OR pg_regular_if_valid(found, {oid}) = wanted{blob}",
+            starts.join(", ")
+        )
+    }
+}
+
+/// A test on a column as it is stored, with ` AND ` after it. It follows from the comparison with
+/// one of `others`, and lets SQLite use an index.
+pub(super) fn index_hint(column: &Term, sign: &str, others: &[Term]) -> Option<String> {
+    let Origin::Irregular { stored, indexed: true, index } = &column.origin else { return None };
+    let values: Vec<_> = others.iter().map(|other| other.sql.as_str()).collect();
+    let has = |words: &[&str]| values.iter().any(|it| words.iter().any(|word| it.contains(word)));
+    match (column.kind.known()?, sign, &values[..]) {
+        _ if has(&["random"]) => None,
+        // A subquery would take an aggregate for its own.
+        (Type::Uuid, "=", [_, ..]) if !has(&[" OVER ", "min(", "max(", "string_agg("]) => Some(
+            format!("{stored} IN ({}) AND ", index.as_ref()?.spellings(&values, Type::Uuid, "")),
+        ),
+        (kind, "=", [value]) if kind.is_time() => Some(days_around(stored, value, true, true)),
+        (kind, ">" | ">=", [value]) if kind.is_time() => {
+            Some(days_around(stored, value, true, false))
+        }
+        (kind, "<" | "<=", [value]) if kind.is_time() => {
+            Some(days_around(stored, value, false, true))
+        }
+        _ => None,
+    }
+}
+
+/// A test that `stored` starts with a day `from` shortly before `value`, or `until` shortly after it.
+fn days_around(stored: &str, value: &str, from: bool, until: bool) -> String {
+    let late = |form: &str| format!("strftime('{form}', min({value}, '9999-12-28'), '+2 day')");
+    let from = if from { format!("date({value}, '-2 day')") } else { "'0-'".into() };
+    let mut ranges = vec![(from, if until { late("%Y-%m-%d~~") } else { "':'".into() })];
+    // A month or a day of one digit sorts after later ones of two.
+    let unpadded = [
+        ("%Y-1-", "%Y-1."),
+        ("%Y-2", "%Y-:"),
+        ("%Y-%m-1", "%Y-%m-10"),
+        ("%Y-%m-1:", "%Y-%m-20"),
+        ("%Y-%m-2:", "%Y-%m-30"),
+        ("%Y-%m-3:", "%Y-%m-:"),
+    ];
+    ranges.extend(unpadded.iter().filter(|_| until).map(|(from, end)| (late(from), late(end))));
+    let range =
+        |(from, end): &(String, String)| format!("{stored} >= {from} AND {stored} < {end} OR ");
+    let ranges: String = ranges.iter().map(range).collect();
+    // Numbers, and text that starts with no digit, sort apart from the times. None may be missed.
+    format!("({ranges}{stored} BETWEEN -9e999 AND '0-' OR {stored} BETWEEN ':' AND x'ffff') AND ")
+}
+
+/// A key with such a column. One that is already stored in another spelling keeps it when it is
+/// inserted again. Otherwise it would become a second row.
+pub(super) struct OldKey {
+    /// Each column, its place among a row's values, and its type if it has no constraint.
+    parts: Vec<(Index, usize, Option<Type>)>,
+}
+
+impl OldKey {
+    /// Nothing, unless the key has such a column and all of it is among `given`.
+    pub fn of(table: &Table, given: &[&Column]) -> Option<Self> {
+        let regular = table.regular_columns();
+        let part = |column: &Column| {
+            let kind = column_type(&column.declared_type).filter(|kind| kind.has_one_form());
+            let kind = kind.filter(|_| regular.iter().all(|(it, _)| it.id != column.id));
+            Some((Index::new(table, column), given.iter().position(|it| it.id == column.id)?, kind))
+        };
+        let parts = table.key_columns().map(part).collect::<Option<Vec<_>>>()?;
+        parts.iter().any(|part| part.2.is_some()).then_some(Self { parts })
+    }
+}
+
+impl Translator<'_> {
+    pub(super) fn keep_spellings(&mut self, key: &OldKey, values: &mut [String]) -> Result<()> {
+        // A random key is new, and cannot be computed twice.
+        if key.parts.iter().any(|part| values[part.1].contains("random")) {
+            return Ok(());
+        }
+        let mut tests = String::new();
+        for (index, at, kind) in &key.parts {
+            let (name, value) = (&index.column, &values[*at]);
+            let own = if index.ignores_case { "NOCASE" } else { "BINARY" };
+            tests += &match *kind {
+                None => format!("k.{name} = ({value}) AND "),
+                Some(Type::Bool) => format!(
+                    "k.{name} IN ({BOOLEANS}) AND pg_regular_if_valid(k.{name}, {}) = ({value}) AND ",
+                    Type::Bool.oid()
+                ),
+                Some(kind) => {
+                    format!(
+                        "k.{name} COLLATE {own} IN ({}) AND ",
+                        index.spellings(&[value], kind, &tests)
+                    )
+                }
+            };
+            self.charge(tests.len())?;
+        }
+        for (Index { relation, column, .. }, at, _) in key.parts.iter().filter(|it| it.2.is_some())
+        {
+            self.charge(tests.len())?;
+            let stored = format!("SELECT k.{column} FROM {relation} AS k WHERE {tests}1");
+            values[*at] = format!("coalesce(({stored}), {})", values[*at]);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Reads a view. SQLite runs it as it is written, unless it is marked as one that computes as
+//! PostgreSQL does. Then its query is translated with the statement that reads it.
+
+use std::mem::{replace, take};
+use std::sync::LazyLock;
+
+use meshrow_schema::lexer::{Token, outermost, tokenize};
+use meshrow_schema::{View, quote};
+use sqlparser::ast::Statement;
+
+use super::casts::Context;
+use super::expressions::deeper;
+use super::queries::Select;
+use super::sources::{Column, column_type, columns_of, stored};
+use super::spellings::Index;
+use super::stored::is_sum;
+use super::term::{Origin, Term};
+use super::{Result, Translator, parser, unsupported};
+use crate::schema::{Schema, ViewColumn};
+use crate::settings::Reading;
+use crate::types::Type;
+
+/// A view's constants are stored in UTC, and its names do not depend on who reads it.
+static STORED: LazyLock<Reading> = LazyLock::new(Reading::default);
+
+/// The query in a `CREATE VIEW` statement.
+pub(crate) fn query_of<'t>(view: &'t [Token<'t>]) -> &'t [Token<'t>] {
+    &view[outermost(view).find(|(_, token)| token.is("AS")).map_or(view.len(), |(at, _)| at + 1)..]
+}
+
+/// Whether a view's query can be translated.
+pub(crate) fn can_translate_view(source: &str, query: &[Token], schema: &Schema) -> bool {
+    Translator::new(source, schema, &STORED).stored_query(source, query).is_ok()
+}
+
+impl<'a> Translator<'a> {
+    /// What to select from, and its columns under `alias`.
+    pub(super) fn view(
+        &mut self,
+        name: &str,
+        described: Vec<ViewColumn>,
+        alias: &str,
+    ) -> (String, Vec<Column>) {
+        let view = self.schema.catalog.views.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+        // A column that has been added since, and that a `*` takes in, may have no translation.
+        if let Some(view) = view.filter(|it| it.is_marked() && self.audit.is_none())
+            && let Ok(translated) = self.translated_view(view, &described, alias)
+        {
+            return translated;
+        }
+        let kinds = self.kinds_of_view(name);
+        let column = |(at, it): (usize, ViewColumn)| {
+            let sql = format!("{alias}.{}", quote(&it.name));
+            // SQLite cannot tell that it has computed a time, a UUID, a boolean or JSON.
+            let translated = kinds.get(at).and_then(|kind| kind.known());
+            // The normaliser reads all of SQLite's dialect, but takes any number for a boolean.
+            let traced =
+                || self.schema.stored.normaliser().type_of(name, at).filter(|&it| it != Type::Bool);
+            let computed = translated.or_else(traced).or(it.is_test.then_some(Type::Bool));
+            let computed = computed.filter(|&kind| {
+                (kind.has_one_form() || kind.is_json())
+                    && column_type(&it.declared_type) != Some(kind)
+            });
+            let mut term = match computed {
+                Some(kind) => stored(sql, kind.short_name(), false, false),
+                None => stored(sql, &it.declared_type, it.is_regular, true),
+            };
+            if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
+                *index = view.and_then(|view| self.index_behind(view, &it.name));
+            }
+            Column { term, name: it.name }
+        };
+        (quote(name), described.into_iter().enumerate().map(column).collect())
+    }
+
+    /// A search of the view itself, if an index is likely to serve it. It is right in any case.
+    fn index_behind(&self, view: &View, column: &str) -> Option<Index> {
+        let catalog = &self.schema.catalog;
+        let mut tables = catalog.named_in(&tokenize(&view.sql)).0.into_iter();
+        let mut index =
+            tables.find_map(|it| Index::starting_with(catalog, it, it.column(column)?))?;
+        index.relation = quote(&view.name);
+        Some(index)
+    }
+
+    fn translated_view(
+        &mut self,
+        view: &View,
+        described: &[ViewColumn],
+        alias: &str,
+    ) -> Result<(String, Vec<Column>)> {
+        let select = self.stored_query(&view.sql, query_of(&tokenize(&view.sql)))?;
+        if select.columns.len() != described.len() {
+            return unsupported("this view");
+        }
+        let is_outermost = !self.is_stored;
+        let mut columns = columns_of(alias, &select.columns);
+        for ((outer, inner), described) in columns.iter_mut().zip(&select.columns).zip(described) {
+            outer.name.clone_from(&described.name);
+            if is_outermost {
+                outer.term = self.as_in_any_view(outer.term.clone(), &inner.term, described)?;
+            }
+        }
+        // A statement is run again when a view that it names has changed, so this one stays named.
+        let unused = format!("WITH {} AS (SELECT 1 FROM {})", self.alias(), quote(&view.name));
+        Ok((format!("({unused} SELECT * FROM ({}))", select.render()), columns))
+    }
+
+    /// The numbers of a view are `bigint` and `double precision`, whoever computes them.
+    fn as_in_any_view(
+        &mut self,
+        term: Term,
+        computed: &Term,
+        described: &ViewColumn,
+    ) -> Result<Term> {
+        let is_whole = column_type(&described.declared_type).is_some_and(Type::is_integer);
+        let to = match term.kind.known() {
+            Some(Type::Int2 | Type::Int4) => Type::WideInt4,
+            Some(Type::Numeric) if is_whole && is_sum(computed) => Type::Int8,
+            Some(Type::Numeric) => Type::Float8,
+            _ => return Ok(term),
+        };
+        self.convert(term, to, Context::Assignment)
+    }
+
+    /// Translates a query of the schema, which sees no name of the statement around it.
+    fn stored_query(&mut self, source: &str, query: &[Token]) -> Result<Select> {
+        let (scopes, with_queries) = (take(&mut self.scopes), take(&mut self.with_queries));
+        let (reading, is_stored) =
+            (replace(&mut self.reading, &STORED), replace(&mut self.is_stored, true));
+        let select = deeper(|| {
+            parser::with_statement(source, query, |statement, _| match statement {
+                Statement::Query(query) => self.table_query(query),
+                _ => unsupported("this kind of query"),
+            })
+        });
+        (self.scopes, self.with_queries) = (scopes, with_queries);
+        (self.reading, self.is_stored) = (reading, is_stored);
+        select
+    }
+}

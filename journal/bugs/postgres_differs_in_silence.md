@@ -1,17 +1,31 @@
-# Where the PostgreSQL port still differs in silence
+# Where the PostgreSQL port differed in silence
 
 **Found by** independent tests of the port and readings of its code, run by models.
 
-These are open. Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known_issues.rs`. An ignored test there checks the expected answers on a real server, for all but the last two rows. No fix was tried for any of them.
+## Fixed
 
-| How it shows | Cause, and why it stays |
+The tests are in `crates/meshrow/tests/postgres/exact.rs`. An ignored one checks the expected answers on a real server.
+
+| How it showed | Cause | Fix, and its cost |
+|---|---|---|
+| An upsert that met a row twice updated it twice | SQLite keeps no record of the rows that a statement has met | `pg_once` keeps their keys, and gives `21000`. Under a `WHERE`, only a row that was written counts, as in PostgreSQL. An upsert of 1,000 rows took 11 ms for 8 on a busy machine. One of a single row is unchanged |
+| `c = 'abc '` missed a `CHAR(3)` | The column was plain text | The other side loses its spaces past the length, unless it is `text`. `COLLATE RTRIM` would have cost every such column its index |
+| A view gave NULL for a division by zero, and a float for an overflow or a decimal | SQLite runs a view as it is written | A view with arithmetic that is made in this dialect keeps the comment `/* postgres */`, and the port translates its query where it is read. Translating every view would have brought errors to those that count on NULL |
+| A view cut `(x + 2) / 2` to an integer if `x` was a subquery's `coalesce(f, 1)` | The audit took the `2`, translated as `2.0`, for a written fraction | Only a decimal counts as one. The view is refused |
+| A new view with `<<` was refused | The translator had no shifts | It has them |
+| `LIKE` ignored case because of an `ifnull` or a `flag = 1` elsewhere | One such word gives the whole statement SQLite's meaning | That `LIKE` is refused, unless its pattern has no letter. Programs that meant SQLite's must set the dialect |
+| `LIMIT -1` was no limit | The same | It is an error, except before `OFFSET`, where SQLite needs it |
+| A syntax error after `COMMIT` in one string came after the commit | Each statement was parsed in its turn | What follows a `COMMIT` is also parsed first. It fails if neither dialect's parser takes it |
+| `synchronous_commit` and `lock_timeout` took any value | They do nothing | Their values are checked. That `lock_timeout` never fires is right, since no statement waits for a row |
+| A comparison or a `datetime()` had no type in a view that only SQLite can read | Only the translator gave those types | The form of the expression gives them too |
+| `COPY` read two characters of KOI8-U otherwise, and some of Big5 | The decoder has the web's tables | We compared the codes of one and two bytes with PostgreSQL 15. KOI8-U is corrected. Big5 differs in 267 and GB18030 in 20, which are refused |
+
+## Open
+
+Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known_issues.rs`.
+
+| How it shows | Why it stays |
 |---|---|
-| An upsert that meets a row twice updates it twice, where PostgreSQL gives `21000` | SQLite keeps no record of the rows that a statement has met. A check needs one, in every upsert of several rows. There was no time to build and measure that |
-| `r = 0.1` matches a `REAL`, an `INTEGER` takes 64 bits, and `c = 'abc '` misses a `CHAR(3)` | The manual gives these columns the types `double precision`, `bigint` and `text`. Stored values and programs rely on that |
-| One word of SQLite's gives the whole statement SQLite's meaning. `LIMIT -1` is no limit | The manual promises that reading for what PostgreSQL would reject |
-| `lock_timeout` does nothing, and `synchronous_commit` takes any value | No statement waits for a row's lock, and every commit is saved. Drivers and dumps set both unasked, so a refusal would lock them out |
-| A view gives NULL for a division by zero, and a float for an overflow or a decimal | SQLite runs a view as it is written, on every node |
-| A view cuts `(x + 2) / 2` to an integer if `x` is a subquery's `coalesce(f, 1)` | The audit of DDL loses track of the choice once it is inside a sum |
-| A syntax error after `COMMIT` in one string comes after the commit | Each statement is parsed when its turn comes, on the schema of that moment |
-| A boolean in a view that only SQLite can read, or a time from `datetime()`, has no type | Neither the translator nor the normaliser can tell it |
-| `COPY` reads two characters of KOI8-U otherwise, and some signs of Big5, which has no test | The decoder uses the web's tables |
+| `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them would round values and refuse writes that are exact today, such as times in milliseconds |
+| Beside a word of SQLite's, NULL sorts first | The released manual promises that reading for what PostgreSQL would reject. A refusal would hit most sorted queries in that dialect |
+| A view that calls `ln` or a like function keeps SQLite's arithmetic | The translator lacks those functions, and the manual allows them in views |

@@ -11,13 +11,11 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Loss | A retired disk whose last run ended before its first report strands a strict write. | [retired holders](retired_holders_strand_strict_write.md) |
 | Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
 | Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |
-| Wrong answer | On typed columns of 0.1.0, an index can miss a row and an insert can double a key. | [dialect](../postgres-dialect.md) |
-| Wrong answer | `JOIN view USING (column)` does not convert a view's computed column, and so misses rows. | |
 | Wrong answer | `wait` and `stale_seconds` can be untrue while a member has a clone, or after its machine was frozen. | [doubles](../doubles.md), [positions](../positions.md) |
 | Wrong answer | After a replay, the retry of a keyed write that a fork had pruned is told that it succeeded. | |
 | Wrong answer | Another user's reader keeps a deleted `data.db`. | [file safety](../file-safety.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | An outcast with no recent donor never answers. A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
-| Hang | A key of 60 MB made a node drop its peers' frames. A catalog query of 60,000 nested `ANY` could not be cancelled. | |
+| Hang | A key of 60 MB made a node drop its peers' frames. | |
 | Security | CSV output passes `=1+1` as it is. Joiners get deleted values in the log. | |

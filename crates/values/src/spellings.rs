@@ -212,6 +212,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "is missed")]
+    fn known_issue_that_a_time_with_an_offset_of_no_zone_is_missed() {
+        check(
+            &[
+                "2027-01-05 01:00".into(),
+                "2027-01-05 09:05".into(),
+                "2027-01-05 09:07+00:07".into(),
+            ],
+            Type::Timestamptz,
+        );
+    }
+
+    #[test]
     fn a_search_lands_on_few_other_values() {
         let second = |it| time::print(DateTime::ZERO.with().year(2027).build().unwrap() + it);
         let times: Vec<_> = (0..30_000).map(|it| second(SignedDuration::from_secs(it))).collect();

@@ -271,7 +271,7 @@ async fn copy_reads_a_character_as_postgresql_does_or_refuses_it() {
 }
 
 #[test]
-fn a_statement_that_would_take_minutes_to_prepare_is_refused() {
+fn a_statement_that_would_take_long_to_prepare_is_refused() {
     let (_cluster, mut client) = start();
     let nest = |open: &str| format!("{}1{}", open.repeat(60_000), ")".repeat(60_000));
     for sql in [

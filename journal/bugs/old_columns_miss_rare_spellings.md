@@ -1,0 +1,27 @@
+# On typed columns of 0.1.0, an index missed rows and an insert doubled a key
+
+**Found by** a review of the PostgreSQL port, by a model.
+
+**How it showed.** `id = '…'` missed a UUID that was stored in mixed case, and `at = '2027-01-05'` missed `2027-1-5`. Inserting a time that was
+stored with `+09:00` made a second row.
+
+**Cause.** Those columns hold any spelling. To use the index, a statement looked up only a list of the usual ones.
+
+**Fix.** All spellings of a value lie in a few hundred narrow ranges of text. A recursive query seeks them in order, and skips the empty ones.
+A comparison of times also reads the ranges of unpadded months and days. Dropping the index, or reading the days around a time for each
+insert, would have been simpler, and hundreds of times slower.
+
+**Cost.** On such columns only, with 200,000 rows, in a test build on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| A lookup by UUID | 0.12 ms | 0.26 ms |
+| A join of 2,000 UUIDs | 14 ms | 258 ms |
+| A UUID that is second in its key, among 2,000 rows with the same first part | 0.16 ms | 8 ms |
+| `COPY` of 5,000 rows, keyed by a UUID | 0.14 s | 0.56 s |
+| The same, keyed by a `TIMESTAMPTZ` | 0.19 s | 2.6 s |
+
+**Still open.** An insert does not recognize a stored key with a leap second, with a fraction that rounds up to the next second, with an offset that no
+time zone has, or with a boolean such as `tRue`. `spellings::tests::known_issue_…` in the values crate shows it.
+
+**Tests.** `typed::an_index_finds_every_spelling_…` in the PostgreSQL suite, `upgrade_typed`, and those of `spellings` in the values crate.

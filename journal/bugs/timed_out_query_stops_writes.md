@@ -10,7 +10,7 @@
 
 **Rejected.** A lower limit on all values would refuse a query that returns a large column and has a `LIKE` on a small one. Taking the snapshot from a running statement would change pages under it.
 
-**Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick.
+**Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick. That hit `instr` and `replace` on two ordinary texts of 400 KB, so those two now count how much would really be compared before they refuse (`a_long_text_is_found_in_another_if_that_is_quick`). `@>` is still judged by lengths alone.
 
 **What remains.** SQLite looks at the clock only at jumps. A statement with thousands of ordinary calls or JSON paths on one value of many megabytes can still keep its own thread and its snapshot for minutes or longer. `known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_limit` shows that, and is expected to fail. A limit on calls times length would refuse ordinary long statements and still allow minutes.
 

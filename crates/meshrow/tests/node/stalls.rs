@@ -156,6 +156,17 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
 }
 
 #[test]
+fn a_long_text_is_found_in_another_if_that_is_quick() {
+    let node = Confined::start();
+    let sql = format!(
+        "{}, text(it) AS (SELECT group_concat(i, ',') FROM n) \
+         SELECT instr(it, substr(it, 100001)), length(replace(it, substr(it, 8), '')) FROM text",
+        numbers(200_000)
+    );
+    assert_eq!(node.rows(&sql), json!([[100_001, 7]]));
+}
+
+#[test]
 fn long_documents_with_few_members_in_each_object_are_patched() {
     let node = Confined::start();
     let hosts = format!("SELECT json_group_object(i, {}) FROM n", letters(1500));

@@ -107,6 +107,17 @@ fn is_allowed(lengths: [usize; 2], stride: u64) -> bool {
     EFFORT.get().is_none_or(|it| lengths[0] as u64 * lengths[1] as u64 / stride <= it.steps)
 }
 
+/// Whether a search for `part` is quick after all, since few places in `whole` begin as it does.
+/// Finding that out takes a small share of the call's steps.
+fn is_quick_search(whole: ValueRef, part: ValueRef) -> bool {
+    const SHARE: u64 = 32;
+    let (Ok(whole), Ok(part)) = (whole.as_bytes(), part.as_bytes()) else { return false };
+    let matched = |at: usize| whole[at..].iter().zip(part).take_while(|(a, b)| a == b).count();
+    let mut starts = 0..(whole.len() + 1).saturating_sub(part.len());
+    let steps = EFFORT.get().map_or(u64::MAX, |it| it.steps / SHARE);
+    starts.try_fold(steps, |left, at| left.checked_sub(1 + matched(at) as u64)).is_some()
+}
+
 /// The client's error, if this one of SQLite's says that a call was not begun.
 pub fn too_long(message: &str) -> Option<ApiError> {
     let own = TOO_LONG.to_string_lossy();
@@ -176,8 +187,10 @@ unsafe extern "C" fn call(
         let (function, first, second) = (&BOUNDED[index], length(values[0]), length(values[1]));
         // A patch is also sought in what it has added so far.
         let is_patch = function.name.to_bytes().ends_with(b"patch");
+        let is_search = [c"instr", c"replace"].contains(&function.name);
         let is_short =
-            is_allowed([first + if is_patch { second } else { 0 }, second], function.stride);
+            is_allowed([first + if is_patch { second } else { 0 }, second], function.stride)
+                || is_search && is_quick_search(contents(values[0]), contents(values[1]));
         ORIGINALS.with_borrow_mut(|originals| {
             if originals.is_none() {
                 *originals = unconfined(Originals::open);

@@ -18,4 +18,3 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | An outcast with no recent donor never answers. A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB made a node drop its peers' frames. | |
-| Security | CSV output passes `=1+1` as it is. Joiners get deleted values in the log. | |

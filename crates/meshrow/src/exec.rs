@@ -136,7 +136,7 @@ fn report(reply: WriteReply, is_ddl: bool, format: Format) -> anyhow::Result<()>
     let outcome = if is_ddl { "schema change done".to_owned() } else { changed + " changed" };
     let summary = format!("{outcome}, token {}", reply.token);
     // Rows that a program may read stay alone on standard output.
-    match returned_rows || format == Format::Csv {
+    match returned_rows || format.is_csv() {
         true => eprintln!("{summary}"),
         false => println!("{summary}"),
     }

@@ -17,8 +17,17 @@ pub enum Format {
     Table,
     /// An array with an object for each row
     Json,
-    /// With a header; NULL is an empty field, and empty text is ""
+    /// With a header; NULL is an empty field, and empty text is "". Text that a spreadsheet would
+    /// run as a formula gets a ' before it
     Csv,
+    /// The same with all text as it is, for loading into a database
+    RawCsv,
+}
+
+impl Format {
+    pub fn is_csv(self) -> bool {
+        matches!(self, Self::Csv | Self::RawCsv)
+    }
 }
 
 /// Prints one result.
@@ -29,6 +38,8 @@ pub struct Printer<W: Write = BufWriter<StdoutLock<'static>>> {
     count: usize,
     held: Vec<Vec<Value>>,
     widths: Vec<usize>,
+    /// Whether some text has been marked as no formula.
+    has_marked: bool,
 }
 
 impl Printer {
@@ -40,12 +51,12 @@ impl Printer {
 impl<W: Write> Printer<W> {
     fn new(out: W, format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
         let columns = columns.iter().map(|name| name.as_ref().to_owned()).collect();
-        let mut printer =
-            Self { out, format, columns, count: 0, held: Vec::new(), widths: Vec::new() };
+        let (held, widths) = Default::default();
+        let mut printer = Self { out, format, columns, count: 0, held, widths, has_marked: false };
         match format {
             Format::Table => {}
             Format::Json => printer.number_repeated_names(),
-            Format::Csv => printer.csv_line(&printer.header())?,
+            Format::Csv | Format::RawCsv => printer.csv_line(&printer.header())?,
         }
         Ok(printer)
     }
@@ -53,7 +64,7 @@ impl<W: Write> Printer<W> {
     pub fn row(&mut self, cells: Vec<Value>) -> io::Result<()> {
         self.count += 1;
         match self.format {
-            Format::Csv => self.csv_line(&cells),
+            Format::Csv | Format::RawCsv => self.csv_line(&cells),
             Format::Json => self.json_object(&cells),
             Format::Table if self.count > MEASURED_ROWS => self.table_line(&cells),
             Format::Table => {
@@ -71,7 +82,14 @@ impl<W: Write> Printer<W> {
             Format::Json => writeln!(self.out, "{}]", if self.count == 0 { "[" } else { "" })?,
             _ => {}
         }
-        self.out.flush()
+        self.out.flush()?;
+        if self.has_marked {
+            crate::terminal::remark(
+                "note: text that a spreadsheet would run as a formula has a ' before it; \
+                 --format raw-csv leaves it as it is",
+            );
+        }
+        Ok(())
     }
 
     fn header(&self) -> Vec<Value> {
@@ -108,16 +126,15 @@ impl<W: Write> Printer<W> {
     fn csv_line(&mut self, cells: &[Value]) -> io::Result<()> {
         let field = |cell: &Value| match cell {
             Value::Null => String::new(),
-            // To psql, a line with just `\.` ends the data.
-            Value::Text(text)
-                if ["", r"\."].contains(&text.as_str())
-                    || text.contains([',', '"', '\n', '\r']) =>
-            {
-                format!("\"{}\"", text.replace('"', "\"\""))
+            Value::Text(text) if self.format == Format::Csv && is_formula(text) => {
+                self.has_marked = true;
+                csv_text(&format!("'{text}"))
             }
+            Value::Text(text) => csv_text(text),
             other => other.to_string(),
         };
-        writeln!(self.out, "{}", cells.iter().map(field).collect::<Vec<_>>().join(","))
+        let line = cells.iter().map(field).collect::<Vec<_>>().join(",");
+        writeln!(self.out, "{line}")
     }
 
     fn json_object(&mut self, cells: &[Value]) -> io::Result<()> {
@@ -142,6 +159,20 @@ impl<W: Write> Printer<W> {
             }
         }
     }
+}
+
+/// To psql, a line with just `\.` ends the data. Some spreadsheets also split at `;` or a tab.
+fn csv_text(text: &str) -> String {
+    if ["", r"\."].contains(&text) || text.contains([',', ';', '\t', '"', '\n', '\r']) {
+        format!("\"{}\"", text.replace('"', "\"\""))
+    } else {
+        text.to_owned()
+    }
+}
+
+/// Whether a spreadsheet would run it. A signed number does no harm.
+fn is_formula(text: &str) -> bool {
+    text.trim_start().starts_with(['=', '+', '-', '@']) && !text.parse().is_ok_and(f64::is_finite)
 }
 
 /// A cell on one line, with nothing in it that a terminal would obey.

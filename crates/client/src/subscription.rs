@@ -118,7 +118,7 @@ impl Subscription {
         Self { incremental: true, ..self }
     }
 
-    /// Makes the node first wait until it holds all that the token covers.
+    /// Makes the node first wait until it holds all that the token covers, after each reconnect too.
     #[must_use]
     pub fn after(self, token: impl Into<String>) -> Self {
         Self { after: Some(token.into()), ..self }
@@ -163,6 +163,11 @@ impl Subscription {
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
+            } else if error.code() == Some(Code::TokenExpired)
+                && self.has_begun()
+                && self.after.is_some()
+            {
+                self.after = None;
             } else if self.may_pass(&error) {
                 return Ok(vec![Update::Interrupted(error)]);
             } else {
@@ -171,12 +176,17 @@ impl Subscription {
         }
     }
 
+    fn has_begun(&self) -> bool {
+        !self.given.stream.is_empty()
+    }
+
     /// Whether another attempt may succeed.
     fn may_pass(&self, error: &Error) -> bool {
         match error {
             Error::Interrupted { .. } => true,
             // Where a node has answered before, this comes from what stands in for it.
-            Error::Reply { .. } | Error::Tls { .. } => !self.given.stream.is_empty(),
+            Error::Reply { .. } | Error::Tls { .. } => self.has_begun(),
+            _ if error.code() == Some(Code::TokenTimeout) => self.has_begun(),
             _ => error.is_retryable(),
         }
     }
@@ -190,8 +200,8 @@ impl Subscription {
                 }
                 _ => {}
             }
-            // The node keeps what it has shown, and an old token can expire.
-            let after = self.after.clone().filter(|_| self.token.is_none());
+            // The address may lead to another node each time.
+            let after = self.after.clone();
             let (client, queries) = (self.client.clone(), self.queries.clone());
             let Self { pause, position, incremental, .. } = *self;
             self.opening.spawn(async move {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshrow_client::{Client, Subscription, Update};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -99,4 +99,40 @@ async fn a_reader_is_behind_by_the_time_that_its_lines_have_waited() {
     }
     let _ = timeout(Duration::ZERO, subscription.next()).await;
     assert_eq!(progress.behind(), None);
+}
+
+#[tokio::test]
+async fn every_node_behind_a_balancer_is_asked_for_the_token_until_it_expires() {
+    let failure = |status, code| {
+        let body = format!(r#"{{"error":"no","code":"{code}"}}"#);
+        format!(
+            "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )
+    };
+    let first = RESULT.replace(r#""sent":0"#, r#""token":"theirs""#);
+    let replies =
+        [first, failure(504, "token_timeout"), failure(410, "token_expired"), RESULT.into()];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    let server = tokio::spawn(async move {
+        let mut has_token = Vec::new();
+        for reply in replies {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut request = String::new();
+            socket.read_line(&mut request).await.unwrap();
+            has_token.push(request.contains("after=mine"));
+            socket.write_all(reply.as_bytes()).await.unwrap();
+            socket.shutdown().await.unwrap();
+            let _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+        has_token
+    });
+    let mut subscription = client.subscribe("SELECT a").after("mine");
+    for is_reset in [true, false, false, true] {
+        let update = timeout(PATIENCE, subscription.next()).await.unwrap().unwrap();
+        assert_eq!(matches!(update, Update::Reset { .. }), is_reset, "{update:?}");
+    }
+    drop(subscription);
+    assert_eq!(server.await.unwrap(), [true, true, true, false]);
 }

@@ -8,6 +8,7 @@ use meshrow_client::api::words::size;
 use tempfile::NamedTempFile;
 
 use crate::target::Target;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .context("the backup that came is not usable")?;
         draft.persist(&file).with_context(unwritable)?;
         std::fs::File::open(&folder)?.sync_all()?;
-        println!("Wrote {} ({})", file.display(), size(bytes));
+        say(format!("Wrote {} ({})", file.display(), size(bytes)))?;
         Ok(())
     })
 }

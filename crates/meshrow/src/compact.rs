@@ -3,6 +3,7 @@
 use meshrow_client::api::words::size;
 
 use crate::target::Target;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -13,7 +14,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
         let sizes = client.compact().await?;
-        println!("data.db went from {} to {}", size(sizes.before_bytes), size(sizes.after_bytes));
+        say(format!(
+            "data.db went from {} to {}",
+            size(sizes.before_bytes),
+            size(sizes.after_bytes)
+        ))?;
         Ok(())
     })
 }

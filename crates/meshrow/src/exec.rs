@@ -9,6 +9,7 @@ use meshrow_schema::lexer::{self, Token, tokenize};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::{StatementFlags, Target, read_text};
+use crate::terminal::{remark, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -125,7 +126,7 @@ fn report(reply: WriteReply, is_ddl: bool, format: Format) -> anyhow::Result<()>
         return print_json(&reply);
     }
     let changed = count(reply.results.iter().map(|result| result.rows_affected).sum(), "row");
-    reply.notes.iter().for_each(|note| crate::terminal::remark(format!("note: {note}")));
+    reply.notes.iter().for_each(|note| remark(format!("note: {note}")));
     let mut returned_rows = false;
     for result in reply.results {
         if let Some(rows) = result.rows {
@@ -137,8 +138,8 @@ fn report(reply: WriteReply, is_ddl: bool, format: Format) -> anyhow::Result<()>
     let summary = format!("{outcome}, token {}", reply.token);
     // Rows that a program may read stay alone on standard output.
     match returned_rows || format.is_csv() {
-        true => eprintln!("{summary}"),
-        false => println!("{summary}"),
+        true => remark(summary),
+        false => say(summary)?,
     }
     Ok(())
 }

@@ -75,8 +75,8 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(args) => node::run(args),
         Command::Fleet(args) => fleet::run(args),
-        Command::Query(args) => query::run(args),
-        Command::Watch(args) => watch::run(args),
+        Command::Query(args) => terminal::while_read(query::run(args)),
+        Command::Watch(args) => terminal::while_read(watch::run(args)),
         Command::Exec(args) => exec::run(args),
         Command::Wait(args) => wait::run(args),
         Command::Schema(args) => schema::run(args),

@@ -1,9 +1,11 @@
 //! Prints rows as a table, JSON or CSV, in bounded memory.
 
-use std::io::{self, BufWriter, StdoutLock, Write};
+use std::io::{self, BufWriter, Write};
 
 use meshrow_client::Value;
 use unicode_width::UnicodeWidthStr;
+
+use crate::terminal::{Out, remark};
 
 /// A table's columns are sized for this many rows, and the rest are printed as they come.
 const MEASURED_ROWS: usize = 1000;
@@ -31,7 +33,7 @@ impl Format {
 }
 
 /// Prints one result.
-pub struct Printer<W: Write = BufWriter<StdoutLock<'static>>> {
+pub struct Printer<W: Write = BufWriter<Out>> {
     out: W,
     format: Format,
     columns: Vec<String>,
@@ -44,12 +46,12 @@ pub struct Printer<W: Write = BufWriter<StdoutLock<'static>>> {
 
 impl Printer {
     pub fn stdout(format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
-        Self::new(BufWriter::new(io::stdout().lock()), format, columns)
+        Self::new(BufWriter::new(Out), format, columns)
     }
 }
 
 impl<W: Write> Printer<W> {
-    fn new(out: W, format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
+    pub fn new(out: W, format: Format, columns: &[impl AsRef<str>]) -> io::Result<Self> {
         let columns = columns.iter().map(|name| name.as_ref().to_owned()).collect();
         let (held, widths) = Default::default();
         let mut printer = Self { out, format, columns, count: 0, held, widths, has_marked: false };
@@ -84,7 +86,7 @@ impl<W: Write> Printer<W> {
         }
         self.out.flush()?;
         if self.has_marked {
-            crate::terminal::remark(
+            remark(
                 "note: text that a spreadsheet would run as a formula has a ' before it; \
                  --format raw-csv leaves it as it is",
             );
@@ -187,7 +189,7 @@ pub fn printable(cell: &Value) -> String {
 
 /// Prints a reply for programs.
 pub fn print_json(reply: &impl serde::Serialize) -> anyhow::Result<()> {
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(reply)?)?)
+    Ok(writeln!(Out, "{}", serde_json::to_string_pretty(reply)?)?)
 }
 
 #[cfg(test)]

@@ -30,7 +30,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = QueryOptions { after: args.after, timeout: args.flags.timeout };
     args.target.run(async |client| {
         let mut rows = client.query_with(args.flags.bind(&sql), &options).await?;
-        let mut printer = Printer::stdout(args.format, rows.columns())?;
+        let out = std::io::BufWriter::new(std::io::stdout().lock());
+        let mut printer = Printer::new(out, args.format, rows.columns())?;
         while let Some(row) = rows.next().await? {
             printer.row(row)?;
         }
@@ -38,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if args.print_token {
             let token =
                 rows.token().context("the node has no token while its storage has failed")?;
-            eprintln!("{token}");
+            crate::terminal::remark(token);
         }
         Ok(())
     })

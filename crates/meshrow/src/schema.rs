@@ -104,7 +104,7 @@ async fn apply(client: &Client, flags: Apply) -> anyhow::Result<()> {
         if tries == MAX_TRIES || !matches!(code, Some(Code::Conflict | Code::Overloaded)) {
             return Err(error);
         }
-        println!("-- Another change was under way. Comparing again.");
+        say("-- Another change was under way. Comparing again.")?;
     }
 }
 
@@ -115,7 +115,7 @@ async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Res
     let plan = diff(&read_schema(&agreed.statements)?, file);
     let plan = plan.with_context(|| flags.file.display().to_string())?;
     if plan.steps.is_empty() {
-        println!("-- The schema already matches {}.", flags.file.display());
+        say(format!("-- The schema already matches {}.", flags.file.display()))?;
         return Ok(());
     }
     for step in &plan.steps {
@@ -125,7 +125,7 @@ async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Res
         say(format!("-- Note: {note}."))?;
     }
     if flags.dry_run {
-        println!("-- Dry run: nothing was changed.");
+        say("-- Dry run: nothing was changed.")?;
         return Ok(());
     }
     ensure!(
@@ -134,6 +134,6 @@ async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Res
          ahead. To rename, first run `meshrow exec 'ALTER TABLE … RENAME …'`"
     );
     let reply = client.migrate_from(agreed.version, &plan.ddl()).await?;
-    println!("-- Applied {}, token {}", count(plan.steps.len() as u64, "step"), reply.token);
+    say(format!("-- Applied {}, token {}", count(plan.steps.len() as u64, "step"), reply.token))?;
     Ok(())
 }

@@ -1,12 +1,11 @@
 //! `meshrow status`
 
-use std::io::Write;
-
 use meshrow_client::api::words::{ago, count, size, span};
 use meshrow_client::api::{Relay, Status};
 
 use crate::output::{print_json, printable};
 use crate::target::Target;
+use crate::terminal::say;
 
 /// More names than this would hide the rest of the page.
 const MAX_NAMES: usize = 10;
@@ -27,7 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             return print_json(&status);
         }
         for (label, text) in describe(&status) {
-            writeln!(std::io::stdout(), "{label:<9} {}", printable(&text.into()))?;
+            say(format!("{label:<9} {}", printable(&text.into())))?;
         }
         Ok(())
     })

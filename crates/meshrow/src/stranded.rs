@@ -44,13 +44,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if args.json {
             return print_json(&outcome);
         }
-        println!("{done} {}", count(outcome.transactions, "transaction"));
+        say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
         for skipped in &outcome.reasons {
             say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
         }
         if outcome.skipped > 0 {
             let left = count(outcome.skipped, "transaction");
-            println!("{left} left: see `stranded list`, then `replay --force` or `discard`");
+            say(format!("{left} left: see `stranded list`, then `replay --force` or `discard`"))?;
         }
         Ok(())
     })
@@ -61,7 +61,7 @@ fn list(stranded: Stranded, json: bool) -> anyhow::Result<()> {
         return print_json(&stranded);
     }
     if stranded.transactions.is_empty() {
-        println!("no stranded transactions");
+        say("no stranded transactions")?;
         return Ok(());
     }
     let row = |it: StrandedTransaction| {

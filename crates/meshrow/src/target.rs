@@ -28,11 +28,6 @@ impl Target {
             None => client,
         };
         let Err(error) = runtime.block_on(work(client)) else { return Ok(()) };
-        // A reader such as `head` has seen enough.
-        let cause = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
-        if cause == Some(std::io::ErrorKind::BrokenPipe) {
-            return Ok(());
-        }
         if let Some(meshrow_client::Error::Unreachable { .. }) = error.downcast_ref() {
             anyhow::bail!("{error}\nStart one with `meshrow node`, or name one with --url");
         }

@@ -8,6 +8,7 @@ use meshrow_client::api::{VerifiedNode, Verify};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
+use crate::terminal::say;
 
 const PAUSE_BETWEEN_SCANS: Duration = Duration::from_secs(1);
 
@@ -61,11 +62,11 @@ fn print(verdict: &Verify) -> anyhow::Result<()> {
         return Ok(printer.finish(verdict.nodes.iter().filter_map(row))?);
     }
     let digest = verdict.nodes.iter().find_map(|node| node.digest.clone()).unwrap_or_default();
-    println!(
+    say(format!(
         "identical on {}: {}, {}",
         count(verdict.nodes.len() as u64, "node"),
         count(digest.tables.len() as u64, "table"),
         count(digest.tables.values().map(|table| table.rows).sum(), "row")
-    );
+    ))?;
     Ok(())
 }

@@ -8,6 +8,7 @@ use meshrow_client::api::words::{count, share};
 
 use crate::output::print_json;
 use crate::target::Target;
+use crate::terminal::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,7 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             print_json(&waited)?;
         } else if waited.error.is_none() {
             let (held, all) = (waited.members - waited.missing.len() as u64, waited.members);
-            println!("{held} of {} can read it, after {:.3} s", count(all, "member"), waited.time);
+            say(format!(
+                "{held} of {} can read it, after {:.3} s",
+                count(all, "member"),
+                waited.time
+            ))?;
         }
         match waited.error {
             Some(error) => bail!("{}", error.error),

@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     Update::Interrupted(cause) => {
                         let cause = cause.to_string();
                         if last_cause.replace(cause.clone()) != Some(cause.clone()) {
-                            eprintln!("reconnecting: {cause}");
+                            crate::terminal::remark(format!("reconnecting: {cause}"));
                         }
                         continue;
                     }
@@ -68,7 +68,8 @@ fn print_text(update: Update, started: bool) -> io::Result<()> {
             if started {
                 writeln!(io::stdout(), "\nstarting over:")?;
             }
-            Printer::stdout(Format::Table, &columns)?.finish(rows.into_iter().map(|row| row.1))?;
+            Printer::new(&mut out, Format::Table, &columns)?
+                .finish(rows.into_iter().map(|row| row.1))?;
         }
         Update::Changes(changes) => {
             writeln!(out)?;

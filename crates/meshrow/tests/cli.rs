@@ -104,6 +104,25 @@ fn text_in_csv_is_no_formula_to_a_spreadsheet() {
 }
 
 #[test]
+fn a_reader_that_leaves_changes_neither_the_work_nor_the_status() {
+    let (shell, file) = (Shell::with_nodes(1), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, NOTES).unwrap();
+    let unread = |args: &[&str]| {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = Command::new(BINARY);
+        command.args(args).env("MESHROW_URL", &shell.fleet.node("n0").unwrap().http);
+        command.stderr(pipe.try_clone().unwrap()).stdout(pipe).status().unwrap().code()
+    };
+    assert_eq!(unread(&["schema", "apply", file.path().to_str().unwrap()]), Some(0));
+    assert_eq!(unread(&["exec", "INSERT INTO notes VALUES ('a', 'b', 1)"]), Some(0));
+    assert_eq!(shell.run(&["query", "-f", "csv", "SELECT id FROM notes"]).ok(), "id\na\n");
+    assert_eq!(unread(&["exec", "INSERT INTO notes VALUES ('a', 'b', 1)"]), Some(1));
+    for verb in ["query", "watch"] {
+        assert_eq!(unread(&[verb, "--timeout", "20", "SELECT * FROM notes"]), Some(0));
+    }
+}
+
+#[test]
 fn a_script_runs_whole_or_not_at_all() {
     let shell = Shell::with_nodes(1);
     shell.run(&["exec", NOTES]).ok();

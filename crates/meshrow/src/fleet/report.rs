@@ -1,6 +1,6 @@
 //! What the fleet's verbs print.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use anyhow::Result;
 use meshrow_fleet::{Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Verb};
@@ -91,10 +91,6 @@ fn clocks(links: &LinksFile) -> String {
     }
 }
 
-/// A reader that has seen enough, such as `head`, is no error.
 fn print(text: &str) -> Result<()> {
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
-    }
+    Ok(crate::terminal::Out.write_all(text.as_bytes())?)
 }

@@ -15,7 +15,7 @@ use meshrow_schema::{Catalog, quote};
 use self::source::{Batch, Source, Table};
 use crate::schema::live_schema;
 use crate::target::Target;
-use crate::terminal::remark;
+use crate::terminal::{remark, say};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_TRIES: u32 = 300;
@@ -77,11 +77,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if !source.left_out.is_empty() {
             remark(format!("Left out as replication's bookkeeping: {}", source.left_out.join(", ")));
         }
-        println!(
+        say(format!(
             "Imported {} into {}",
             count(total, "row"),
             count(source.tables.len() as u64, "table")
-        );
+        ))?;
         Ok(())
     })
 }

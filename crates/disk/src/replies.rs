@@ -226,9 +226,11 @@ fn check_length(key: &str) -> Result<(), ApiError> {
     Err(ApiError::new(Code::BadRequest, error))
 }
 
-/// Whether a log record with this note is a stranded transaction that was written again.
-pub fn is_of_replay(note: &[u8]) -> bool {
-    postcard::take_from_bytes::<Key>(note).is_ok_and(|(key, _)| key.text.starts_with(REPLAY_PREFIX))
+/// If a log record with this note is a stranded transaction that was written again: the stamp that
+/// it first had, or the default one if it stands for several.
+pub fn replayed_by(note: &[u8]) -> Option<Stamp> {
+    let (key, _) = postcard::take_from_bytes::<Key>(note).ok()?;
+    Some(key.text.strip_prefix(REPLAY_PREFIX)?.parse().unwrap_or_default())
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {

@@ -53,6 +53,8 @@ pub struct Local {
     pub locks: Vec<String>,
     /// What its statements saw, if they ran in a workspace.
     pub view: Option<View>,
+    /// Its rows were made under another schema, so this one's constraints have yet to see them.
+    pub is_unchecked: bool,
 }
 
 /// Work that the open batch has done.
@@ -311,7 +313,9 @@ impl Database {
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
         }
+        self.replica.set_checked(local.is_unchecked);
         let recorded = self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
+        self.replica.set_checked(false);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.push(Step::Rows(stamp, rows.clone()));

@@ -47,6 +47,10 @@ impl Replica {
             layouts.iter().map(|layout| (layout.id, Table::new(layout.clone()))).collect();
     }
 
+    pub fn set_checked(&mut self, is_checked: bool) {
+        self.tables.values_mut().for_each(|table| table.is_checked = is_checked);
+    }
+
     /// Merges a peer's transaction, and gives the number of its effects.
     pub fn apply(&mut self, conn: &Connection, stamp: Stamp, rows: &[u8]) -> Result<u64> {
         let (mut effects, mut count) = (EffectReader::new(rows), 0);

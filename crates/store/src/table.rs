@@ -17,12 +17,15 @@ const CACHED_SHAPES: usize = 64;
 struct Shape {
     op: Op,
     columns: Vec<ColumnId>,
+    is_checked: bool,
     /// Absent for an update whose columns have all been dropped.
     prepared: Option<Prepared>,
 }
 
 pub(crate) struct Table {
     pub layout: Arc<Layout>,
+    /// Whether its effects were made for another definition, and so must pass this one's constraints.
+    pub is_checked: bool,
     shapes: Vec<Shape>,
     select: Option<Prepared>,
     probe: Option<Prepared>,
@@ -30,7 +33,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self { layout, shapes: Vec::new(), select: None, probe: None }
+        Self { layout, is_checked: false, shapes: Vec::new(), select: None, probe: None }
     }
 
     /// Runs one effect, less its cells of dropped columns, and says whether it found or made a row.
@@ -42,7 +45,9 @@ impl Table {
         cells: &[Cell],
     ) -> Result<bool> {
         match self.run(conn, op, key, cells) {
-            Err(Error::Client(_)) => self.write_in_any_case(conn, op, key, cells),
+            Err(Error::Client(_)) if !self.is_checked => {
+                self.write_in_any_case(conn, op, key, cells)
+            }
             outcome => outcome,
         }
     }
@@ -96,7 +101,10 @@ impl Table {
 
     fn run(&mut self, conn: &Connection, op: Op, key: &[Value], cells: &[Cell]) -> Result<bool> {
         let columns = || cells.iter().map(|cell| cell.0);
-        let fits = |shape: &Shape| shape.op == op && shape.columns.iter().copied().eq(columns());
+        let fits = |shape: &Shape| {
+            (shape.op, shape.is_checked) == (op, self.is_checked)
+                && shape.columns.iter().copied().eq(columns())
+        };
         let index = match self.shapes.iter().position(fits) {
             Some(index) => index,
             None => self.compile(conn, op, columns().collect())?,
@@ -162,11 +170,16 @@ impl Table {
 
     fn compile(&mut self, conn: &Connection, op: Op, columns: Vec<ColumnId>) -> Result<usize> {
         let sql = statement(&self.layout, op, &columns);
-        let prepared = sql.map(|sql| prepare_unchecked(conn, &sql)).transpose()?;
+        let is_checked = self.is_checked;
+        let prepare = |sql: String| match is_checked {
+            true => Ok(Prepared::first(conn, &sql)?.0),
+            false => prepare_unchecked(conn, &sql),
+        };
+        let prepared = sql.map(prepare).transpose()?;
         if self.shapes.len() == CACHED_SHAPES {
             self.shapes.swap_remove(fastrand::usize(..CACHED_SHAPES));
         }
-        self.shapes.push(Shape { op, columns, prepared });
+        self.shapes.push(Shape { op, columns, is_checked, prepared });
         Ok(self.shapes.len() - 1)
     }
 }

@@ -7,7 +7,9 @@ use meshrow_core::ids::FleetId;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{Effect, Op};
 use meshrow_schema::{Catalog, Column, Table};
+use meshrow_store::key_bytes_under;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::describe;
 
@@ -64,6 +66,21 @@ pub struct Fitter<'a> {
 }
 
 impl Fitter<'_> {
+    /// Whether today's schema is known to follow from the one that its effects were written under.
+    pub fn follows(&self, source: &Source) -> bool {
+        let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
+        matches!(source, Source::Known(basis)
+            if basis.fleet == self.ledger.fleet() && basis.decree.is_some_and(is_agreed))
+    }
+
+    /// A hash of the row that an effect was written to, whether or not it fits.
+    pub fn row_of(&self, source: &Source, effect: &Effect) -> u64 {
+        let catalog = if let Source::Known(basis) = source { &basis.catalog } else { self.catalog };
+        let key = catalog.table_by_id(effect.table).into_iter().flat_map(|table| &table.key);
+        let collations = key.map(|part| &*part.collation).chain(std::iter::repeat("BINARY"));
+        xxh3_64(&key_bytes_under(effect.table, &effect.key, collations))
+    }
+
     pub fn fit(&self, source: &Source, effect: &Effect) -> Fit {
         let is_of_this_fleet = match source {
             Source::Known(basis) => basis.fleet == self.ledger.fleet(),
@@ -72,12 +89,9 @@ impl Fitter<'_> {
         if !is_of_this_fleet && !self.force {
             return Err(OTHER_FLEET.into());
         }
-        let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
         match source {
             Source::Known(basis) if basis.is_unproven && !self.force => Err(UNPROVEN.into()),
-            Source::Known(basis) if is_of_this_fleet && basis.decree.is_some_and(is_agreed) => {
-                Ok(Some(effect.clone()))
-            }
+            Source::Known(_) if self.follows(source) => Ok(Some(effect.clone())),
             Source::Known(basis) => {
                 let is_unforked = is_of_this_fleet && basis.lineage == Some(self.ledger.lineage());
                 self.by_name(&basis.catalog, effect, is_unforked)
@@ -100,8 +114,9 @@ impl Fitter<'_> {
             }
             Some(new) => new,
         };
-        let is_same_key = old.key.len() == new.key.len()
-            && old.key_columns().zip(new.key_columns()).all(|(old, new)| are_alike(old, new));
+        let is_same_key =
+            old.key.iter().map(|it| &it.collation).eq(new.key.iter().map(|it| &it.collation))
+                && old.key_columns().zip(new.key_columns()).all(|(old, new)| are_alike(old, new));
         if !is_same_key {
             return Err(format!("the fleet's table {name} has another primary key"));
         }

@@ -1,6 +1,6 @@
 //! Writes stranded transactions again, each as one new transaction.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write as _};
 use std::sync::Arc;
 
@@ -22,15 +22,24 @@ use crate::{Error, Written};
 
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
+const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 type Bases = HashMap<i64, Basis>;
 
 /// A stranded transaction on its way to the writer.
+#[derive(Default)]
 pub struct Replay {
     written: Stamp,
     rows: Bytes,
     /// Why it does not fit today's schema, if so.
     misfit: Option<String>,
+    /// It may have been written under other constraints than today's.
+    is_unchecked: bool,
+    /// Its rows, by [`Fitter::row_of`].
+    touched: Vec<u64>,
+    /// Those of the transactions that were skipped before it. Not even force takes it past them,
+    /// since they would undo it when their turn came.
+    skipped: Arc<Mutex<HashSet<u64>>>,
     /// `None` if it is forced.
     rivals: Option<Arc<Mutex<Rivals>>>,
 }
@@ -43,27 +52,43 @@ impl Replay {
         db: &mut Database,
         stamp: Stamp,
     ) -> Result<meshrow_store::Result<Local>, Error> {
-        let objection = match (self.misfit, self.rivals) {
-            (misfit, None) => misfit,
-            (Some(why), Some(rivals)) => {
-                rivals.lock().skip(db.catalog(), &self.rows)?;
-                Some(why)
-            }
-            (None, Some(rivals)) => {
-                rivals.lock().objection(db, (self.written, &self.rows), stamp)?.map(String::from)
+        let why = match self.objection(db)? {
+            Some(why) => why,
+            None => {
+                let (rows, is_unchecked) = (self.rows, self.is_unchecked);
+                match db.adopt_local(Local { rows, is_unchecked, ..Local::default() }, stamp) {
+                    Err(meshrow_store::Error::Unappliable(why)) => {
+                        format!("the fleet's table refuses it: {why}")
+                    }
+                    outcome => {
+                        self.rivals.inspect(|it| it.lock().note_replay(stamp, self.written));
+                        return Ok(outcome);
+                    }
+                }
             }
         };
-        if let Some(why) = objection {
-            return Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))));
+        self.skipped.lock().extend(self.touched);
+        Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))))
+    }
+
+    fn objection(&self, db: &mut Database) -> Result<Option<String>, Error> {
+        if self.misfit.is_some() {
+            return Ok(self.misfit.clone());
         }
-        Ok(db.adopt_local(Local { rows: self.rows, ..Local::default() }, stamp))
+        let of_rivals = match &self.rivals {
+            Some(rivals) => rivals.lock().objection(db, (self.written, &self.rows))?,
+            None => None,
+        };
+        let skipped = self.skipped.lock();
+        let follows = self.touched.iter().any(|row| skipped.contains(row));
+        Ok(of_rivals.or(follows.then_some(FOLLOWS)).map(String::from))
     }
 }
 
 impl Stranded<'_> {
     /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
-    /// So does, even with it, one whose table or columns the fleet lacks.
+    /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
     pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
         if !is_sound(&path(self.shared))? {
             let error = "stranded.db is damaged, so nothing was replayed: read what you can from its \
@@ -81,7 +106,7 @@ impl Stranded<'_> {
         let (fitter, bases) = (Fitter { catalog: &catalog, ledger: &ledger, force }, self.bases()?);
         let rivals = (!force).then(|| self.rivals(catalog.clone())).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
-        let mut outcome = StrandedOutcome::default();
+        let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
         while units.peek().is_some() {
             if let Some(rivals) = &rivals {
                 let (log, end, ledger) = self.shared.on_writer(|writer| {
@@ -92,8 +117,8 @@ impl Stranded<'_> {
             }
             let (mut answers, mut bytes) = (Vec::new(), 0);
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
-                let (rows, misfit) = self.rows(unit, &fitter, &bases)?;
-                let replay = Replay { written: unit[0], rows, misfit, rivals: rivals.clone() };
+                let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
+                let replay = Replay { rivals, skipped, ..self.rows(unit, &fitter, &bases)? };
                 bytes += replay.rows.len();
                 let key = if are_joined {
                     Key::of_replays(all[0], span)
@@ -113,8 +138,7 @@ impl Stranded<'_> {
                 }
             }
             if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
-                let nothing =
-                    Replay { written: all[0], rows: Bytes::new(), misfit: None, rivals: None };
+                let nothing = Replay { written: all[0], ..Replay::default() };
                 self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
             }
             self.forget(&done, Fate::Replayed).map_err(plain)?;
@@ -170,49 +194,42 @@ impl Stranded<'_> {
     }
 
     /// The unit's effects for today's schema, and the first reason why one does not fit it.
-    fn rows(
-        &self,
-        unit: &[Stamp],
-        fitter: &Fitter,
-        bases: &Bases,
-    ) -> Result<(Bytes, Option<String>), ApiError> {
-        let (rows, misfit) = self.spool(unit, fitter, bases)?;
-        if rows.len() > MAX_ROWS_BYTES {
+    fn rows(&self, unit: &[Stamp], fitter: &Fitter, bases: &Bases) -> Result<Replay, ApiError> {
+        let replay = self.spool(unit, fitter, bases)?;
+        if replay.rows.len() > MAX_ROWS_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
             return Err(ApiError::new(Code::TooLarge, error));
         }
-        Ok((rows, misfit))
+        Ok(replay)
     }
 
-    fn spool(
-        &self,
-        unit: &[Stamp],
-        fitter: &Fitter,
-        bases: &Bases,
-    ) -> Result<(Bytes, Option<String>), Error> {
+    fn spool(&self, unit: &[Stamp], fitter: &Fitter, bases: &Bases) -> Result<Replay, Error> {
         let sql =
             "SELECT effect, sql, basis FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
         let mut spool = Spool::new(self.shared.scratch());
-        let (mut writer, mut buffer, mut misfit) = (EffectWriter::default(), Vec::new(), None);
+        let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
+        let mut replay = Replay { written: unit[0], ..Replay::default() };
         for &stamp in unit {
             for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
                 let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
                 let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
+                replay.is_unchecked |= !fitter.follows(&source);
                 for effect in rows::decode(&bytes).map_err(io::Error::other)? {
+                    replay.touched.push(fitter.row_of(&source, &effect));
                     match fitter.fit(&source, &effect) {
                         Ok(Some(effect)) => writer.write(effect, &mut buffer),
                         Ok(None) => {}
-                        Err(why) => _ = misfit.get_or_insert(why),
+                        Err(why) => _ = replay.misfit.get_or_insert(why),
                     }
                 }
                 spool.write_all(&buffer)?;
                 buffer.clear();
             }
         }
-        Ok((spool.finish()?, misfit))
+        Ok(Replay { rows: spool.finish()?, ..replay })
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{Error, replies};
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
 const REVIVES: &str = "the fleet has deleted a row that it inserts";
 const UNKNOWN: &str = "this node no longer knows what the fleet has changed since";
-const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
+const OVERTAKEN: &str = "a later transaction on one of its rows has been replayed";
 
 /// What the fleet has done to the rows of the stranded transactions.
 #[derive(Default)]
@@ -38,15 +38,16 @@ pub struct Rivals {
     complete_after: Micros,
     /// The node then held every change up to this time.
     settled: Micros,
-    /// Replays, which are not the fleet's changes.
-    replays: HashSet<Stamp>,
+    /// Replays, which are not the fleet's changes, each with the stamp that it first had.
+    replays: HashMap<Stamp, Stamp>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Changes {
     changed: Stamp,
     deleted: Stamp,
-    was_skipped: bool,
+    /// The latest stamp that a replay of it first had.
+    replayed: Stamp,
 }
 
 #[derive(Clone, Copy)]
@@ -76,8 +77,8 @@ impl Rivals {
         for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
             let txn = Txn::decode(record.payload).ok().filter(|txn| ledger.contains(txn.id()));
             let Some(txn) = txn else { continue };
-            if replies::is_of_replay(&record.note) {
-                self.replays.insert(txn.stamp());
+            if let Some(written) = replies::replayed_by(&record.note) {
+                self.note_replay(txn.stamp(), written);
             }
             self.note(txn.id(), txn.stamp(), txn.rows())?;
             if let Some(Control::Decree { decree, .. }) = txn.control()
@@ -106,11 +107,13 @@ impl Rivals {
             *run =
                 if id.version == run.last + 1 { Run { last: id.version, ..*run } } else { fresh };
         }
-        if self.replays.contains(&stamp) {
-            return Ok(());
-        }
+        let replayed = self.replays.get(&stamp).copied();
         for_each_row(&self.catalog, effects, |row, effect| {
             if let Some(changes) = self.rows.get_mut(&row) {
+                if let Some(written) = replayed {
+                    changes.replayed = changes.replayed.max(written);
+                    return Ok(());
+                }
                 changes.changed = changes.changed.max(stamp);
                 if effect.op == Op::Delete {
                     changes.deleted = changes.deleted.max(stamp);
@@ -120,12 +123,11 @@ impl Rivals {
         })
     }
 
-    /// Says why the effects written at `written` should not be replayed now under `stamp`, if so.
+    /// Says why the effects written at `written` should not be replayed now, if so.
     pub fn objection(
-        &mut self,
+        &self,
         db: &mut Database,
         (written, effects): (Stamp, &[u8]),
-        stamp: Stamp,
     ) -> Result<Option<&'static str>, Error> {
         let pruned = db.pruned();
         // What came after the log was read may have been pruned already.
@@ -138,7 +140,7 @@ impl Rivals {
             }
             let logged = self.rows.get(&row).copied().unwrap_or_default();
             let versions = db.inspect(effect.table, &effect.key)?.1;
-            let is_rival = |stamp: &Stamp| !self.replays.contains(stamp);
+            let is_rival = |stamp: &Stamp| !self.replays.contains_key(stamp);
             let changed = versions.stamps().filter(is_rival).fold(logged.changed, Stamp::max);
             let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
             let deleted = deleted.max(logged.deleted);
@@ -155,24 +157,16 @@ impl Rivals {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
                 () if changed > written => Some(OVERWRITES),
                 () if known_after > knew.min(written.time) => Some(UNKNOWN),
-                () => logged.was_skipped.then_some(FOLLOWS),
+                () => (logged.replayed > written).then_some(OVERTAKEN),
             };
             Ok(())
         })?;
-        if objection.is_none() {
-            self.replays.insert(stamp);
-            return Ok(None);
-        }
-        self.skip(&live, effects)?;
         Ok(objection)
     }
 
-    /// Notes that these effects are not replayed, so that none is which builds on them.
-    pub fn skip(&mut self, live: &Catalog, effects: &[u8]) -> Result<(), Error> {
-        for_each_row(live, effects, |row, _| {
-            self.rows.entry(row).or_default().was_skipped = true;
-            Ok(())
-        })
+    /// Notes that the transaction at `stamp` is the one from `written` again.
+    pub fn note_replay(&mut self, stamp: Stamp, written: Stamp) {
+        self.replays.insert(stamp, written);
     }
 }
 

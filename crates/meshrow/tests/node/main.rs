@@ -14,6 +14,7 @@ mod deletes;
 mod disks;
 mod far_joins;
 mod file;
+mod forked_replays;
 mod haproxy;
 mod harness;
 mod images;

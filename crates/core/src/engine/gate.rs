@@ -64,6 +64,8 @@ pub struct Gate {
     looked_at: Micros,
     /// When it first knew of its admission.
     admitted_at: Option<Micros>,
+    /// What the disk held when the run began.
+    brought: Vec<(OriginId, u64)>,
     /// How much of this disk its peers lack, and since when that has not changed.
     unshared: Option<(u64, Micros)>,
 }
@@ -103,6 +105,7 @@ impl Gate {
             quiet_since: now,
             looked_at: now,
             admitted_at: None,
+            brought: ledger.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
         }
     }
@@ -115,6 +118,16 @@ impl Gate {
                     && (self.unshared.is_some() || !target.is_reached(inbox.admitted(), inbox))
         };
         self.targets.iter().filter(move |(_, target)| needed(target)).map(|(peer, _)| *peer)
+    }
+
+    /// Whether a peer has yet to fetch something that the disk came with, and that it takes from anyone.
+    pub fn has_backlog_for(&self, peer: &Summary, held: &Ledger) -> bool {
+        let is_open =
+            |origin| held.origins().get(origin).is_some_and(|it| !held.is_retired(it.member));
+        let mut brought = self.brought.iter();
+        brought.any(|(origin, version)| {
+            (1..*version).contains(&peer.version(*origin)) && is_open(origin)
+        })
     }
 
     /// A few peers that can pass a request to the voters.

@@ -9,8 +9,6 @@ use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
 const DONORS_ASKED: usize = 6;
-/// A peer that lacks more of one origin than this is fetching a backlog, and not just live writes.
-const BACKLOG: u64 = 64;
 
 impl Engine {
     pub(super) fn on_summary(
@@ -117,10 +115,8 @@ impl Engine {
         let may_be_closed = summary.prune_point > held.prune_point();
         let theirs = |origin| Some(summary.version(origin)).filter(|it| *it > 0 || !may_be_closed);
         let unknown = || summary.held.iter().filter(|(origin, _)| held.version(*origin) == 0);
-        let has_backlog = held.origins().iter().any(|(origin, it)| {
-            (1..it.version.saturating_sub(BACKLOG)).contains(&summary.version(*origin))
-                && !held.is_retired(it.member)
-        });
+        let has_backlog =
+            self.gate.as_ref().is_some_and(|gate| gate.has_backlog_for(summary, held));
         let needs_snapshot = self.server.falls_short_of(summary, held);
         match held.hindrance(theirs) {
             _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,

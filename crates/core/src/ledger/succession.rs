@@ -22,7 +22,8 @@ pub enum Hindrance {
     None,
     /// It has all that comes before a start. It takes that at once, unless the start is frozen.
     Start,
-    /// It has yet to fetch what comes before a start.
+    /// It has yet to fetch what comes before a start. A member's first may follow anything, and is
+    /// never frozen.
     Backlog,
     /// A member has run twice from one point, and the peer has the other run.
     Branch,
@@ -190,7 +191,7 @@ impl Ledger {
                 (false, ..) => Hindrance::Branch,
                 (_, true, _) if may_revive => Hindrance::Branch,
                 (_, true, _) => Hindrance::None,
-                (.., true) if known.is_some() && version < first.version => Hindrance::Backlog,
+                (.., true) if known.is_none() || version < first.version => Hindrance::Backlog,
                 (.., true) => Hindrance::Start,
                 _ => Hindrance::None,
             }

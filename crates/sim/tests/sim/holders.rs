@@ -58,6 +58,30 @@ fn a_moved_directory_waits_for_peers_that_pull_its_backlog_slowly() {
 }
 
 #[test]
+fn a_directory_that_moves_twice_waits_for_peers_that_pull_a_few_large_writes() {
+    for is_retired in [false, true] {
+        play(4, |world| {
+            world.run(10 * SECOND)?;
+            let (cut, first) = (world.isolate(&[3]), world.disk(3).member);
+            world.write(3, vec![Upsert(1, 6), Pad(3_000_000)], Mode::Local);
+            world.run(SECOND)?;
+            move_directory(world, 3);
+            (0..3).for_each(|host| world.network.narrow(host, 150_000));
+            world.network.heal(cut);
+            world.start(3)?;
+            world.commit(3, Upsert(1, 7))?;
+            if is_retired {
+                world.must_retire(0, first)?;
+            }
+            move_directory(world, 3);
+            world.boot(3);
+            assert_everywhere(world, 7)?;
+            assert_everywhere(world, 6)
+        });
+    }
+}
+
+#[test]
 fn a_moved_directory_waits_for_peers_that_fetch_its_snapshot_slowly() {
     for backlog_is_first in [true, false] {
         play_with(3, &Settings { log_limit: 5, ..Settings::default() }, |world| {

@@ -33,6 +33,10 @@ pub struct Double {
     /// take the other copy's transactions, or its next start would pass for that copy's.
     cleared: bool,
     taken_until: Micros,
+    /// The members that have the other copy's transactions and lack this one's, each with when it
+    /// first and last said so. A peer that takes them may be a rolled-back disk too, so its word
+    /// counts only once these have followed it.
+    refusers: BTreeMap<MemberId, (Micros, Micros)>,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(SocketAddr, Micros)>,
     /// Whether it stepped down before that was settled.
@@ -53,6 +57,7 @@ impl Double {
             doubted_at: None,
             cleared: false,
             taken_until: 0,
+            refusers: BTreeMap::new(),
             former,
             gave_way: false,
             home: held.member(me).map(|me| me.card.address),
@@ -67,7 +72,12 @@ impl Double {
 
     /// Whether a running node should look for a peer that takes its writes.
     pub fn is_refused(&self, now: Micros) -> bool {
-        self.doubted_at.is_some() && now >= self.taken_until
+        self.doubted_at.is_some() && now >= self.taken_until || self.has_refusers()
+    }
+
+    /// Whether the fleet may never take what this disk holds, so that its holding something shows nothing.
+    pub fn has_refusers(&self) -> bool {
+        !self.refusers.is_empty()
     }
 
     /// Whether a piece is of the other copy's transactions, and must not be taken yet.
@@ -91,25 +101,39 @@ impl Double {
         reply: Option<&Reply>,
         held: &Ledger,
     ) -> bool {
-        if summary.standing != Standing::Outsider && summary.version(self.origin) > 0 {
-            (self.cleared, self.doubted_at, self.taken_until) = (true, None, now + TAKEN);
-            // The start that ended this run may be in no log any more.
-            return reply.and_then(|it| it.newest).is_some_and(|newest| newest != self.origin);
-        }
-        let Some(reply) = reply else { return false };
-        self.on_contact(now);
         let is_lacked = |(origin, version): &(OriginId, u64)| {
             let followed = self.followed.as_ref().map(|it| it.get(origin).copied().unwrap_or(0));
             *origin != self.origin
                 && followed.unwrap_or(held.version(*origin)) < *version
                 && !held.is_closed(*origin)
         };
-        if summary.standing == Standing::Outsider || !reply.yours.iter().any(is_lacked) {
+        let is_member = summary.standing != Standing::Outsider;
+        let has_other_copy = is_member && reply.is_some_and(|it| it.yours.iter().any(is_lacked));
+        let takes_run = is_member && summary.version(self.origin) > 0;
+        if let Some(reply) = reply {
+            if has_other_copy && !takes_run && reply.lacks > Some(0) {
+                self.refusers.entry(peer).or_insert((now, now)).1 = now;
+            } else {
+                self.refusers.remove(&peer);
+            }
+            self.cleared |= has_other_copy
+                && reply.lacks == Some(0)
+                && !self.has_refusers()
+                && held.has_started(self.me);
+        }
+        if takes_run {
+            (self.doubted_at, self.taken_until) = (None, now + TAKEN);
+            // The start that ended this run may be in no log any more.
+            return reply.and_then(|it| it.newest).is_some_and(|newest| newest != self.origin);
+        }
+        if reply.is_some() {
+            self.on_contact(now);
+        }
+        if !has_other_copy {
             return false;
         }
         if self.followed.is_none() {
             self.doubted_at.get_or_insert(now);
-            self.cleared |= reply.lacks == Some(0) && held.has_started(self.me);
             // An older copy at another address is a clone, whether or not the original answers.
             return self.former.is_some();
         }
@@ -117,13 +141,16 @@ impl Double {
         let is_older = |(origin, version): &(_, u64)| summary.version(*origin) < *version;
         let is_in_step = summary.prune_point <= held.prune_point();
         let outranks = self.me < peer && is_in_step && held.holdings_of(peer).iter().any(is_older);
-        now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + REFUSED) && !outranks
+        let is_untaken = now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + REFUSED);
+        let is_taken_in_vain = self.refusers.get(&peer).is_some_and(|it| now >= it.0 + 2 * TAKEN);
+        (is_untaken || is_taken_in_vain) && !outranks
     }
 
     /// This run's start will follow `held`, so doubts from before that are settled.
     pub fn on_starting(&mut self, held: &Ledger) {
         self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;
+        self.refusers.clear();
     }
 
     /// The address at which the original may still run.
@@ -165,8 +192,9 @@ impl Double {
         has_moved || self.was_new && held.has_started(self.me)
     }
 
-    /// Gives up on the earlier address, if it is time.
+    /// Gives up on the earlier address and on silent refusers, if it is time.
     pub fn tick(&mut self, now: Micros) {
+        self.refusers.retain(|_, (_, last)| now < *last + TAKEN);
         self.former.take_if(|(_, gone_at)| *gone_at <= now);
     }
 

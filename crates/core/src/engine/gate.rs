@@ -244,7 +244,7 @@ impl Gate {
         });
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // One of the peers may be a rolled-back disk, which takes what nobody else does.
-        let takers = if self.is_rolled_back { 1 } else { 2 * usize::from(may_be_late) };
+        let takers = if self.is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
         self.review_unshared(now, takers);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Outcast;
@@ -271,6 +271,10 @@ impl Gate {
         }
         let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
+        if self.is_rolled_back {
+            // A peer that is in doubt itself gives no count.
+            lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
+        }
         let lacked = lacks.into_iter().take(takers).next_back().filter(|lacked| *lacked > 0);
         let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
         self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));

@@ -36,7 +36,7 @@ impl Engine {
                 tag,
                 yours: self.durable.holdings_of(sender),
                 newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
-                lacks: (!summary.held.is_empty())
+                lacks: (!summary.held.is_empty() && !self.double.has_refusers())
                     .then(|| self.durable.lacks_late(sender, &summary.held)),
             });
             // A disk that has moved gives up its member once most voters are ready to admit another.

@@ -67,6 +67,49 @@ fn a_member_that_meets_a_rolled_back_disk_before_it_hears_of_a_seal_is_not_cast_
     }
 }
 
+/// Each of the two has the other's unsent write, as no sound member does.
+#[test]
+fn two_rolled_back_disks_that_vouch_for_each_other_cast_no_member_out() {
+    for (has_run_apart, restarts) in [(true, 0), (true, 3), (false, 3)] {
+        play(7, |world| {
+            let (pair, member) = ([5, 6], world.disk(WITNESS).member);
+            world.run(10 * SECOND)?;
+            let backups = pair.map(|host| world.disk(host).clone());
+            let cut = world.isolate(&pair);
+            let unsent = [world.commit(5, Upsert(1, 5))?, world.commit(6, Upsert(1, 6))?];
+            world.until("shared", |world| world.holders(5) == pair && world.holders(6) == pair)?;
+            let swap = |world: &mut World, disks: [Disk; 2]| {
+                let [first, second] = disks;
+                [(5, first), (6, second)]
+                    .map(|(host, disk)| world.restore(host, disk, Restore::Undetected).unwrap())
+            };
+            let originals = swap(world, backups);
+            world.network.heal(cut);
+            pair.into_iter().for_each(|host| world.boot(host));
+            until_a_seal_could_close(world, unsent[1].origin)?;
+            world.isolate(&[WITNESS, 5, 6]);
+            world.until("closed", |world| world.disk(0).ledger.is_closed(unsent[1].origin))?;
+            world.commit(WITNESS, Upsert(1, 8))?;
+            swap(world, originals);
+            if has_run_apart {
+                let apart = world.isolate(&pair);
+                pair.into_iter().for_each(|host| world.boot(host));
+                world.run(7 * SECOND)?;
+                world.network.heal(apart);
+                world.run(3 * SECOND)?;
+            }
+            for _ in 0..restarts {
+                pair.into_iter().for_each(|host| world.crash(host));
+                pair.into_iter().for_each(|host| world.boot(host));
+                world.run(7 * SECOND)?;
+            }
+            world.converge()?;
+            assert_eq!((world.disk(WITNESS).member, world.holders(8).len()), (member, 7));
+            Ok(())
+        });
+    }
+}
+
 /// The healthy members report on the backup's run, which lacks the original's unsent write. No seal
 /// follows, because the backup hears no more from them. Gives the write and the original.
 fn report_without_a_seal(world: &mut World) -> Outcome<(Stamp, Disk)> {

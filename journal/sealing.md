@@ -82,8 +82,8 @@ The three histories above:
 | A promise withdrawn for snapshots | Impossible: there are no promises. An image names its maker, and is refused if that is a frozen branch | `without_a_majority_members_take_…` |
 | A rolled-back disk that fetched its lost writes and restarted | Closed. It fetches them, by pull or snapshot, only once a peer has all that it could bring in late | `a_disk_that_holds_a_late_write_…` |
 
-The argument assumes that one member at a time has a double, as vote recovery does. Two doubles that meet can vouch for each other. The
-seal still decides then, and a member that took their writes starts again from a snapshot.
+The argument assumes that one member at a time has a double, as vote recovery does. Two doubles that meet [count for each other](bugs/two_doubles_cast_out_member.md) only
+while no member refuses them. If they get past that, the seal still decides, and a member that took their writes starts again from a snapshot.
 
 ## 900 members
 

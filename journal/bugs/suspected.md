@@ -4,11 +4,7 @@ These come from reading the code, or were seen once. None has been staged on rea
 
 | Kind | What may happen | More |
 |---|---|---|
-| Loss | A replaced directory is retired after a grace that the proposing voter's setting decides, and a replay without force skips most of its unsent writes. | [admission](../admission.md) |
-| Loss | One donor's word can evict a node after 10 s. Two rolled-back disks can vouch for each other. | [damage](../damage.md), [sealing](../sealing.md) |
 | Loss | A forked side whose last seal is older than the fleet's last 16,384 runs keeps no copy of the writes that it has pruned. | [forks](mended_fork_drops_writes_unstranded.md) |
-| Loss | Three cut-off nodes that stop in turn each exit with 0, though only they hold their writes. | |
-| Loss | A retired disk whose last run ended before its first report strands a strict write. | [retired holders](retired_holders_strand_strict_write.md) |
 | Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
 | Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |
 | Wrong answer | `wait` and `stale_seconds` can be untrue while a member has a clone, or after its machine was frozen. | [doubles](../doubles.md), [positions](../positions.md) |
@@ -16,5 +12,5 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Wrong answer | Another user's reader keeps a deleted `data.db`. | [file safety](../file-safety.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
-| Hang | An outcast with no recent donor never answers. A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
+| Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB made a node drop its peers' frames. | |

@@ -26,8 +26,9 @@ const TURN: Micros = 3 * SECOND;
 /// A fleet that writes nothing still reports this often. A node that restarts with no peer in reach
 /// has only its newest stamp to check its clock against.
 const LONGEST_IDLE: Micros = 3600 * SECOND;
-/// How long pruning waits for a member whose place another has taken, unless a setting says otherwise.
-pub const REPLACED_GRACE: Micros = 3600 * SECOND;
+/// How long pruning waits for a member whose place another has taken, unless a setting says otherwise:
+/// for ever, since silence is no proof that a disk is gone.
+pub const REPLACED_GRACE: Micros = Micros::MAX;
 
 /// How often members report while something awaits a seal. A marker goes about four periods
 /// after its delete. Up to 900 members, the fleet's reports stay near twenty a second.

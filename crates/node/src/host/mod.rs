@@ -12,7 +12,7 @@ use std::time::Duration;
 use meshrow_core::control::Card;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{
-    Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, Reached, State,
+    Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, Reached, State,
 };
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::replica::mark::Assurance;
@@ -317,7 +317,7 @@ impl Host {
             vote,
             seeds: self.seeds.clone(),
             replaced_grace: (self.node.config().replaced_grace)
-                .map_or(Micros::MAX, |it| it.as_micros() as Micros),
+                .map_or(REPLACED_GRACE, |it| it.as_micros() as Micros),
             waits_for_voters: self.node.config().wait_for_voters,
             assurance: if self.node.config().trust_disk {
                 Assurance::Operator

@@ -110,6 +110,30 @@ fn two_rolled_back_disks_that_vouch_for_each_other_cast_no_member_out() {
     }
 }
 
+#[test]
+fn an_outcast_that_is_ahead_of_every_donor_answers_once_the_fleet_can_decide_again() {
+    play(7, |world| {
+        let (donor, outcast) = (WITNESS, OLD_DISK);
+        world.run(10 * SECOND)?;
+        world.commit(0, Upsert(1, 1))?;
+        world.just_until(|world| world.disk(0).ledger.next_seal().is_some())?;
+        let behind = world.isolate(&[donor]);
+        let sealed = |world: &World, host| world.disk(host).ledger.prune_point();
+        world.until("sealed", |world| sealed(world, outcast) > sealed(world, donor))?;
+        let (cut, retired) = (world.isolate(&[outcast]), world.disk(outcast).member);
+        world.must_retire(0, retired)?;
+        world.settings.transfer = 600 * SECOND;
+        world.network.heal(cut);
+        world.until("cast out", |world| !world.answers(outcast))?;
+        [0, 1, 2, 5, 6].into_iter().for_each(|host| drop(world.destroy(host)));
+        world.settings.transfer = SECOND;
+        world.network.heal(behind);
+        world.settle()?;
+        assert!(world.answers(outcast) && world.disk(outcast).member != retired);
+        Ok(())
+    });
+}
+
 /// The healthy members report on the backup's run, which lacks the original's unsent write. No seal
 /// follows, because the backup hears no more from them. Gives the write and the original.
 fn report_without_a_seal(world: &mut World) -> Outcome<(Stamp, Disk)> {

@@ -102,7 +102,7 @@ pub struct Script {
     /// first. The writer clears it if the script must wait again.
     pub is_taken: Arc<AtomicBool>,
     /// The script also fails with [`Code::Conflict`] if another transaction has written, after this
-    /// time, a row that it updates or deletes, or has locked rows of that row's table.
+    /// time, a row that it writes, or has locked rows of a table in which it updates or deletes.
     pub alone_since: Option<Micros>,
     /// The names of the tables in which it locks rows without writing them.
     pub locks: Vec<String>,

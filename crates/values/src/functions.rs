@@ -1,6 +1,6 @@
 //! The functions and collations that translated statements call. Types are passed as their OIDs.
 
-use bigdecimal::{BigDecimal, RoundingMode};
+use bigdecimal::{BigDecimal, RoundingMode, Signed};
 use jiff::civil::DateTime;
 use meshrow_api::Value;
 use rusqlite::Connection;
@@ -134,6 +134,10 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
         Value::Blob(bytes) if !is_document(bytes) => Err(Error::new(BAD_ARGUMENT, NO_DOCUMENT)),
         Value::Text(text) if is_long_number(text) => storable_json(text),
         other => Ok(other.clone()),
+    }),
+    ("pg_number", 1, |it| {
+        let number = |kind| parse(it.0[0].as_str()?, kind, &Zone::default()).ok();
+        Ok(number(Type::Int8).or_else(|| number(Type::Float8)).unwrap_or_else(|| it.0[0].clone()))
     }),
     ("pg_unpadded", 2, |it| match &it.0[0] {
         Value::Text(whole) => Ok(text::without_padding(whole, it.integer(1)?).into()),
@@ -279,6 +283,7 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         let number = numeric::parse(text)?;
         return numeric::print(&match name {
             "abs" => number.abs(),
+            "sign" => number.signum().with_scale(0),
             "floor" => number.with_scale_round(0, RoundingMode::Floor),
             "ceil" => number.with_scale_round(0, RoundingMode::Ceiling),
             "trunc" => number.with_scale_round(0, RoundingMode::Down),
@@ -292,6 +297,8 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         "ceil" => number.ceil(),
         "trunc" => number.trunc(),
         "round" => number.round_ties_even(),
+        "sign" if number == 0.0 => 0.0,
+        "sign" => number.signum(),
         _ if number < 0.0 => {
             return Err(Error::new(BAD_ARGUMENT, "cannot take square root of a negative number"));
         }
@@ -304,10 +311,14 @@ fn given(value: &Value, kind: Type) -> Result<Value> {
     normalise(value, kind).map_err(|_| Error::invalid(kind.name(), &value.to_string()))
 }
 
-/// What a stored time can be sorted against: a time, or text of the same shape, such as `2027-01`.
+/// What a stored time or UUID can be sorted against: one of its type, or the start of one, such as
+/// `2027-01`.
 pub fn time_bound(value: &Value, kind: Type) -> Result<Value> {
     const SHAPE: &str = "0000-00-00 00:00:00.000000";
     given(value, kind).or_else(|error| {
+        if kind == Type::Uuid {
+            return value.as_str().map(|text| uuid_bound(text).into()).ok_or(error);
+        }
         let text = value.as_str().ok_or_else(|| error.clone())?.replacen('T', " ", 1);
         match text.len() {
             _ if !SHAPE.starts_with(&text.replace(|it: char| it.is_ascii_digit(), "0")) => {
@@ -318,6 +329,21 @@ pub fn time_bound(value: &Value, kind: Type) -> Result<Value> {
             _ => Ok(text.into()),
         }
     })
+}
+
+/// The start of a UUID in its stored form, or any other text, such that SQLite takes it for no number.
+fn uuid_bound(text: &str) -> String {
+    let mut bound = text.to_owned();
+    if text.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-') {
+        bound = text.replace('-', "").to_ascii_lowercase();
+        for at in [8, 13, 18, 23] {
+            if at < bound.len() {
+                bound.insert(at, '-');
+            }
+        }
+    }
+    // This sorts before every character of a UUID.
+    if bound.trim_ascii().parse::<f64>().is_ok() { bound + "!" } else { bound }
 }
 
 /// A time in the form that compares rightly with stored dates: its date alone, if it is a midnight.

@@ -98,6 +98,25 @@ async fn a_quota_holds_between_a_client_that_locks_by_reading_and_one_that_locks
 }
 
 #[tokio::test]
+async fn a_row_that_an_upsert_has_locked_is_contended_if_another_deletes_it() {
+    let (_cluster, client, other) = start().await;
+    let upsert = "INSERT INTO teams VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET touched = 1";
+    let (delete, rekey) =
+        ("DELETE FROM teams WHERE id = 1", "UPDATE teams SET id = 5 WHERE id = 1");
+    for (lock, rival, last) in [
+        (upsert, delete, "SELECT 1"),
+        ("REPLACE INTO teams VALUES (1, 1)", rekey, "SELECT 1"),
+        (upsert, delete, delete),
+    ] {
+        run(&client, &["BEGIN", lock, "SELECT count(*) FROM seats"]).await;
+        run(&other, &[rival, "INSERT INTO seats VALUES (1, 1)"]).await;
+        run(&client, &["INSERT INTO seats VALUES (2, 1)", last]).await;
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{lock}; {last}");
+        run(&other, &["DELETE FROM seats", upsert]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_read_after_an_update_fails_the_commit_only_if_it_changed_and_the_row_was_contended() {
     let (_cluster, client, other) = start().await;
     let update = "UPDATE teams SET touched = touched + 1 WHERE id = 1";

@@ -80,6 +80,40 @@ const VIEWS: Cases = &[
     ("SELECT 1 << 31, 1 << 33, -8 >> 1, 1::int2 << 15, id << 64, id << '2' FROM t", "-2147483648|2|-4|-32768|1|4"),
 ];
 
+const RARER: Cases = &[
+    ("CREATE VIEW w AS SELECT id / ntile(1) OVER () / (id - 1) AS q FROM t; SELECT q FROM w", "22012"),
+    ("CREATE VIEW w AS SELECT (SELECT 1 UNION SELECT 2) AS q; SELECT q FROM w", "21000"),
+    (
+        "CREATE VIEW w AS SELECT concat_ws('-', c, f, id + 1) AS a FROM (SELECT c, id, NULL AS f FROM t) q;
+         SELECT a FROM w",
+        "abc-2",
+    ),
+    (
+        "CREATE VIEW w AS SELECT sign(-id) * 2 AS a, cume_dist() OVER () AS b, nth_value(id, 2) OVER () AS c, lag(id, 1, 7) OVER () AS d,
+            ntile(2) OVER () AS e, sum(f) OVER () AS g FROM t; SELECT * FROM w",
+        "-2|1|7|1",
+    ),
+];
+
+/// At any hour, one of these zones has another date than UTC.
+fn check_defaults(client: &mut Client) {
+    let table =
+        "CREATE TABLE d (id bigint PRIMARY KEY DEFAULT 0, n bigint, day date DEFAULT CURRENT_DATE,
+        at timestamp DEFAULT CURRENT_TIMESTAMP, utc timestamptz DEFAULT CURRENT_TIMESTAMP)";
+    client.simple(table).unwrap();
+    for zone in ["Pacific/Kiritimati", "Pacific/Pago_Pago"] {
+        let sql = format!(
+            "BEGIN; SET TIME ZONE '{zone}'; INSERT INTO d DEFAULT VALUES; INSERT INTO d VALUES (1), (2);
+             INSERT INTO d (at, id) VALUES (DEFAULT, 3); INSERT INTO d (id) SELECT id + 3 FROM t
+                ON CONFLICT (id) DO UPDATE SET n = 1;
+             INSERT INTO d VALUES (5, 0, NULL, NULL); UPDATE d SET at = DEFAULT, day = DEFAULT WHERE id = 5;
+             SELECT count(*) FROM d WHERE day = CURRENT_DATE AND at = utc AND now() - utc < '1 minute'"
+        );
+        assert_eq!(answer(client, &sql), "6", "{zone}");
+        client.simple("ROLLBACK").unwrap();
+    }
+}
+
 const SETTINGS: Cases = &[
     ("SELECT id FROM t LIMIT -1", "2201W"),
     ("SELECT id FROM t OFFSET -1", "2201X"),
@@ -141,8 +175,11 @@ fn the_expected_answers_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    [UPSERTS, CHARS, VIEWS, SETTINGS].into_iter().for_each(|cases| check(&mut client, cases));
+    [UPSERTS, CHARS, VIEWS, RARER, SETTINGS]
+        .into_iter()
+        .for_each(|cases| check(&mut client, cases));
     check_parameters(&mut client);
+    check_defaults(&mut client);
     check_later_mistakes(&mut client);
 }
 
@@ -178,6 +215,18 @@ fn spaces_at_the_end_do_not_count_beside_a_char() {
 fn a_view_that_is_made_on_this_port_computes_as_in_postgresql() {
     let (_cluster, mut client) = start();
     check(&mut client, VIEWS);
+    check(&mut client, RARER);
+    for value in [
+        "concat_ws(',', word, id > 0)",
+        "sign(f) / 2",
+        "current_time, id / 0",
+        "lag(f, 1, 1) OVER () / 2",
+    ] {
+        assert_eq!(
+            answer(&mut client, &format!("CREATE VIEW w AS SELECT {value} FROM t")),
+            "0A000"
+        );
+    }
     let cut = "CREATE VIEW w AS SELECT (x + 2) / 2 AS h FROM (SELECT coalesce(f, 1) AS x FROM t) q";
     assert_eq!(answer(&mut client, cut), "0A000");
     client.simple("CREATE VIEW w AS SELECT id, id * 0.5 AS half, 1 + 1 AS two FROM t").unwrap();
@@ -203,6 +252,58 @@ async fn other_views_and_other_interfaces_keep_sqlites_arithmetic() {
     let replace = "DROP VIEW a; CREATE VIEW a AS SELECT id / (id + 1) AS q FROM t";
     cluster.connect("n0").await.batch_execute(replace).await.unwrap();
     assert_eq!(client.query_one(&read, &[]).await.unwrap().get::<_, i64>(0), 0);
+}
+
+#[test]
+fn a_default_from_the_clock_is_in_the_sessions_zone() {
+    check_defaults(&mut start().1);
+}
+
+#[test]
+fn a_string_takes_the_type_of_each_value_in_a_column_that_has_none() {
+    let (_cluster, mut client) = start();
+    let table = "CREATE TABLE s (id bigint PRIMARY KEY, port); CREATE INDEX by_port ON s (port);
+        INSERT INTO s VALUES (1, 80), (2, 443), (3, '80'), (4, 'web'), (5, NULL)";
+    client.simple(table).unwrap();
+    for (condition, value, expected) in [
+        ("port = #", "80", "1,3"),
+        ("# <> port", "80", "2,4"),
+        ("port IS DISTINCT FROM #", "80", "2,4,5"),
+        ("port IN (#, 'web')", "80", "1,3,4"),
+        ("port = ANY(#)", "{443,web}", "2,4"),
+        ("port > #", "100", "2,3,4"),
+        ("# > port", "81", "1,3"),
+        ("port <= #", "web", "1,2,3,4"),
+        ("(port, id) = (#, 2)", "443", "2"),
+        ("(port, id) IN ((#, 2), ('80', 1))", "443", "1,2"),
+    ] {
+        let select = |with: &str| {
+            format!("SELECT id FROM s WHERE {} ORDER BY id", condition.replace('#', with))
+        };
+        assert_eq!(answer(&mut client, &select(&format!("('{value}')"))), expected, "{condition}");
+        let found = client.extended(&select("$1"), &[(0, value.to_owned())], false).unwrap();
+        assert_eq!(Vec::from_iter(found.rows.into_iter().flatten().flatten()).join(","), expected);
+    }
+    let plan = answer(
+        &mut client,
+        "EXPLAIN QUERY PLAN SELECT id FROM s WHERE port > '1' ORDER BY port NULLS FIRST",
+    );
+    assert!(plan.contains("SEARCH") && !plan.contains("TEMP"), "{plan}");
+}
+
+#[test]
+fn a_views_column_with_a_word_for_null_is_text() {
+    let (_cluster, mut client) = start();
+    let views = "CREATE TABLE h (id bigint PRIMARY KEY, seen timestamptz); SET meshrow.dialect = sqlite;
+        CREATE VIEW a AS SELECT id, coalesce(seen, 'never') AS seen FROM h;
+        CREATE VIEW b AS SELECT id, max(seen) AS seen FROM a GROUP BY id; RESET ALL; INSERT INTO h VALUES (1)";
+    client.simple(views).unwrap();
+    for view in ["a", "b"] {
+        assert_eq!(
+            answer(&mut client, &format!("SELECT * FROM {view} WHERE seen = 'never'")),
+            "1|never"
+        );
+    }
 }
 
 #[test]

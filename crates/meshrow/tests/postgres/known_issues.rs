@@ -51,6 +51,4 @@ known_issues! {
         ["INSERT INTO t (id) VALUES (3000000000)"] => "22003";
     known_issue_that_one_word_of_sqlites_sorts_null_first:
         ["INSERT INTO t (id) VALUES (2)", "SELECT ifnull(id, 0) FROM t ORDER BY r"] => "42883";
-    known_issue_that_a_view_with_a_logarithm_divides_by_zero:
-        ["CREATE VIEW v AS SELECT 1 / ln(id) AS q FROM t", "SELECT q FROM v"] => "22012";
 }

@@ -28,7 +28,8 @@ async fn strict_mode_covers_ddl_and_outlasts_a_reset_before_the_commit() {
     let (_cluster, client) = Cluster::start(1).await;
     for setting in ["meshrow.strict", "meshrow.other_region"] {
         for change in [CREATE, "DELETE FROM accounts"] {
-            for ending in ["", &format!("RESET {setting}")] {
+            let local = format!("SELECT set_config('{setting}', 'off', true)");
+            for ending in ["", &format!("RESET {setting}"), &local] {
                 let sql = format!("SET {setting} = on; {change}; {ending}");
                 assert_eq!(state(client.batch_execute(&sql).await), "55000", "{sql}");
             }
@@ -43,6 +44,9 @@ async fn a_node_that_is_strict_by_default_gets_its_schema_before_its_peers() {
     send(&client, CREATE).await;
     let with_rows = "CREATE INDEX by_id ON more (id); INSERT INTO more VALUES (1)";
     assert_eq!(state(client.batch_execute(with_rows).await), "55000");
+    let relaxed = "INSERT INTO more VALUES (1); SET meshrow.strict = off";
+    assert_eq!(state(client.batch_execute(relaxed).await), "55000");
+    client.batch_execute("SET meshrow.strict = off; INSERT INTO more VALUES (1)").await.unwrap();
     send(&client, "SET meshrow.strict = on").await;
     assert_eq!(state(client.batch_execute("DROP TABLE more").await), "55000");
 }

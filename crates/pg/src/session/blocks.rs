@@ -126,9 +126,12 @@ impl Session {
     ) -> Result<()> {
         if local {
             self.begin();
-        } else if let Some(transaction) = &mut self.transaction {
+        }
+        if let Some(transaction) = &mut self.transaction {
             transaction.keep_options(&self.settings);
-            change(&mut transaction.settings_after)?;
+            if !local {
+                change(&mut transaction.settings_after)?;
+            }
         }
         change(&mut self.settings)
     }

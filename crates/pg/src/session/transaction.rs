@@ -42,7 +42,7 @@ pub(super) struct Transaction {
     pub settings_before: Settings,
     pub settings_after: Settings,
     /// What the settings asked for when it made its changes, if they have since been changed.
-    asked: WriteOptions,
+    asked: Option<WriteOptions>,
     /// The writes, and the reads that must still hold at the commit.
     pub steps: Arc<Vec<Step>>,
     /// How many of them are writes that have not been rolled back.
@@ -112,7 +112,7 @@ impl Transaction {
             time: SystemTime::now(),
             settings_before: settings.clone(),
             settings_after: settings.clone(),
-            asked: WriteOptions::default(),
+            asked: None,
             steps: Arc::default(),
             writes: 0,
             has_undone: false,
@@ -160,14 +160,17 @@ impl Transaction {
     /// meshrow.strict` commits after the `RESET`, and must still be strict.
     pub fn keep_options(&mut self, settings: &Settings) {
         if self.has_changes() {
-            self.asked = self.options(settings);
+            self.asked = Some(self.options(settings));
         }
     }
 
     /// How it is to commit.
     pub fn options(&self, settings: &Settings) -> WriteOptions {
-        let (mut options, asked) = (settings.write_options(), &self.asked);
-        options.strict = asked.strict.filter(|&is_strict| is_strict).or(options.strict);
+        let mut options = settings.write_options();
+        let Some(asked) = &self.asked else { return options };
+        // The node's own setting, which `None` stands for, may be strict.
+        let strictness = |strict: &Option<bool>| strict.map_or(1, |it| 2 * u8::from(it));
+        options.strict = std::cmp::max_by_key(asked.strict, options.strict, strictness);
         options.other_region |= asked.other_region;
         let dropped = asked.after.iter().filter(|token| !options.after.contains(token));
         options.after.extend(dropped.cloned().collect::<Vec<_>>());

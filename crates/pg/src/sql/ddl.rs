@@ -13,7 +13,7 @@ use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
 use crate::prepared::Request;
-use crate::translate::{Definitions, can_translate_view, difference_in_query, query_of};
+use crate::translate::{Definitions, difference_in_query, query_of, translate_view};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -67,19 +67,22 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     let by_words = expressions(tokens).into_iter().find_map(|expression| {
         (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
     });
-    if let Some(what) = by_words.or_else(|| difference_by_types(request)) {
-        fail!(
+    let difference = by_words.or_else(|| difference_by_types(request));
+    match difference.map_or_else(|| needs_translation(request), Err) {
+        Ok(true) => Ok(View::marked(&sql)),
+        Ok(false) => Ok(sql),
+        Err(what) => fail!(
             NOT_SUPPORTED,
             "{what} is not supported in a view, check, default or generated column, which \
              SQLite would read in its own way. To store it with SQLite's meaning, first SET \
              meshrow.dialect = sqlite"
-        );
+        ),
     }
-    Ok(if needs_translation(request) { View::marked(&sql) } else { sql })
 }
 
-/// Whether it makes a view with arithmetic, in which SQLite has no errors and no exact decimals.
-fn needs_translation(request: Request) -> bool {
+/// Whether it makes a view for which SQLite lacks PostgreSQL's errors or its exact decimals. The error
+/// names what keeps such a view from being translated.
+fn needs_translation(request: Request) -> Result<bool, String> {
     let Request { source, tokens, schema, .. } = request;
     let query = if starts_with(tokens, &["CREATE", "VIEW"]) { query_of(tokens) } else { &[] };
     let is_operator = |pair: &[Token]| {
@@ -87,8 +90,16 @@ fn needs_translation(request: Request) -> bool {
             && !starts_operand(Some(&pair[0]))
             && !pair[0].is(".")
     };
-    let reads_one = || schema.catalog.named_in(query).1.into_iter().any(View::is_marked);
-    (query.windows(2).any(is_operator) || reads_one()) && can_translate_view(source, query, schema)
+    let computes = query.windows(2).any(is_operator)
+        || schema.catalog.named_in(query).1.into_iter().any(View::is_marked);
+    match query.first().and_then(|_| translate_view(source, query, schema)) {
+        Some(Ok(sql)) => Ok(computes || sql.contains("pg_only(")),
+        Some(Err(error)) if computes => Err(format!(
+            "arithmetic beside {}",
+            error.message.trim_end_matches(" is not supported")
+        )),
+        _ => Ok(false),
+    }
 }
 
 /// Whether one of [`SQLITES_WORDS`] stands here as a type or an option, and not as a name.

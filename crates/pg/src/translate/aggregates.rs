@@ -52,6 +52,12 @@ impl Translator<'_> {
         if is_distinct {
             arguments.iter().try_for_each(check_comparable)?;
         }
+        if self.is_stored
+            && function.over.is_some()
+            && let Some(inside) = self.rarer_window(name, &arguments)?
+        {
+            return Ok(Term::new(call(name, &inside.sql), inside.kind));
+        }
         let term = match (name, &arguments[..]) {
             ("row_number" | "rank" | "dense_rank", []) => Term::new(call(name, ""), Type::Int8),
             ("count", [value]) => Term::new(call(name, &value.collated()), Type::Int8),

@@ -7,8 +7,8 @@ use super::expressions::{bare, negate};
 use super::operators::{no_operator, wider};
 use super::padding::Padding;
 use super::spellings::index_hint;
-use super::term::{Kind, Term, list};
-use super::{Result, Translator, rejected, unsupported};
+use super::term::{Kind, Origin, Term, list};
+use super::{Result, Translator, rejected, unsupported, untyped};
 use crate::error::state;
 use crate::parameter::{Parameter, text_list};
 use crate::types::Type;
@@ -36,6 +36,8 @@ pub(super) fn check_comparable(term: &Term) -> Result<()> {
 impl Translator<'_> {
     /// Brings two operands to the type in which they are compared.
     fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+        let right = untyped::beside(&left, right);
+        let left = untyped::beside(&right, left);
         let paddings = (left.padding, right.padding);
         let (left, right) =
             (self.beside_char(paddings.1, left), self.beside_char(paddings.0, right));
@@ -53,6 +55,12 @@ impl Translator<'_> {
     }
 
     pub(super) fn compare(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+        let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
+        let mirrored = if sign == "<>" { sign } else { &mirrored };
+        let loose = untyped::comparison(&left, sign, &right);
+        if let Some(test) = loose.or_else(|| untyped::comparison(&right, mirrored, &left)) {
+            return Ok(test);
+        }
         let (left, right) = self.pair(left, sign, right)?;
         if left.is(Type::Jsonb) && ["=", "<>"].contains(&sign) {
             self.differs(|| "comparing jsonb values".into());
@@ -61,8 +69,7 @@ impl Translator<'_> {
             return Ok(negate(equal, sign == "<>"));
         }
         check_comparable(&left)?;
-        let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
-        let hints = [(&left, sign, &right), (&right, &mirrored, &left)]
+        let hints = [(&left, sign, &right), (&right, mirrored, &left)]
             .map(|(column, sign, other)| index_hint(column, sign, std::slice::from_ref(other)));
         let hints: String = hints.into_iter().flatten().collect();
         Ok(Term::new(
@@ -129,6 +136,8 @@ impl Translator<'_> {
         {
             return unsupported("IN with this mix of types");
         }
+        let numbers = items.iter().filter_map(|item| untyped::as_number(&subject, item));
+        items.extend(numbers.map(|sql| Term::new(sql, Kind::Any)).collect::<Vec<_>>());
         items = items.into_iter().map(|item| self.beside_char(subject.padding, item)).collect();
         items.push(self.beside_char(Padding::common(&items), subject));
         let items = self.unify(items)?;
@@ -141,7 +150,7 @@ impl Translator<'_> {
 
     fn is_in_rows(&mut self, subject: &Expr, rows: &[Expr]) -> Result<Term> {
         let rows = [subject].into_iter().chain(rows).map(parts);
-        let mut rows = self.unified_rows(rows)?.into_iter();
+        let mut rows = self.unified_rows(rows, true)?.into_iter();
         let subject = rows.next().unwrap_or_default();
         subject.iter().try_for_each(check_comparable)?;
         let rows: Vec<_> = rows.map(|row| format!("({})", list(&row, Term::collated))).collect();
@@ -149,20 +158,23 @@ impl Translator<'_> {
         Ok(Term::new(format!("(({subject}) IN (SELECT * FROM (VALUES {rows})))"), Type::Bool))
     }
 
-    /// Rows in which each column has one type.
+    /// Rows in which each column has one type. The first `is_compared` with the others, or not.
     pub(super) fn unified_rows<'e>(
         &mut self,
         rows: impl Iterator<Item = &'e [Expr]>,
+        is_compared: bool,
     ) -> Result<Vec<Vec<Term>>> {
         let rows = rows.map(|row| self.terms(row)).collect::<Result<Vec<_>>>()?;
         rows.iter().try_for_each(|row| check_width(row.len(), rows[0].len()))?;
         let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
         let kinds = (0..rows[0].len()).map(kind).collect::<Result<Vec<_>>>()?;
-        // The first row is the subject of `IN`, if the others are compared with it.
-        let first: Vec<_> = rows[0].iter().map(|term| term.padding).collect();
+        let first = rows[0].clone();
         let unified = |row: Vec<Term>| {
-            let unified = |(at, term)| {
-                let term = self.beside_char(first[at], term);
+            let unified = |(at, term): (usize, Term)| {
+                let term = match is_compared {
+                    true => self.beside_char(first[at].padding, untyped::beside(&first[at], term)),
+                    false => term,
+                };
                 self.coerce_to_kind(term, kinds[at])
             };
             row.into_iter().enumerate().map(unified).collect()
@@ -254,9 +266,13 @@ impl Translator<'_> {
             value = self.convert(value, kind, super::casts::Context::Explicit)?;
         }
         let value = value.padded(cast.unwrap_or(Padding::Varying(None)));
+        let number =
+            untyped::as_number(&subject, &Term { origin: Origin::Parameter(at), ..value.clone() });
         let (subject, value) = self.pair(subject, "=", value)?;
         check_comparable(&subject)?;
-        let values = format!("SELECT {} FROM json_each(?{})", value.collated(), at + 1);
+        let select = |value| format!("SELECT {value} FROM json_each(?{})", at + 1);
+        let values: Vec<_> = [value.collated()].into_iter().chain(number).map(select).collect();
+        let values = values.join(" UNION ALL ");
         // Unlike an empty array, a NULL one gives NULL.
         let sql = format!(
             "({} IN ({values} UNION ALL SELECT NULL WHERE ?{} IS NULL))",

@@ -74,7 +74,7 @@ impl Translator<'_> {
         ])?;
         let arguments = arguments_of(function)?;
         let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;
-        if super::aggregates::is_listed(&name) {
+        if super::aggregates::is_listed(&name) || self.is_rarer_window(&name) {
             return self.aggregate(&name, function, arguments);
         }
         let has_clauses = matches!(&function.args, FunctionArguments::List(list)
@@ -90,6 +90,9 @@ impl Translator<'_> {
     }
 
     pub(super) fn call(&mut self, name: &str, mut arguments: Vec<Term>) -> Result<Term> {
+        if let Some(term) = self.rarer_call(name, &arguments)? {
+            return Ok(term);
+        }
         match (name, &arguments[..]) {
             ("coalesce" | "greatest" | "least", [_, ..]) => self.choice(name, arguments),
             ("nullif", [first, second]) => {

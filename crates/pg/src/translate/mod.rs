@@ -14,10 +14,12 @@ mod operators;
 mod padding;
 mod parser;
 mod queries;
+mod rarer;
 mod sources;
 mod spellings;
 mod stored;
 mod term;
+mod untyped;
 mod upserts;
 mod views;
 mod writes;
@@ -31,7 +33,7 @@ use self::sources::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{Definitions, difference_in_query};
 use self::term::Kind;
-pub(crate) use self::views::{can_translate_view, query_of};
+pub(crate) use self::views::{query_of, translate_view};
 pub(crate) use self::{
     parser::{check_syntax, string_value},
     sources::column_type,

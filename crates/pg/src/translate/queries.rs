@@ -112,7 +112,8 @@ impl Translator<'_> {
             SetExpr::Select(select) => self.select(select, &[]),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => {
-                let rows = self.unified_rows(values.rows.iter().map(|row| &row.content[..]))?;
+                let rows =
+                    self.unified_rows(values.rows.iter().map(|row| &row.content[..]), false)?;
                 let alias = self.alias();
                 let column = |(at, term): (usize, &Term)| {
                     let name = format!("column{}", at + 1);

@@ -141,6 +141,12 @@ pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: boo
             origin: Origin::Irregular { stored: sql.clone(), indexed, index: None },
             ..regular(&sql, kind)
         },
+        None if kind == Kind::Any
+            && !declared.is_empty()
+            && !declared.eq_ignore_ascii_case("any") =>
+        {
+            Term { origin: Origin::Converting, ..Term::new(sql, kind) }
+        }
         _ => Term { origin: Origin::Column, ..Term::new(sql, kind) }.padded(Padding::of(declared)),
     }
 }

@@ -20,9 +20,8 @@ use crate::settings::Reading;
 use crate::types::Type;
 
 /// Functions that are not translated, and that give the same in both dialects or are only SQLite's.
-const ALIKE: &str = "acos asin atan atan2 concat_ws cos cume_dist current_time degrees exp json \
-    json_object jsonb lag lead ln log log10 log2 nth_value ntile percent_rank pi radians sign sin \
-    sum avg tan";
+const ALIKE: &str = "acos asin atan atan2 avg cos current_time degrees exp json json_object jsonb ln log \
+    log10 log2 pi radians sin sum tan";
 
 /// The types of the columns of each view that a statement has met.
 pub(super) type ViewKinds = HashMap<String, Arc<[Kind]>>;
@@ -228,7 +227,9 @@ impl<'a> Translator<'a> {
             }
             "/" => {
                 let chooses = |it: &Term| {
-                    ["coalesce(", "CASE ", "UNION"].iter().any(|word| it.sql.contains(word))
+                    ["coalesce(", "CASE ", "UNION", "'sign'", "lag(", "lead("]
+                        .iter()
+                        .any(|word| it.sql.contains(word))
                 };
                 // A subquery's column, which has no name in the translation, may be such a choice.
                 let is_float = |it: &Term| {

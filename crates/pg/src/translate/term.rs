@@ -24,6 +24,8 @@ pub(super) enum Kind {
 pub(super) enum Origin {
     Computed,
     Column,
+    /// A column of a type that only SQLite has, beside which it reads digits as a number.
+    Converting,
     Constant(Value),
     /// Counted from 0.
     Parameter(usize),

@@ -15,7 +15,7 @@ use super::sources::{Column, column_type, columns_of, stored};
 use super::spellings::Index;
 use super::stored::is_sum;
 use super::term::{Origin, Term};
-use super::{Result, Translator, parser, unsupported};
+use super::{Result, Stop, Translator, parser, unsupported};
 use crate::schema::{Schema, ViewColumn};
 use crate::settings::Reading;
 use crate::types::Type;
@@ -28,9 +28,17 @@ pub(crate) fn query_of<'t>(view: &'t [Token<'t>]) -> &'t [Token<'t>] {
     &view[outermost(view).find(|(_, token)| token.is("AS")).map_or(view.len(), |(at, _)| at + 1)..]
 }
 
-/// Whether a view's query can be translated.
-pub(crate) fn can_translate_view(source: &str, query: &[Token], schema: &Schema) -> bool {
-    Translator::new(source, schema, &STORED).stored_query(source, query).is_ok()
+/// The translation of a view's query, or why it has none. Nothing if PostgreSQL would reject it.
+pub(crate) fn translate_view(
+    source: &str,
+    query: &[Token],
+    schema: &Schema,
+) -> Option<crate::error::Result<String>> {
+    match Translator::new(source, schema, &STORED).stored_query(source, query) {
+        Ok(select) => Some(Ok(select.render())),
+        Err(Stop::Refused(error)) => Some(Err(error)),
+        Err(Stop::NotPostgres(_)) => None,
+    }
 }
 
 impl<'a> Translator<'a> {

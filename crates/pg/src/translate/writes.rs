@@ -117,10 +117,44 @@ impl<'a> Translator<'a> {
 
     fn stored_value(&mut self, expr: &Expr, target: &Target) -> Result<String> {
         if is_default(expr) {
-            let default = target.column.default.as_deref().unwrap_or("NULL");
-            return self.charge(default.len()).map(|()| format!("({default})"));
+            return self.default_value(target);
         }
         let term = self.term(expr)?;
+        self.store(term, target)
+    }
+
+    /// What a column takes from the clock by default, if SQLite would take it in the wrong zone.
+    fn local_default(&self, column: &meshrow_schema::Column) -> Option<Type> {
+        let default = column.default.as_deref().filter(|_| self.reading.zone_name != "UTC")?;
+        let (table, word) = (
+            self.schema.catalog.table(self.writes.as_ref()?)?,
+            default.trim_matches(['(', ' ', ')']),
+        );
+        // The columns of version 0.1.0 have always had UTC.
+        let (_, kind) = table.regular_columns().into_iter().find(|(it, _)| it.id == column.id)?;
+        match &*word.to_ascii_uppercase() {
+            "CURRENT_DATE" if kind.is_time() => Some(Type::Date),
+            "CURRENT_TIMESTAMP" if kind == Type::Timestamp => Some(kind),
+            _ => None,
+        }
+    }
+
+    /// Adds the columns that are left out, and that have such a default.
+    fn add_local_defaults<'t>(&self, targets: &mut Vec<Target<'t>>, table: &'t Table) {
+        for column in table.columns.iter().filter(|it| self.local_default(it).is_some()) {
+            if targets.iter().all(|target| target.column.id != column.id) {
+                targets.push(Target::of(column));
+            }
+        }
+    }
+
+    fn default_value(&mut self, target: &Target) -> Result<String> {
+        let Some(kind) = self.local_default(target.column) else {
+            let default = target.column.default.as_deref().unwrap_or("NULL");
+            return self.charge(default.len()).map(|()| format!("({default})"));
+        };
+        let now = Term::new("CURRENT_TIMESTAMP".to_owned(), Type::Timestamptz);
+        let term = self.convert(now, kind, Context::Explicit)?;
         self.store(term, target)
     }
 
@@ -140,11 +174,19 @@ impl<'a> Translator<'a> {
         let has_several =
             listed_rows.as_ref().is_none_or(|rows| rows.len() + self.more_rows.len() > 1);
         let rows = match insert.source.as_deref() {
-            None => "DEFAULT VALUES".to_owned(),
+            None => {
+                self.add_local_defaults(&mut targets, table);
+                let names: Vec<_> = targets.iter().map(|it| quote(&it.column.name)).collect();
+                match self.inserted_rows(&[&[]], table, &targets)? {
+                    _ if names.is_empty() => "DEFAULT VALUES".to_owned(),
+                    rows => format!("({}) {rows}", names.join(", ")),
+                }
+            }
             Some(query) => {
                 let (mut rows, name): (_, fn(usize) -> String) = match &listed_rows {
                     Some(rows) => {
                         fit(&mut targets, table, rows[0].len())?;
+                        self.add_local_defaults(&mut targets, table);
                         let rows = self.inserted_rows(rows, table, &targets)?;
                         (rows, |at| format!("column{}", at + 1))
                     }
@@ -183,25 +225,31 @@ impl<'a> Translator<'a> {
         table: &Table,
         targets: &[Target],
     ) -> Result<String> {
-        let (mut sql, key) = ("VALUES ".to_owned(), old_key(table, targets));
+        let (mut sql, key, width) = ("VALUES ".to_owned(), old_key(table, targets), rows[0].len());
         for row in rows {
-            sql += &self.inserted_row(row, targets, key.as_ref())?;
+            sql += &self.inserted_row(row, width, targets, key.as_ref())?;
         }
         for tokens in std::mem::take(&mut self.more_rows) {
-            sql += &self.inserted_row(&parser::row(self.source, tokens)?, targets, key.as_ref())?;
+            sql += &self.inserted_row(
+                &parser::row(self.source, tokens)?,
+                width,
+                targets,
+                key.as_ref(),
+            )?;
         }
         sql.pop();
         Ok(sql)
     }
 
-    /// With a comma after it.
+    /// With a comma after it. The `targets` past its `width` get their defaults.
     fn inserted_row(
         &mut self,
         row: &[Expr],
+        width: usize,
         targets: &[Target],
         key: Option<&OldKey>,
     ) -> Result<String> {
-        if row.len() != targets.len() {
+        if row.len() != width {
             return rejected(state::SYNTAX, "VALUES lists must all be the same length");
         }
         let mut values = Vec::new();
@@ -211,6 +259,9 @@ impl<'a> Translator<'a> {
                 Some(_) if is_default(expr) => {}
                 Some(_) => return generated(target),
             }
+        }
+        for target in &targets[width..] {
+            values.push(self.default_value(target)?);
         }
         key.map_or(Ok(()), |key| self.keep_spellings(key, &mut values))?;
         Ok(format!("({}),", values.join(",")))
@@ -231,6 +282,11 @@ impl<'a> Translator<'a> {
                 return generated(target);
             }
             values.push(self.store(column.term.clone(), target)?);
+        }
+        self.add_local_defaults(targets, table);
+        for target in &targets[values.len()..] {
+            values.push(self.default_value(target)?);
+            select.columns.push(select.columns[0].clone());
         }
         old_key(table, targets).map_or(Ok(()), |key| self.keep_spellings(&key, &mut values))?;
         for (column, value) in select.columns.iter_mut().zip(values) {

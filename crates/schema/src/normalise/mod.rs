@@ -69,10 +69,13 @@ impl Normaliser {
     /// The type of a table's or a view's column, if all its values come from columns of that type,
     /// or from SQLite's functions for times.
     pub fn type_of(&self, relation: &str, at: usize) -> Option<Type> {
-        let nature = self.relations.columns.get(&relation.to_ascii_lowercase())?.get(at)?.nature;
+        let name = relation.to_ascii_lowercase();
+        let nature = self.relations.columns.get(&name)?.get(at)?.nature;
+        let has_word =
+            |kind| self.relations.stand_ins.get(&name).is_some_and(|it| it.contains(&kind));
         match nature {
             Nature::Shaped(kind) if kind.is_time() => Some(kind),
-            _ => nature.kind().filter(|&kind| nature.fits(kind)),
+            _ => nature.kind().filter(|&kind| nature.fits(kind) && !has_word(kind)),
         }
     }
 

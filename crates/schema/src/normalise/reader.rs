@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use meshrow_values::normalise;
+use meshrow_values::{Type, normalise};
 
 use super::flow::{Flow, Id, Nature, Role, Storage, Value};
 use super::queries::{Cte, Output, Star};
@@ -45,6 +45,8 @@ pub(super) struct Reader<'t> {
     /// The terms of a compound's `ORDER BY` that repeat a result's text: each with that text, and the
     /// result's number.
     pub repeats: Vec<(Range<usize>, Range<usize>, usize)>,
+    /// The types of a view's columns that have a constant which is not of the type.
+    pub stand_ins: Vec<Type>,
     depth: usize,
     work: usize,
 }
@@ -74,6 +76,7 @@ impl<'t> Reader<'t> {
             joins_date_to_time: false,
             joins_function: false,
             repeats: Vec::new(),
+            stand_ins: Vec::new(),
             depth,
             work,
         }
@@ -197,6 +200,14 @@ impl<'t> Reader<'t> {
         outputs.iter().for_each(|output| self.flow.show(output.value));
         self.end()?;
         let columns = self.columns(&outputs, names.as_deref())?;
+        for output in &outputs {
+            let Nature::Mixed(kind) = self.flow.nature(output.value) else { continue };
+            let is_alien = |value: &Value| {
+                let text = &self.tokens[value.site.start as usize..value.site.end as usize];
+                matches!(text, [only] if constant(only).is_some_and(|it| normalise(&it, kind).is_err()))
+            };
+            self.stand_ins.extend(self.flow.sources(output.value).any(is_alien).then_some(kind));
+        }
         let outside = |column: &Column| {
             let nature = column.origin.map_or(column.nature, |id| self.settled(id));
             Column { nature, origin: None, ..column.clone() }

@@ -41,6 +41,8 @@ pub(super) type Targets = Vec<(String, Option<Storage>)>;
 pub(super) struct Relations {
     pub columns: HashMap<String, Columns>,
     pub targets: HashMap<String, Targets>,
+    /// For each view, the types of its columns that may hold a word like `'never'` in place of a value.
+    pub stand_ins: HashMap<String, Vec<Type>>,
 }
 
 impl Relations {
@@ -70,7 +72,15 @@ impl Relations {
                 let named: Vec<_> = named.filter(|name| waiting.contains_key(name)).collect();
                 stack.push((name, Some(tokens)));
                 stack.extend(named.into_iter().map(|name| (name, None)));
-            } else if let Some(Ok(columns)) = ready.map(|it| Reader::new(&all, &it).view()) {
+            } else if let Some(tokens) = ready {
+                let mut reader = Reader::new(&all, &tokens);
+                let Ok(columns) = reader.view() else { continue };
+                let mut kinds = reader.stand_ins;
+                let names = tokens.iter().map(|token| token.unquoted().to_ascii_lowercase());
+                kinds.extend(names.filter_map(|name| all.stand_ins.get(&name)).flatten());
+                kinds.sort();
+                kinds.dedup();
+                all.stand_ins.insert(name.clone(), kinds);
                 all.columns.insert(name, columns);
             }
         }
@@ -108,7 +118,8 @@ fn column(definition: Tokens, form: Option<Type>) -> Column {
     Column { name: definition[0].unquoted().into(), nature, origin: None }
 }
 
-/// The columns of a table with these definitions. A generated one is typed if its expression is.
+/// The columns of a table with these definitions. A generated one has no constraint, so it is
+/// in its stored form only if its expression is.
 pub(super) fn defined(definitions: &[Tokens]) -> Columns {
     let plain: Columns = definitions.iter().map(|it| column(it, held_form(it))).collect();
     let none = Relations::default();
@@ -118,7 +129,9 @@ pub(super) fn defined(definitions: &[Tokens]) -> Columns {
         let value = reader.of_table("", plain.clone(), 0).ok()?;
         let (nature, declared) = (reader.flow.nature(value), declared_type(definition));
         let kind = form_of(&declared).or(nature.kind().filter(|_| declared.is_empty()))?;
-        nature.fits(kind).then(|| column(definition, Some(kind)))
+        let nature = if nature.fits(kind) { Nature::Typed(kind) } else { Nature::Mixed(kind) };
+        Some(Column { nature, ..column(definition, None) })
+            .filter(|_| nature.fits(kind) || !declared.is_empty())
     };
     let both = definitions.iter().zip(plain.iter());
     both.map(|(definition, plain)| generated(definition).unwrap_or_else(|| plain.clone())).collect()

@@ -28,7 +28,7 @@ enum Step {
     /// Leaves a value that it cannot read as it is.
     Lenient(Type),
     Strict(Type),
-    /// Refuses what would sort apart from all times, as a number does.
+    /// Refuses what would sort apart from all times or UUIDs, as a number does.
     Bound(Type),
     /// Refuses a value that a conversion would change.
     Unconverted(Type),
@@ -253,7 +253,7 @@ impl Rewriter<'_> {
     fn compared(&self, value: &Value, comparison: Comparison) -> Option<Step> {
         let (Comparison { kind, orders }, nature) = (comparison, value.nature);
         let is_ddl = self.reader.flow.is_ddl;
-        let orders = orders && kind.is_time() && !value.stands_in;
+        let orders = orders && kind != Type::Bool && !value.stands_in;
         let is_shown_otherwise =
             value.is_shown && !value.own_kind.is_some_and(|own| Nature::Typed(own).fits(kind));
         Some(match nature {

@@ -194,6 +194,55 @@ fn using_converts_a_column_that_a_view_computes() {
 }
 
 #[test]
+fn the_start_of_a_uuid_is_a_bound_even_if_it_is_all_digits() {
+    let typed = Typed::with("CREATE TABLE u (id UUID PRIMARY KEY)");
+    for digit in ['1', '7', '8', 'f'] {
+        typed.first(
+            "INSERT INTO u VALUES (?)",
+            &[format!("{digit}0000000-1000-4000-8000-00000000000a").into()],
+        );
+    }
+    for (bound, count) in
+        [("8", 2), ("1e5", 3), ("F", 1), ("800000002", 1), ("80000000-", 2), ("", 4), ("g", 0)]
+    {
+        for from in [format!("'{bound}'"), "?1".into(), "trim(?1)".into()] {
+            let sql = format!("SELECT count(*), ?2 FROM u WHERE id >= {from}");
+            assert_eq!(
+                typed.first(&sql, &[bound.into(), 0.into()])[0],
+                count.into(),
+                "{sql} {bound}"
+            );
+        }
+    }
+    typed.refuses("DELETE FROM u WHERE id >= 8", &[], "uuid");
+}
+
+#[test]
+fn a_generated_column_is_compared_by_its_declared_type() {
+    let typed = Typed::with(
+        "CREATE TABLE g (k PRIMARY KEY, meta JSON, ok BOOLEAN AS (meta ->> 'ok'),
+            at TIMESTAMPTZ AS (meta ->> 'at'), id UUID AS (meta ->> 'id'))",
+    );
+    let meta =
+        r#"{"ok": true, "at": "2027-01-05T10:00:00Z", "id": "ABCDEF87243645878564-51E415501559"}"#;
+    typed.first("INSERT INTO g VALUES (1, ?)", &[meta.into()]);
+    for condition in
+        ["ok = 'true'", "at < '2027-01-05 11:00:00'", "id = 'abcdef87-2436-4587-8564-51e415501559'"]
+    {
+        assert_eq!(
+            typed.first(&format!("SELECT k FROM g WHERE {condition}"), &[]),
+            [1.into()],
+            "{condition}"
+        );
+    }
+    let view = |at| {
+        typed.node.migrate(&format!("CREATE VIEW v AS SELECT k FROM g WHERE {at} < '2028-01-01'"))
+    };
+    assert!(view("at").unwrap_err().to_string().contains("datetime("));
+    view("datetime(at)").unwrap();
+}
+
+#[test]
 fn a_view_keeps_its_mark_through_renames_and_schema_files() {
     let node = Node::with(
         "CREATE TABLE t (id PRIMARY KEY, a, b);

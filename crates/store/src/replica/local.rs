@@ -26,17 +26,19 @@ pub(crate) struct Recorded {
 }
 
 impl Replica {
-    /// Fails with a conflict if a row that these effects update or delete may have been written
+    /// Fails with a conflict if a row that these effects write may have been written
     /// or locked after `since`.
     pub fn check_alone(&mut self, rows: &[u8], since: Option<Micros>) -> Result<()> {
         let Some(since) = since else { return Ok(()) };
         let (mut effects, mut is_alone) =
             (EffectReader::new(rows), since >= self.versions.pruned());
         while is_alone && let Some(effect) = effects.read()? {
-            if effect.op != Op::Insert && self.encode_key(effect)? {
+            // An insert may be an upsert whose row has been deleted since it was first tried.
+            if self.encode_key(effect)? {
                 let known = self.versions.get(&self.key, Stamp::default(), Op::Update)?;
+                let is_locked = self.locked.get(&effect.table).is_some_and(|time| *time > since);
                 is_alone = known.is_none_or(|versions| versions.newest() <= since)
-                    && self.locked.get(&effect.table).is_none_or(|time| *time <= since);
+                    && (effect.op == Op::Insert || !is_locked);
             }
         }
         if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }

@@ -10,7 +10,7 @@ The tests are in `crates/meshrow/tests/postgres/exact.rs`. An ignored one checks
 |---|---|---|
 | An upsert that met a row twice updated it twice | SQLite keeps no record of the rows that a statement has met | `pg_once` keeps their keys, and gives `21000`. Under a `WHERE`, only a row that was written counts, as in PostgreSQL. An upsert of 1,000 rows took 11 ms for 8 on a busy machine. One of a single row is unchanged |
 | `c = 'abc '` missed a `CHAR(3)` | The column was plain text | The other side loses its spaces past the length, unless it is `text`. `COLLATE RTRIM` would have cost every such column its index |
-| A view gave NULL for a division by zero, and a float for an overflow or a decimal | SQLite runs a view as it is written | A view with arithmetic that is made in this dialect keeps the comment `/* postgres */`, and the port translates its query where it is read. Translating every view would have brought errors to those that count on NULL |
+| A view gave NULL for a division by zero, and a float for an overflow or a decimal | SQLite runs a view as it is written | A view with arithmetic that is made in this dialect keeps the comment `/* postgres */`, and the port translates its query where it is read. One that cannot be translated is refused. Translating every view would have brought errors to those that count on NULL |
 | A view cut `(x + 2) / 2` to an integer if `x` was a subquery's `coalesce(f, 1)` | The audit took the `2`, translated as `2.0`, for a written fraction | Only a decimal counts as one. The view is refused |
 | A new view with `<<` was refused | The translator had no shifts | It has them |
 | `LIKE` ignored case because of an `ifnull` or a `flag = 1` elsewhere | One such word gives the whole statement SQLite's meaning | That `LIKE` is refused, unless its pattern has no letter. Programs that meant SQLite's must set the dialect |
@@ -28,4 +28,3 @@ Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known
 |---|---|
 | `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them would round values and refuse writes that are exact today, such as times in milliseconds |
 | Beside a word of SQLite's, NULL sorts first | The released manual promises that reading for what PostgreSQL would reject. A refusal would hit most sorted queries in that dialect |
-| A view that calls `ln` or a like function keeps SQLite's arithmetic | The translator lacks those functions, and the manual allows them in views |

@@ -187,7 +187,7 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
     assert!(fs::read(&db).unwrap() == before);
 
     fs::write(dir.path().join("identity"), r#"{"format": 4}"#).unwrap();
-    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(3))));
+    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(4))));
 }
 
 #[test]

@@ -227,6 +227,8 @@ fn a_view_that_is_made_on_this_port_computes_as_in_postgresql() {
             "0A000"
         );
     }
+    let long = format!("CREATE VIEW w AS SELECT 0{} FROM t", " + id".repeat(900));
+    assert_eq!(answer(&mut client, &long), "0A000");
     let cut = "CREATE VIEW w AS SELECT (x + 2) / 2 AS h FROM (SELECT coalesce(f, 1) AS x FROM t) q";
     assert_eq!(answer(&mut client, cut), "0A000");
     client.simple("CREATE VIEW w AS SELECT id, id * 0.5 AS half, 1 + 1 AS two FROM t").unwrap();

@@ -96,6 +96,23 @@ async fn a_serializable_transaction_never_mixes_two_moments() {
 }
 
 #[tokio::test]
+async fn a_serializable_transaction_keeps_its_moment_between_schema_changes() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let read = "SELECT balance FROM accounts WHERE id = 1";
+    let create = |name| format!("CREATE TABLE {name} (id INTEGER PRIMARY KEY)");
+    send(
+        &client,
+        &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}; {read}; {}", create("a"), create("b")),
+    )
+    .await;
+    send(&other, "UPDATE accounts SET balance = 0 WHERE id = 2").await;
+    send(&client, &format!("SELECT 1; {}", create("c"))).await;
+    send(&other, "UPDATE accounts SET balance = 0 WHERE id = 1").await;
+    assert_eq!(state(client.batch_execute(read).await), "40001");
+}
+
+#[tokio::test]
 async fn random_keys_and_times_are_committed_as_the_client_saw_them() {
     let (cluster, client) = Cluster::start(2).await;
     send(&client, "BEGIN").await;

@@ -211,6 +211,10 @@ impl Session {
                 None => {
                     let rehearsal =
                         rehearsals.begin(change.as_deref(), &steps, deadline, &cancel)?;
+                    // This is a later moment, and a serializable transaction must not notice.
+                    if !follows {
+                        rehearsals.confirm_earlier_stages(&steps, deadline, &cancel)?;
+                    }
                     // However long the transaction grows, beginning again is a small part of it.
                     let ends = Instant::now() + SNAPSHOT_LIFE + 2 * rehearsal.cost();
                     (rehearsal, ends)

@@ -16,6 +16,7 @@ use super::spellings::Index;
 use super::stored::is_sum;
 use super::term::{Origin, Term};
 use super::{Result, Stop, Translator, parser, unsupported};
+use crate::error::Error;
 use crate::schema::{Schema, ViewColumn};
 use crate::settings::Reading;
 use crate::types::Type;
@@ -35,7 +36,12 @@ pub(crate) fn translate_view(
     schema: &Schema,
 ) -> Option<crate::error::Result<String>> {
     match Translator::new(source, schema, &STORED).stored_query(source, query) {
-        Ok(select) => Some(Ok(select.render())),
+        // A translation is nested more deeply than its text, and may be too much for SQLite.
+        Ok(select) => {
+            let sql = select.render();
+            let error = schema.describe(&sql).err().filter(|error| !error.is_mistake());
+            Some(error.map_or(Ok(sql), |_| Err(Error::unsupported("so long an expression"))))
+        }
         Err(Stop::Refused(error)) => Some(Err(error)),
         Err(Stop::NotPostgres(_)) => None,
     }

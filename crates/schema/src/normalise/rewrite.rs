@@ -245,6 +245,16 @@ impl Rewriter<'_> {
                 edit.wrap(in_ddl(step, value, text)?);
             } else {
                 edit.wrap(step.around());
+                // SQLite tests a condition with a subquery after the others, so a row that those
+                // leave out cannot fail here.
+                let may_fail = matches!(step, Step::Bound(_) | Step::BesideDate { orders: true });
+                if may_fail
+                    && value.role == Role::Name
+                    && value.nature.is_stored()
+                    && !value.has_parts()
+                {
+                    edit.wrap((" (SELECT".into(), ")".into()));
+                }
             }
         }
         Ok(edit)

@@ -243,6 +243,26 @@ fn a_generated_column_is_compared_by_its_declared_type() {
 }
 
 #[test]
+fn text_that_is_no_time_fails_a_comparison_only_in_a_row_that_the_query_takes() {
+    let typed = Typed::with(
+        "CREATE TABLE s (id PRIMARY KEY, at TIMESTAMPTZ, day DATE); CREATE TABLE conf (name PRIMARY KEY, value TEXT)",
+    );
+    typed.first("INSERT INTO s VALUES (1, '2027-01-05 10:00', '2027-01-05')", &[]);
+    typed.first("INSERT INTO conf VALUES ('cutoff', '2027-01-04T09:00Z'), ('owner', 'bob')", &[]);
+    for from in ["s, conf", "s CROSS JOIN conf", "conf CROSS JOIN s", "s, (SELECT * FROM conf)"] {
+        for test in ["at > value", "day > value", "at BETWEEN value AND '2028'"] {
+            let count =
+                |name| format!("SELECT count(*) FROM {from} WHERE {test} AND name LIKE '{name}%'");
+            assert_eq!(typed.first(&count("cut"), &[]), [1.into()], "{from} {test}");
+            typed.refuses(&count("own"), &[], "bob");
+        }
+    }
+    let latest =
+        "SELECT max(value) AS m FROM s, conf WHERE name < 'd' GROUP BY id HAVING max(at) > m";
+    assert_eq!(typed.first(latest, &[]).len(), 1);
+}
+
+#[test]
 fn a_view_keeps_its_mark_through_renames_and_schema_files() {
     let node = Node::with(
         "CREATE TABLE t (id PRIMARY KEY, a, b);

@@ -12,7 +12,8 @@ A node that has retired the sender obeys, unless an operator gave such an order 
 
 We looked for a rule that needs no order. The side that used force may be the one to keep, and both may have used it. The later retirement should win, but ledgers do not record when that was.
 
-**Cost.** One new message, which an earlier version drops. So the side that is to give way must run this version.
+**Cost.** One new message. It went out in any format at first, though earlier releases cannot read it. It now waits for format 3, so a fleet that forks during its upgrade
+is mended by emptying one side's directories. `an_order_to_give_way_is_sent_only_in_a_format_that_has_it` shows that.
 
 **What is left.** Sides that have retired each other meet only if one has a seed on the other. A node that joined the losing side after the fork needs an empty directory.
 

@@ -1,15 +1,17 @@
-# A fork goes unnoticed once one side is 256 decrees ahead
+# A fork went unnoticed once one side was 256 decrees ahead
 
-**This is open in part.** It was in the project's own records, and is now staged in the simulator.
+**Found by** reading the code, and then staged in the simulator.
 
-**How it shows.** Force splits a fleet, and one side passes over 256 more decrees than the other. After the heal neither reports a fork, and the two stay apart.
+**How it showed.** Force split a fleet, and one side passed over 256 more decrees than the other. After the heal neither reported a fork. The side ahead also took the other's decrees for repeats of its own, and the writes after them.
 
-**Cause.** A node compares a peer's latest digest with its own for that number, and keeps only 256.
+**Cause.** A node compared a peer's latest digest with its own for that number, and kept only 256. Seals use those up in minutes.
 
-**What is fixed.** Seals are what usually brings so many decrees, and a side seals only after it has retired the other's members. The retired side then gives way, or if
-each has retired the other, [the fork is reported](fork_remedy_does_nothing.md) at any distance.
+**Fix.** Two lines of decrees part at a change of voters, members or schema. So from format 3 on, the ledger keeps *landmarks*: short digests of the last 16,384 decrees that are not seals.
+A node refuses a decree or a snapshot that contradicts them. To a peer that is too far behind to check, it sends its last landmark and its last forced decree up to that peer's number.
+The peer compares those with its own, and both then report the fork. Keeping more digests of every decree would only have moved the limit by hours.
 
-**What is open** takes 256 schema changes or admissions on one side with no retirement. A snapshot's ledger names its latest forced decree, so the side behind could refuse that snapshot.
-The side ahead sees only summaries, and would have to ask before it pulls. Earlier versions would never answer, so that takes a new format, and we ran out of time for it.
+**Cost.** A new format of the fleet, with one new message. The ledger grows by about 12 bytes for each such decree, up to 200 KB. Earlier releases refuse the directory once the format is on.
 
-**Test.** `forks::known_issue_a_fork_is_not_noticed_once_one_side_is_256_decrees_ahead` is expected to fail.
+**Limits.** A fleet has the old limit until its upgrade is complete. A side that is over 16,384 landmarks ahead tells a fork only by the latest use of force.
+
+**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's.

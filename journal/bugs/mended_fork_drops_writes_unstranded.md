@@ -12,4 +12,4 @@ restore](restore_deletes_sound_file.md) had the same mistake.
 keeps a copy of its tables in `set-aside/` before it replaces them, and warns. That needs room for the copy. The rows cannot be listed one
 by one, since nothing says any more which they are.
 
-**Test.** `stranded::the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept`. It fails without the fix.
+**Test.** `stranded::a_fork_that_has_pruned_its_own_writes_keeps_its_tables_and_tells_no_retry_that_they_count`. It fails without the fix.

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -251,18 +251,22 @@ fn has_pruned_only_what_is_in(
     fleet: &Ledger,
     (file, own): (&Connection, &Ledger),
 ) -> Result<bool, Error> {
-    Ok(fleet.holds_writes_of(own, own.prune_point().max(meshrow_store::pruned_in(file)?)))
+    Ok(fleet.holds_writes_of(own, pruned_to((file, own))?))
+}
+
+fn pruned_to((file, own): (&Connection, &Ledger)) -> Result<Micros, Error> {
+    Ok(own.prune_point().max(meshrow_store::pruned_in(file)?))
 }
 
 /// Keeps a copy of tables that are about to be replaced, if they may have rows that `fleet` lacks
-/// and that cannot be stranded.
+/// and that cannot be stranded. Gives the time up to which they may.
 pub fn keep_if_pruned_apart(
     dir: &Directory,
     (file, own): (&Connection, &Ledger),
     fleet: &Ledger,
-) -> Result<(), Error> {
+) -> Result<Option<Micros>, Error> {
     if has_pruned_only_what_is_in(fleet, (file, own))? {
-        return Ok(());
+        return Ok(None);
     }
     let draft = dir.scratch_folder()?;
     file.backup("main", draft.path().join(DB), None::<fn(_)>)?;
@@ -273,7 +277,8 @@ pub fn keep_if_pruned_apart(
     fs::rename(draft.path(), &folder)?;
     meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
     tracing::warn!("{reason}, so its tables are kept in {}", folder.display());
-    Ok(meshrow_log::sync_dir(dir.path())?)
+    meshrow_log::sync_dir(dir.path())?;
+    pruned_to((file, own)).map(Some)
 }
 
 /// A SQLite file that was set aside.

@@ -46,10 +46,12 @@ impl Ledger {
     /// and this does not, as across a fork or a restore, nothing says which rows those changed.
     pub fn holds_writes_of(&self, other: &Self, point: Micros) -> bool {
         let is_later = |origin| other.origins.get(&origin).is_some_and(|it| it.started > point);
-        other
-            .write_times()
-            .filter(|(origin, _)| !is_later(*origin))
-            .all(|(origin, time)| self.holds(Stamp { time: time.min(point), origin }))
+        // A run that is forgotten was sealed, but only in the line of decrees that forgot it.
+        let is_one_line = self.continues(other) || other.continues(self);
+        let is_held =
+            |it: Stamp| it.time == 0 || self.has_record_of(it) || is_one_line && self.holds(it);
+        let mut writes = other.write_times().filter(|(origin, _)| !is_later(*origin));
+        writes.all(|(origin, time)| is_held(Stamp { time: time.min(point), origin }))
     }
 
     /// The time of the last transaction held of each origin, open or closed.

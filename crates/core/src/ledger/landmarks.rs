@@ -89,6 +89,18 @@ impl Ledger {
         })
     }
 
+    /// Whether the decrees of `behind` are known to be this ledger's first ones.
+    pub(super) fn continues(&self, behind: &Self) -> bool {
+        let number = behind.decree_number();
+        match (self.decree_digest(number), self.line_at(number)) {
+            (Some(digest), _) => digest == behind.latest_digest(),
+            (None, line) => line.is_some_and(|it| {
+                it.landmark.is_some()
+                    && behind.line_at(number).is_some_and(|own| own.landmark == it.landmark)
+            }),
+        }
+    }
+
     /// Whether `behind` has no more decrees than this ledger, and is known to have passed others.
     pub(super) fn has_forked_beyond(&self, behind: &Self) -> bool {
         let number = behind.decree_number();

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
 use meshrow_api::StrandedTransaction;
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
@@ -169,7 +169,21 @@ pub fn keep_from_replica(
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &basis, log.intact(), is_stranded)?;
     keep_from_file(dir, file, &basis, fleet)?;
-    set_aside::keep_if_pruned_apart(dir, (file, own), fleet)
+    let Some(pruned) = set_aside::keep_if_pruned_apart(dir, (file, own), fleet)? else {
+        return Ok(());
+    };
+    // Keyed writes are all listed from the first that the log still has.
+    let mut keyed = log.intact().flatten().filter(|record| !record.note.is_empty());
+    let first = keyed.find_map(|record| Txn::decode(record.payload).ok());
+    give_up_until(dir, first.map_or(pruned, |txn| pruned.min(txn.stamp().time - 1)))
+}
+
+/// No replay can bring back the writes up to `time` that are not listed, so they count as discarded.
+fn give_up_until(dir: &Directory, time: Micros) -> Result<(), Error> {
+    let conn = open(&dir.path().join(FILE))?;
+    conn.execute("REPLACE INTO settled VALUES (?, 0, true)", [time.cast_signed()])
+        .map_err(plain)?;
+    Ok(())
 }
 
 pub fn keep_from_file(

@@ -406,7 +406,7 @@ fn an_insert_of_the_first_format_is_not_taken_to_have_known_of_deletes() {
 }
 
 #[test]
-fn the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept() {
+fn a_fork_that_has_pruned_its_own_writes_keeps_its_tables_and_tells_no_retry_that_they_count() {
     let fleet = with_n2_cut_off();
     let (peer, node) = (fleet.n(0), fleet.n(2));
     let again =
@@ -415,7 +415,16 @@ fn the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept() {
         let retire = format!("/v1/members/{name}/retire?force=true");
         eventually("n2 has used force", || node.post(&retire, "").status == 200);
     }
-    node.write("INSERT INTO items VALUES (11, 'only on this side')").ok();
+    let [pruned, logged] =
+        [11, 12].map(|id| format!("INSERT INTO items VALUES ({id}, 'only on this side')"));
+    node.write_keyed("pruned", "", &pruned).ok();
+    let first_segment = fleet.node("n2").unwrap().dir.join("log/0000000000000000.log");
+    assert!(first_segment.exists());
+    eventually("the write has left the log", || {
+        node.write("UPDATE items SET value = zeroblob(4000000) WHERE id = 2");
+        !first_segment.exists()
+    });
+    node.write_keyed("logged", "", &logged).ok();
     node.write("DELETE FROM items WHERE id = 1").ok();
     eventually("n2 has pruned", || node.status()["markers"] == 0);
     eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
@@ -432,6 +441,12 @@ fn the_tables_of_a_fork_that_has_pruned_its_own_writes_are_kept() {
         |row| row.get::<_, String>(0),
     );
     assert_eq!(value.unwrap(), "only on this side");
+
+    node.await_health();
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["skipped"], 0);
+    assert_eq!(node.rows("SELECT id FROM items WHERE id > 10"), json!([[12]]));
+    node.write_keyed("logged", "", &logged).ok();
+    node.write_keyed("pruned", "", &pruned).refused(409, "conflict", "not part of the fleet");
 }
 
 #[test]

@@ -61,3 +61,26 @@ fn a_token_does_not_pass_on_the_other_side_of_a_fork_once_its_write_is_sealed() 
         assert!(!ledger.covers(&tokens[1 - own]));
     }
 }
+
+#[test]
+fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_for_those() {
+    let mut nodes = fleet::<3>();
+    nodes[1].write(&[]);
+    nodes[1].restart(201);
+    share(&mut nodes);
+    seal(&mut nodes);
+    let [a, lagging, mut forked] = nodes;
+    forked.decree(Decree::Voters(vec![forked.id]));
+    forked.write(&[]);
+    let mut nodes = [a];
+    [lagging.id, forked.id].into_iter().for_each(|id| retire(&mut nodes, id));
+
+    let mut origins = 1001..;
+    while nodes[0].ledger.decreed.forgotten < forked.ledger.clock() {
+        origins.by_ref().take(32).for_each(|origin| nodes[0].restart(origin));
+        nodes[0].log.clear();
+        seal(&mut nodes);
+    }
+    let holds = |it: &Node| nodes[0].ledger.holds_writes_of(&it.ledger, it.ledger.clock());
+    assert!(holds(&lagging) && !holds(&forked));
+}

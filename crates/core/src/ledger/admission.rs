@@ -48,6 +48,14 @@ impl Ledger {
         self.decreed.replaced.contains_key(&member) && !self.is_retired(member)
     }
 
+    /// The members, and any replaced one that has started again at an address of its own. That one
+    /// answers clients before it is admitted again. At its old address, its successor is missed instead.
+    pub fn answerable(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        let is_apart = |it: &Member| self.members().all(|(_, m)| m.card.address != it.card.address);
+        self.unretired()
+            .filter(move |(id, it)| !self.is_replaced(*id) || self.has_moved(*id) && is_apart(it))
+    }
+
     /// What a decree must say to give a node its place, unless it has that or is retired.
     pub fn admission(&self, candidate: &Candidate) -> Option<Admission> {
         let Candidate { member: id, card, origin, has_data } = candidate;

@@ -18,12 +18,15 @@ const SAMPLES: usize = 32;
 #[derive(Debug, Default)]
 pub struct Spread {
     /// By request: the token, and the runs that were up when it was made.
-    waits: BTreeMap<u64, (Token, Vec<(Host, OriginId)>)>,
+    waits: BTreeMap<u64, (Token, Vec<Awaited>)>,
     /// Newest first.
     samples: VecDeque<Sample>,
     /// How the latest wait ended, and when.
     pub last_wait: Option<(Reached, Micros)>,
 }
+
+/// A run, and whether its disk had a copy.
+type Awaited = (Host, OriginId, bool);
 
 /// What each running node held at one moment.
 #[derive(Debug)]
@@ -43,7 +46,7 @@ impl World {
         self.hosts().filter_map(run).collect()
     }
 
-    /// The member that this run is, if it still answers and no other disk is that member too.
+    /// The member that this run is, if it still answers and no other disk runs as that member too.
     fn sole_member(&self, host: Host, origin: OriginId) -> Option<MemberId> {
         self.machines[host]
             .run
@@ -52,9 +55,14 @@ impl World {
         (!self.has_twin(host)).then_some(self.disk(host).member)
     }
 
+    /// A copy of a disk is excused only once it has started as the member, on somebody's word.
     fn has_twin(&self, host: Host) -> bool {
+        self.history.usurped.contains(&self.disk(host).member) && self.has_copy(host)
+    }
+
+    fn has_copy(&self, host: Host) -> bool {
         let member = self.disk(host).member;
-        self.living().into_iter().any(|other| other != host && self.disk(other).member == member)
+        self.living().into_iter().any(|it| it != host && self.disk(it).member == member)
     }
 
     /// Has a host wait until every member holds all that it holds now.
@@ -63,9 +71,7 @@ impl World {
             return;
         }
         let (request, token) = (self.next_serial(), Token::from(self.disk(host).ledger.position()));
-        // A twin may answer in its name, and be gone before the wait ends.
-        let mut runs = self.runs();
-        runs.retain(|(other, _)| !self.has_twin(*other));
+        let runs = self.runs().into_iter().map(|(it, run)| (it, run, self.has_copy(it))).collect();
         self.history.spread.waits.insert(request, (token.clone(), runs));
         let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
         self.notify(host, Event::Await { request, goal, timeout: WAIT_TIME });
@@ -77,13 +83,16 @@ impl World {
         };
         self.count(if reached.is_enough { "wait: reached all" } else { "wait: timed out" });
         self.history.spread.last_wait = Some((reached.clone(), self.now()));
-        let counted: Vec<_> = self.run_mut(host).engine.ledger().members().map(|it| it.0).collect();
-        let untrue = runs.into_iter().find(|&(other, origin)| {
+        let counted: Vec<_> =
+            self.run_mut(host).engine.ledger().answerable().map(|it| it.0).collect();
+        let untrue = runs.into_iter().find(|&(other, origin, had_copy)| {
             let is_claimed = |id| counted.contains(&id) && !reached.missing.contains(&id);
-            self.sole_member(other, origin).is_some_and(is_claimed)
+            // A twin may answer in its name, and be gone before the wait ends.
+            let is_excused = |id| had_copy && self.history.usurped.contains(&id);
+            self.sole_member(other, origin).is_some_and(|id| is_claimed(id) && !is_excused(id))
                 && !self.disk(other).ledger.covers(&token)
         });
-        if let Some((other, _)) = untrue {
+        if let Some((other, ..)) = untrue {
             self.violate(Check::Tokens, format!("n{host} says that n{other} holds what it lacks"));
         }
     }
@@ -93,7 +102,7 @@ impl World {
         let held = |(host, origin)| (host, origin, holdings(&self.disk(host).tables, End::First));
         let decrees = self.runs().into_iter().map(|(it, _)| self.disk(it).ledger.decree_number());
         let (held, decree) = (self.runs().into_iter().map(held).collect(), decrees.max());
-        let twins = self.living().into_iter().filter(|it| self.has_twin(*it));
+        let twins = self.living().into_iter().filter(|it| self.has_copy(*it));
         let doubled = twins.map(|it| self.disk(it).member).collect();
         let starts = self.history.starts.keys().copied().collect();
         let sample = Sample { at: self.now(), held, doubled, starts, decree: decree.unwrap_or(0) };

@@ -5,7 +5,7 @@ use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 #[test]
 fn a_wait_ends_once_every_member_has_the_write_and_otherwise_names_the_others() {
@@ -191,4 +191,57 @@ fn a_wait_reaches_a_region_that_only_a_third_can_reach() {
         };
         history().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
+}
+
+#[test]
+fn a_wait_counts_a_replaced_member_that_answers_again_at_another_address() {
+    play(5, |world| {
+        let disk = world.disk(4).clone();
+        let (member, host) = (disk.member, world.add_host());
+        world.wipe(4);
+        world.start(4)?;
+        world.run(5 * SECOND)?;
+        world.restore(host, disk, Restore::Undetected);
+        world.boot(host);
+        let has_moved = |world: &World| world.disk(0).ledger.has_moved(member);
+        world.just_until(|world| has_moved(world) && world.answers(host))?;
+        world.isolate(&[host]);
+        world.commit(0, Upsert(1, 7))?;
+        world.await_spread(0);
+        world.run(4 * SECOND)?;
+        assert!(world.disk(0).ledger.is_replaced(member) && world.answers(host));
+        let (reached, _) = world.history.spread.last_wait.take().unwrap();
+        assert_eq!((reached.is_enough, reached.missing), (false, vec![member]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_clone_that_nobody_vouches_for_answers_no_wait_for_its_original() {
+    play_with(5, &Settings { trusts_images: false, ..Settings::default() }, |world| {
+        world.isolate(&[4]);
+        let (image, clone) = (world.disk(4).clone(), world.add_host());
+        let member = image.member;
+        world.restore(clone, image, Restore::Undetected);
+        world.start(clone)?;
+        world.commit(0, Upsert(1, 7))?;
+        world.await_spread(0);
+        world.run(4 * SECOND)?;
+        let (reached, _) = world.history.spread.last_wait.take().unwrap();
+        assert_eq!((reached.is_enough, reached.missing), (false, vec![member]));
+        assert!(world.staleness(4).unwrap() >= 4 * SECOND);
+        Ok(())
+    });
+}
+
+/// To the machine, no time has passed.
+#[test]
+#[should_panic(expected = "it calls itself fresh")]
+fn known_issue_a_machine_whose_clocks_all_stood_still_understates_its_staleness_while_cut_off() {
+    play(3, |world| {
+        world.isolate(&[2]);
+        world.freeze(2, 60 * SECOND, false)?;
+        assert!(world.staleness(2).unwrap() >= 60 * SECOND, "it calls itself fresh");
+        Ok(())
+    });
 }

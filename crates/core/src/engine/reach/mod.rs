@@ -166,7 +166,7 @@ impl Engine {
     fn ask_round(&mut self, now: Micros, ticket: u64) {
         let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
         let counted =
-            self.durable.members().filter(|it| !wait.goal.except.contains(&it.1.card.name));
+            self.durable.answerable().filter(|it| !wait.goal.except.contains(&it.1.card.name));
         let counted: Vec<_> = counted.map(|(id, _)| id).collect();
         wait.members = counted.len();
         wait.missing = counted.into_iter().filter(|id| !wait.held.contains(id)).collect();

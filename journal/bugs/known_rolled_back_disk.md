@@ -24,7 +24,13 @@ A node whose fleet is still in format 1 now starts as before once a peer answers
 - A new container counts as a boot, unless it shares `/dev/shm`.
 - Each batch makes one more `pwrite`, to memory.
 
-**What is left.** Half is not all. With no mark, a rolled-back disk that reaches only peers as far behind as itself still shows old rows. `--wait-for-voters` narrows that.
+**Half is not all.** With no mark, a disk answered as soon as half had, though they might be as old as it was. It now gives the rest of its region and the voters 3 s. And if any peer holds
+a transaction of its own that it lacks, it knows that it was rolled back, and waits for its whole region or a majority of the voters. A boot beside a silent peer so takes 3 s.
+
+**Still open.** An image that reaches half of its region or of the voters and nobody newer shows old rows, if none of them holds anything that it wrote after the image. Those disks and all
+that reaches them are those of a region that was cut off and then lost power, which must serve with no distant one. Waiting for all of the region would not close it, since all may have been cut off,
+and one dead node would then keep its neighbours down. `--wait-for-voters` narrows it.
 
 **Tests.** `joining::a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes` on real processes, and `doubles::images` in the
-simulator, both with the mark and without. Random runs now draw boots, and check whom a disk in doubt has heard from.
+simulator, both with the mark and without. Random runs draw boots, and check whom a disk in doubt has heard from.
+`known_issue_a_booted_image_that_reaches_only_peers_as_old_shows_old_rows` is expected to fail, and shows what is open.

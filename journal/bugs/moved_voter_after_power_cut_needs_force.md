@@ -9,5 +9,7 @@
 **Fix.** A voter that has yet to recover its votes tells a moved disk that it is still starting. So the disk keeps its id, its health names `--trust-disk`, and one start with that flag brings the whole fleet back.
 
 **What is left.** The operator must still give that word, where the previous release needed none. Without it, the disk could be an old clone whose original has voted with an old image of another voter.
+The other voters could recover from the moved disk's answer if they saw no [sign of a rollback](rolled_back_sole_voter_forks.md). But that original would still be running with its decree, so a mistake would be a fork and not a lost change.
+The voters that stayed cannot decide without it for the same reason as after [any power cut with one voter missing](power_cut_stops_decrees.md).
 
 **Test.** `doubles::images::a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_for`, in the simulator.

@@ -8,6 +8,10 @@
 
 **Fix.** If only one other voter would be left, the new member hands both seats back, and the pair has the voter that it had before.
 
-**Still open.** When two voters of five swapped addresses at a boot, both former members kept their seats until they were retired. No test shows that yet.
+**A second cause.** When two voters of five swapped addresses at a boot, both former members kept their seats. Each seemed to be up, since the other's disk answered at its address.
+A member now counts as down once another has started there.
 
-**Test.** `doubles::images::a_pair_keeps_its_one_voter_when_the_other_disk_moves`, in the simulator.
+**By design,** the former member stays a member until it is retired, and holds pruning back. Its original may only be cut off, with writes that nobody else holds.
+
+**Tests.** `doubles::images::a_pair_keeps_its_one_voter_when_the_other_disk_moves` in the simulator, and `images::voters_that_swap_addresses_at_a_boot_leave_no_seat_with_their_former_members`
+on real processes. The simulator names a node after its address, so there a swap is two replacements, and passed without the fix.

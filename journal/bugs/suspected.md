@@ -4,11 +4,8 @@ These come from reading the code, or were seen once. None has been staged on rea
 
 | Kind | What may happen | More |
 |---|---|---|
-| Loss | A forked side whose last seal is older than the fleet's last 16,384 runs keeps no copy of the writes that it has pruned. | [forks](mended_fork_drops_writes_unstranded.md) |
 | Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
 | Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |
-| Wrong answer | `wait` and `stale_seconds` can be untrue while a member has a clone, or after its machine was frozen. | [doubles](../doubles.md), [positions](../positions.md) |
-| Wrong answer | After a replay, the retry of a keyed write that a fork had pruned is told that it succeeded. | |
 | Wrong answer | Another user's reader keeps a deleted `data.db`. | [file safety](../file-safety.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use meshrow_core::council::Vote;
+use meshrow_core::council::{Doubt, Vote};
 use meshrow_core::ids::MemberId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,15 +14,18 @@ use crate::{Directory, Error};
 const FILE: &str = "vote";
 
 pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error> {
-    write_checked(&dir.path().join(FILE), &(member, vote))
+    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt))
 }
 
 /// The member's last vote. A damaged one counts as lost, which is safe: a restarted voter
 /// recovers its votes from the others before it takes part.
 pub fn load(dir: &Directory, member: MemberId) -> Result<Option<Vote>, Error> {
     let Some(bytes) = if_there(fs::read(dir.path().join(FILE)))? else { return Ok(None) };
-    let saved = read_checked::<(MemberId, Vote)>(&bytes);
-    Ok(saved.filter(|(voter, _)| *voter == member).map(|(_, vote)| vote))
+    let Some((voter, mut vote)) = read_checked::<(MemberId, Vote)>(&bytes) else { return Ok(None) };
+    // Earlier releases saved none.
+    let doubt = read_checked::<(MemberId, Vote, Doubt)>(&bytes);
+    vote.doubt = doubt.map(|(.., doubt)| doubt).unwrap_or_default();
+    Ok((voter == member).then_some(vote))
 }
 
 /// Replaces a file for good with the value and a checksum.

@@ -8,6 +8,9 @@ use meshrow_core::engine;
 /// How long a new member's health waits for empty seats among the voters to be filled.
 const SEATING: Duration = Duration::from_secs(5);
 
+/// How long a voter's health waits for it to recover its votes, which it cannot while too many are down.
+const RECOVERY: Duration = Duration::from_secs(3);
+
 /// What the node's parts have said about themselves.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gate {
@@ -24,6 +27,7 @@ pub(crate) struct Gate {
     alone: bool,
     is_joining: bool,
     joined_at: Option<Instant>,
+    ready_at: Option<Instant>,
     stopping: bool,
 }
 
@@ -53,6 +57,7 @@ impl Gate {
 
     pub fn moved(&mut self, state: engine::State) {
         self.engine = Some(state);
+        self.ready_at = (state == engine::State::Ready).then(Instant::now);
         if state == engine::State::Ready && std::mem::take(&mut self.is_joining) {
             self.joined_at = Some(Instant::now());
         }
@@ -70,6 +75,10 @@ impl Gate {
 
     pub fn has_just_joined(&self) -> bool {
         self.joined_at.is_some_and(|at| at.elapsed() < SEATING)
+    }
+
+    pub fn has_just_started(&self) -> bool {
+        !self.alone && self.ready_at.is_some_and(|at| at.elapsed() < RECOVERY)
     }
 
     pub fn set_damage(&mut self, damage: Option<String>) {

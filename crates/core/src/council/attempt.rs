@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::canvass::Canvass;
+use super::doubt::Run;
 use super::freight::is_large;
 use super::message::{Answer, Ballot};
 use super::{Outbox, majority};
@@ -22,7 +23,7 @@ enum Phase {
     Prepare,
     /// Ask the promisers again. If each is still in the run that promised, all the promises
     /// stood at one moment, and a voter that is rolled back later will recover its own.
-    Confirm(BTreeMap<MemberId, u64>),
+    Confirm(BTreeMap<MemberId, Run>),
     Accept,
 }
 

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use super::doubt::Run;
 use super::message::{Answer, Ballot, Question, Vote};
 use crate::control::{Decree, Migration, MigrationRows};
 use crate::engine::Lane;
@@ -41,7 +42,7 @@ struct Sent {
     answered: Option<Standing>,
 }
 
-type Standing = (u64, u64, u64, bool);
+type Standing = (Run, u64, u64, bool);
 
 fn standing(answer: &Answer) -> Standing {
     (answer.run, answer.vote.slot, answer.addresses, answer.recovered)

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::doubt::{Doubt, Run};
 use crate::control::Decree;
 
 /// Orders the attempts at one decree number. The default ballot is below every real one.
@@ -18,6 +19,9 @@ pub struct Vote {
     pub(super) slot: u64,
     pub(super) promised: Ballot,
     pub(super) accepted: Option<(Ballot, Decree)>,
+    /// It is saved with the vote, and never sent.
+    #[serde(skip)]
+    pub doubt: Doubt,
 }
 
 impl Vote {
@@ -76,7 +80,7 @@ pub struct Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     pub(super) nonce: u64,
-    pub(super) run: u64,
+    pub(super) run: Run,
     /// Where the member takes the voters to run, as a digest.
     pub(super) addresses: u64,
     /// False while the member may have lost votes. Such an answer counts towards no majority.

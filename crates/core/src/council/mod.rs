@@ -13,6 +13,7 @@ mod attempt;
 mod barrier;
 mod canvass;
 mod choose;
+mod doubt;
 mod freight;
 mod message;
 mod outbox;
@@ -24,15 +25,18 @@ mod voter;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
+pub use doubt::Doubt;
 pub use message::{Message, Vote};
 pub use refusal::Refusal;
 
 use crate::control::Decree;
 use crate::engine::Lane;
-use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
+use crate::replica::mark::Assurance;
 use attempt::{Attempt, Progress, seated_by};
 use barrier::Barrier;
+use doubt::Run;
 use message::{Answer, Ballot};
 use outbox::Outbox;
 use voter::Voter;
@@ -111,7 +115,7 @@ impl Council {
         Self {
             out: Outbox {
                 me,
-                run: rng.u64(..),
+                run: Run::new(OriginId(rng.u64(..)), false),
                 after: 0,
                 addresses: 0,
                 rng,
@@ -142,9 +146,33 @@ impl Council {
         self.voter.trust_all();
     }
 
+    /// Says what is known of the disk from which the run `origin` begins, and which holds `ledger`.
+    pub fn judge_disk(&mut self, origin: OriginId, assurance: Assurance, ledger: &Ledger) {
+        let is_member = ledger.has_started(self.out.me);
+        self.out.run = Run::new(origin, is_member && self.voter.vote.doubt.was_stopped(assurance));
+        if is_member {
+            self.voter.judge_disk(assurance, ledger, &mut self.out);
+        }
+    }
+
     /// Says that this node's disk may be an old image.
     pub fn distrust_disk(&mut self) {
         self.voter.may_be_old = true;
+    }
+
+    /// A peer holds transactions of this member that the disk lacks.
+    pub fn on_rolled_back(&mut self) {
+        self.voter.change_doubt(Doubt::after_rollback, &mut self.out);
+    }
+
+    /// The node is stopping cleanly.
+    pub fn on_stopping(&mut self) {
+        self.voter.change_doubt(Doubt::after_stop, &mut self.out);
+    }
+
+    /// Whether this voter has heard all that it can, and may still have lost votes.
+    pub fn needs_operator(&self) -> bool {
+        self.voter.needs_operator()
     }
 
     /// Whether this node's vote would count.

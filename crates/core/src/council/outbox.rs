@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Output;
 use super::canvass::Canvass;
+use super::doubt::Run;
 use super::freight::Freight;
 use super::message::{Ballot, Message, Question};
 use crate::control::Decree;
@@ -13,7 +14,7 @@ use crate::ids::{MemberId, Micros};
 #[derive(Debug)]
 pub(super) struct Outbox {
     pub me: MemberId,
-    pub run: u64,
+    pub run: Run,
     /// The digest of the decrees before the current slot.
     pub after: u64,
     /// The digest of the voters' addresses.

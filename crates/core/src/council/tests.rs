@@ -484,7 +484,12 @@ fn a_node_that_a_decided_seal_would_close_out_says_that_it_is_blocked() {
     let seal = Decree::Seal(Seal { point: 1, born: Vec::new(), ends: Vec::new() });
     for node in 0..3 {
         let ballot = Ballot { round: 9, draw: 9 };
-        let vote = Vote { slot: 2, promised: ballot, accepted: Some((ballot, seal.clone())) };
+        let vote = Vote {
+            slot: 2,
+            promised: ballot,
+            accepted: Some((ballot, seal.clone())),
+            ..Vote::default()
+        };
         fleet.nodes[node].disk.vote = Some(vote);
         fleet.start(node);
     }

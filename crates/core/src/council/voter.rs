@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::canvass::Canvass;
 use super::message::{Answer, Ballot, Question, Vote};
-use super::{Outbox, Output, majority};
+use super::{Doubt, Outbox, Output, majority};
 use crate::control::Decree;
-use crate::ids::{MemberId, Micros};
+use crate::ids::{MemberId, Micros, OriginId};
 use crate::ledger::Ledger;
+use crate::replica::mark::Assurance;
 
 /// Answers held for a slow disk. Askers repeat their questions, so the rest can be dropped.
 const MAX_HELD: usize = 256;
@@ -26,6 +27,10 @@ pub(super) struct Voter {
     pub vote: Vote,
     /// Whether nothing shows that the disk is the member's latest.
     pub may_be_old: bool,
+    /// The runs that the disk knew of at the start.
+    known_runs: Vec<OriginId>,
+    /// Only its [`Doubt`] keeps the recovery from ending.
+    is_held: bool,
     trust: Trust,
     recovery: Option<Canvass>,
     saves_asked: u64,
@@ -39,12 +44,31 @@ impl Voter {
         Self {
             vote: saved.unwrap_or_default(),
             may_be_old: false,
+            known_runs: Vec::new(),
+            is_held: false,
             trust: Trust::None,
             recovery: None,
             saves_asked: 0,
             saves_done: 0,
             held: VecDeque::new(),
         }
+    }
+
+    pub fn judge_disk(&mut self, assurance: Assurance, ledger: &Ledger, out: &mut Outbox) {
+        self.change_doubt(|it| it.after_start(assurance, ledger), out);
+        self.may_be_old |= self.vote.doubt.has_booted();
+        self.known_runs = ledger.origins().keys().copied().collect();
+    }
+
+    pub fn change_doubt(&mut self, change: impl FnOnce(Doubt) -> Doubt, out: &mut Outbox) {
+        let doubt = change(self.vote.doubt);
+        if std::mem::replace(&mut self.vote.doubt, doubt) != doubt {
+            self.save(out);
+        }
+    }
+
+    pub fn needs_operator(&self) -> bool {
+        self.is_held && self.recovery.is_some()
     }
 
     pub fn trust_all(&mut self) {
@@ -59,7 +83,7 @@ impl Voter {
     /// Forgets the vote on a slot that the ledger has passed.
     pub fn enter(&mut self, slot: u64) {
         if self.vote.slot < slot {
-            self.vote = Vote { slot, ..Vote::default() };
+            self.vote = Vote { slot, doubt: self.vote.doubt, ..Vote::default() };
             self.recovery = None;
         }
     }
@@ -109,7 +133,13 @@ impl Voter {
     }
 
     /// Takes recovery as far as the answers allow.
-    ///
+    pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
+        self.ask_others(now, ledger, out);
+        if self.trust == Trust::All {
+            self.change_doubt(Doubt::after_recovery, out);
+        }
+    }
+
     /// It asks twice. The first pass finds a ballot above any under which we can have accepted.
     /// The second has that ballot promised, so a majority that counts a vote we forgot is either
     /// complete, and we learn its value, or can never be completed.
@@ -118,7 +148,7 @@ impl Voter {
     /// every voter has answered or lost its disk. No better record of our votes is then left than our
     /// own disk and those answers. A lost disk does not count if we have moved: this disk may be an
     /// old clone, whose original has the votes and could go on voting.
-    pub fn recover(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
+    fn ask_others(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
             self.recovery = None;
@@ -147,7 +177,12 @@ impl Voter {
                 >= needed
                 || canvass.is_complete() && (!may_be_clone || canvass.answers.len() >= others.len())
         };
+        self.is_held = false;
         while is_enough(&canvass) {
+            self.is_held = self.must_wait_for_operator(&canvass, ledger, out);
+            if self.is_held {
+                break;
+            }
             if canvass.question.ballot != Ballot::default() {
                 let accepted = canvass.latest_accepted();
                 self.raise(canvass.highest_promise(), accepted.as_ref(), out);
@@ -162,13 +197,39 @@ impl Voter {
         self.recovery = Some(canvass);
     }
 
+    fn must_wait_for_operator(
+        &mut self,
+        canvass: &Canvass,
+        ledger: &Ledger,
+        out: &mut Outbox,
+    ) -> bool {
+        let is_alone_with_the_lost = match ledger.voters().len() {
+            1 => canvass.asked.iter().any(|id| ledger.has_started(*id)),
+            seats => seats.saturating_sub(canvass.answers.len()) >= majority(seats),
+        };
+        let was_absent = |it: &Answer| {
+            it.run.follows_a_stop() && !self.known_runs.iter().any(|known| it.run.is_of(*known))
+        };
+        if is_alone_with_the_lost
+            && ledger.format() >= 3
+            && canvass.answers.values().any(was_absent)
+        {
+            self.change_doubt(Doubt::after_absence, out);
+        }
+        is_alone_with_the_lost && self.vote.doubt.is_suspect()
+    }
+
+    fn save(&mut self, out: &mut Outbox) {
+        self.saves_asked += 1;
+        out.push(Output::SaveVote(self.vote.clone()));
+    }
+
     fn raise(&mut self, promise: Ballot, accepted: Option<&(Ballot, Decree)>, out: &mut Outbox) {
         let before = self.vote.clone();
         self.vote.promised = self.vote.promised.max(promise);
         self.vote.adopt(accepted);
         if self.vote != before {
-            self.saves_asked += 1;
-            out.push(Output::SaveVote(self.vote.clone()));
+            self.save(out);
         }
     }
 

@@ -8,6 +8,7 @@ use super::gate::MAX_NEIGHBOURS;
 use super::{ADMISSION, Engine};
 use crate::control::{Admission, Candidate, Decree};
 use crate::ids::{MemberId, Micros, SECOND};
+use crate::ledger::Member;
 use crate::wire::{Message, Purpose, Reply, Tag};
 
 /// A candidate that still waits has asked again by then.
@@ -90,10 +91,14 @@ impl Engine {
             return false;
         };
         let tenant = self.admissions.waiting.get(&member.card.address);
+        // Whoever answers at an address is the member that started there last.
+        let is_successor =
+            |it: &Member| it.card.address == member.card.address && it.started > member.started;
         id == self.member
             || self.overlay.is_alive(member.card.address)
                 && member.card.address != self.card.address
                 && tenant.is_none_or(|request| request.candidate.member == id)
+                && !self.durable.members().any(|(_, it)| is_successor(it))
     }
 
     /// Tells newcomers what this node holds, if it is their witness, to save them the round trip.

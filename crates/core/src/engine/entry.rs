@@ -27,6 +27,16 @@ impl Engine {
         self.gate.as_ref().is_some_and(|gate| gate.must_join_anew(&self.durable))
     }
 
+    /// Whether it is a voter whose votes do not count yet.
+    pub fn is_recovering_votes(&self) -> bool {
+        self.durable.voters().contains(&self.member) && !self.council.recovered()
+    }
+
+    /// Whether it is a voter that will not vote until an operator vouches for its disk.
+    pub fn needs_operator(&self) -> bool {
+        self.council.needs_operator()
+    }
+
     /// Whether it must soon find out if another copy of its disk is the member.
     pub(super) fn is_in_doubt(&self, now: Micros) -> bool {
         self.may_be_clone() || self.double.is_refused(now)
@@ -144,8 +154,12 @@ impl Engine {
             return State::Outcast;
         }
         let Some(gate) = &mut self.gate else { return self.state };
+        if let Some(assurance) = gate.take_assurance() {
+            self.council.judge_disk(self.origin, assurance, &self.durable);
+        }
         if self.double.is_doubted() {
             gate.on_rolled_back();
+            self.council.on_rolled_back();
         }
         let is_alive = |peer| self.overlay.is_alive(peer);
         let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);

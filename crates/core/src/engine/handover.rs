@@ -198,6 +198,7 @@ impl Engine {
     }
 
     pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
+        self.council.on_stopping();
         self.refresh_nearest(now);
         let mut stop = self.handover.stop.take().unwrap_or_else(|| {
             self.strict.forget_handovers();

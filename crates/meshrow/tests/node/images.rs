@@ -84,6 +84,44 @@ fn a_fleet_that_cannot_decide_since_a_voter_restarted_while_another_was_down_say
 }
 
 #[test]
+fn a_voter_that_is_healthy_after_a_restart_can_spare_the_next_while_another_is_down() {
+    // Between regions, recovering votes takes longer than the next restart does.
+    let fleet = TestFleet::up(5, 5);
+    await_voters(&fleet, 5);
+    fleet.kill("n4").unwrap();
+    for index in 0..2 {
+        let name = format!("n{index}");
+        fleet.kill(&name).unwrap();
+        launch(&fleet, &name);
+        fleet.n(index).await_health();
+    }
+    fleet.n(2).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+}
+
+#[test]
+fn voters_that_swap_addresses_at_a_boot_leave_no_seat_with_their_former_members() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (former, marks) = (members(&fleet).split_off(3), [3, 4].map(|it| mark_of(&fleet.n(it))));
+    fleet.kill("n3,n4").unwrap();
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    let swapped = [("n3", "n4"), ("n4", "n3")].map(|(name, other)| {
+        let mut command = Command::new(BINARY);
+        command.args(["node", "--name", name, "--http=127.0.0.1:0", &secret(&fleet), "--peer"]);
+        command.arg(fleet.node(other).unwrap().peer.to_string());
+        command.arg("--seed").arg(fleet.node("n0").unwrap().peer.to_string());
+        command.arg("--dir").arg(dir(&fleet, name));
+        Process::of(command)
+    });
+    swapped.iter().for_each(|it| it.http.await_health());
+    eventually("the new members have the seats", || {
+        let mut voters = fleet.n(0).members();
+        voters.retain(|it| it["voter"] == true);
+        voters.len() == 5 && voters.iter().all(|it| !former.contains(&it["id"]))
+    });
+}
+
+#[test]
 fn all_voters_stay_members_when_each_has_its_data_file_replaced_by_a_copy() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
@@ -116,6 +154,32 @@ fn a_fleet_of_two_decides_again_when_its_voter_reboots_while_the_other_disk_is_w
     node.migrate("ALTER TABLE items ADD COLUMN note").ok();
     node.write("DELETE FROM items").ok();
     eventually("the marker goes", || node.status()["markers"] == 0);
+}
+
+#[test]
+fn a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_outlived_its_peer() {
+    let fleet = TestFleet::up(2, 1);
+    await_voters(&fleet, 1);
+    let (voter, marks) = (fleet.n(0), fleet.all().iter().map(mark_of).collect::<Vec<_>>());
+    let boot = || {
+        marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+        launch(&fleet, "n0,n1");
+        fleet.all().iter().for_each(Http::await_health);
+    };
+    fleet.stop("n1").and_then(|_| fleet.stop("n0")).unwrap();
+    boot();
+    voter.migrate("CREATE TABLE after_shutdown (id INTEGER PRIMARY KEY)").ok();
+    fleet.kill("n0,n1").unwrap();
+    boot();
+    voter.migrate("CREATE TABLE after_power_cut (id INTEGER PRIMARY KEY)").ok();
+
+    // A disk that ends here is just like an image, after which the fleet may have grown.
+    fleet.stop("n1").and_then(|_| fleet.kill("n0")).unwrap();
+    boot();
+    await_warning(&voter, "--trust-disk");
+    let change = json!(["CREATE TABLE later (id INTEGER PRIMARY KEY)"]);
+    voter.post("/v1/migrations?timeout=1", &change).refused(503, "no_majority", "n0");
+    voter.write("INSERT INTO items VALUES (1, 'rows go on')").ok();
 }
 
 #[test]

@@ -119,6 +119,7 @@ async fn schema(State(app): State<App>, uri: Uri) -> Reply {
 
 async fn health(State(app): State<App>, uri: Uri) -> Reply {
     vitals::check().await?;
+    app.node.await_votes().await;
     match Params::any(&uri).seconds("max_stale")? {
         Some(max_stale) => Ok(json(&app.node.health_within(max_stale).await?)),
         None => Ok(json(&app.node.health()?)),

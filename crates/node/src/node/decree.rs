@@ -74,6 +74,17 @@ impl Node {
         Ok(Some(Retired { id: who.into(), name: who.into(), token: stamp.to_string() }))
     }
 
+    /// Gives a voter that has just started the time to recover its votes. An operator takes health to
+    /// mean that the next may restart, and voters that have yet to recover cannot help each other.
+    pub(crate) async fn await_votes(&self) {
+        let is_recovering = |running: &Running| running.engine.is_recovering_votes();
+        while self.0.gate.borrow().has_just_started()
+            && self.0.engine.inspect(is_recovering).await == Some(true)
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.
     async fn await_silence(&self, id: MemberId, name: &str) -> Result<(), ApiError> {
         let deadline = Instant::now() + SILENCE_TIME;

@@ -96,6 +96,7 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         running.clock_warnings(),
         member_warnings(ledger, &status, has_grace),
         fork_warning(running),
+        Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
     ]
     .concat();
     let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
@@ -137,6 +138,8 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         ..Status::default()
     }
 }
+
+const OLD_VOTES: &str = "this voter's disk could be an old image, and no other voter can vouch for it, so joins, schema changes and pruning wait; if the fleet has no members but those listed here, start this node once with --trust-disk, and otherwise let it reach them";
 
 /// Names the other side's members by their ids, since they may have been retired here already.
 fn fork_warning(running: &Running) -> Vec<String> {

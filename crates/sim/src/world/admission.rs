@@ -132,6 +132,10 @@ impl World {
                 // A voter that has moved may be a clone, so it relies on no vacancy.
                 || is_complete && !ledger.has_moved(*id)
         };
-        voters.iter().filter(|id| is_present(id) && recovers(id)).count() >= majority(voters.len())
+        let is_held = |id: &MemberId| {
+            living.iter().any(|it| self.disk(*it).member == *id && self.needs_operator(*it))
+        };
+        voters.iter().filter(|id| is_present(id) && recovers(id) && !is_held(id)).count()
+            >= majority(voters.len())
     }
 }

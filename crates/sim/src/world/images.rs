@@ -6,7 +6,7 @@ use meshrow_core::ledger::Member;
 use meshrow_core::replica::mark::{Assurance, Mark};
 
 use super::host::Run;
-use super::{World, address, trace};
+use super::{Restore, World, address, trace};
 use crate::disk::Disk;
 use crate::network::Host;
 use crate::verdict::Check;
@@ -17,6 +17,14 @@ impl World {
         self.kill(host);
         trace!(self, 1, host, "loses its memory");
         self.machines[host].marks.clear();
+    }
+
+    /// Gives a stopped node the address of the new host `to`. It keeps its mark, if it has one.
+    pub fn renumber(&mut self, host: Host, to: Host) {
+        let (disk, marks) = (self.disk(host).clone(), self.machines[host].marks.clone());
+        self.destroy(host);
+        self.restore(to, disk, Restore::Undetected);
+        self.machines[to].marks = marks;
     }
 
     /// It takes nothing from the run's random numbers, so a seed's other faults stay as they are.
@@ -109,11 +117,14 @@ impl World {
         }
     }
 
-    /// Whether a starting member waits for something that no disk in any machine can give it. The
+    /// Whether a member waits for something that no disk in any machine can give it. The
     /// manual then has the operator vouch for its disk.
     pub fn needs_trust(&self, host: Host) -> bool {
         let Disk { ledger, member: me, .. } = self.disk(host);
         let (assurance, living) = (self.assurance(host), self.living());
+        if self.needs_operator(host) {
+            return true;
+        }
         if !ledger.has_started(*me) || !self.is_in_doubt(host) {
             return false;
         }
@@ -143,17 +154,25 @@ impl World {
         }
         let region = self.card(host).region;
         let region = count(others().filter(|(_, it)| it.card.region == region).collect());
+        let is_short = voters.1 > 0 && voters.0 <= ledger.voters().len() / 2;
         if let Assurance::Mark(mark) = assurance
             && !mark.is_reached_by(ledger)
         {
             let has_decree = |it: &Host| self.disk(*it).ledger.decree_number() >= mark.decree();
-            if !living.iter().any(has_decree)
-                || voters.1 > 0 && voters.0 <= ledger.voters().len() / 2
-            {
+            if !living.iter().any(has_decree) || is_short {
                 return true;
             }
         }
+        // Peers may have shown it that it was rolled back.
+        if self.disk(host).past.tampered && is_short && (region.0 == 0 || region.1 > 0) {
+            return true;
+        }
         voters.0 < voters.1 && (region.0 == 0 || region.0 < region.1)
+    }
+
+    /// Whether a voter has booted, and seen a sign that it may have lost votes.
+    pub(super) fn needs_operator(&self, host: Host) -> bool {
+        self.machines[host].run.as_ref().is_some_and(|run| run.engine.needs_operator())
     }
 
     /// Starts a node again, on the operator's word that its disk is the member's latest.

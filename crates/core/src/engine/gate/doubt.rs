@@ -8,15 +8,20 @@ use std::net::SocketAddr;
 
 use super::{ALONE, Gate, MAX_NEIGHBOURS, Obstacle};
 use crate::council::majority;
-use crate::ids::{MemberId, Micros, OriginId};
+use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::{Ledger, Member};
 use crate::replica::mark::{Assurance, Mark};
 use crate::wire::Standing;
+
+/// How long the rest of its region and of the voters have to answer, though half of either has.
+const PATIENCE: Micros = 3 * SECOND;
 
 type Group<'a> = Vec<(MemberId, &'a Member)>;
 
 #[derive(Debug)]
 pub struct Doubt {
+    /// Until the council has been told.
+    assurance: Option<Assurance>,
     /// Whether the disk may lack something that its member showed.
     may_be_old: bool,
     /// A mark that shows that it does.
@@ -47,6 +52,7 @@ impl Doubt {
     ) -> Self {
         let may_be_old = held.has_started(member) && !assurance.covers(held);
         Self {
+            assurance: Some(assurance),
             may_be_old,
             lost: if let Assurance::Mark(mark) = assurance { Some(mark) } else { None },
             waits_for_voters: waits_for_voters && assurance != Assurance::Operator,
@@ -59,6 +65,11 @@ impl Doubt {
 }
 
 impl Gate {
+    /// What was known of the disk at the start. It is given once.
+    pub fn take_assurance(&mut self) -> Option<Assurance> {
+        self.doubt.assurance.take()
+    }
+
     /// Whether the disk must not start as its member, since that would end the run of an original
     /// that is only cut off or stopped. A fleet of one has nobody to admit another member.
     pub fn must_join_anew(&self, held: &Ledger) -> bool {
@@ -102,6 +113,19 @@ impl Gate {
         if may_be_old && !is_half(&council) && (region.is_empty() || !is_half(&region)) {
             let group = if region.is_empty() { council } else { region };
             return Some(Obstacle::Unwitnessed(self.silent(group)));
+        }
+        // Half may be as old as this disk. Once it is known to be old, that is too likely.
+        let has_heard_region = !region.is_empty() && heard(&region) == region.len();
+        let is_unmarked = may_be_old && self.doubt.lost.is_none();
+        if is_unmarked && self.is_rolled_back && is_short && !has_heard_region {
+            return Some(Obstacle::RolledBack);
+        }
+        let mut slow: Group = region.into_iter().chain(council).collect();
+        slow.retain(|(id, _)| !self.has_answered(*id));
+        if may_be_old && !slow.is_empty() && now < since + PATIENCE {
+            slow.sort_by_key(|(id, _)| *id);
+            slow.dedup_by_key(|(id, _)| *id);
+            return Some(Obstacle::Unwitnessed(self.silent(slow)));
         }
         // A sole voter would decide at once, and members that joined after its image may yet call.
         let listens = may_be_old && held.voters() == [self.me.member] && now < since + ALONE;

@@ -1,7 +1,8 @@
 //! Old and cloned disks that nobody vouches for, with their machines' marks and without.
 
 use meshrow_core::engine::State;
-use meshrow_core::ids::SECOND;
+use meshrow_core::ids::{Micros, SECOND};
+use meshrow_sim::disk::Disk;
 use meshrow_sim::network::Host;
 use meshrow_sim::scenario;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -182,11 +183,39 @@ fn a_founders_early_image_catches_up_with_the_members_that_it_does_not_know() {
     }
 }
 
-/// The fleet grows from two while n1 is down, and n0 then goes back to before that.
-fn roll_back_the_sole_voter(world: &mut World) -> Outcome {
-    world.run(20 * SECOND)?;
+/// How a member came to miss what another did after its image was taken.
+#[derive(Clone, Copy)]
+enum Absence {
+    Stopped,
+    Killed,
+    /// It lost power, but had a write that the image lacks.
+    CrashedLater,
+    /// It lost power before anything more reached it.
+    Crashed,
+}
+
+const TELLING: [Absence; 3] = [Absence::Stopped, Absence::Killed, Absence::CrashedLater];
+
+/// Takes an image of n0, and then ends the run of `absent`.
+fn image_before(world: &mut World, absent: Host, how: Absence) -> Outcome<Disk> {
+    world.run(30 * SECOND)?;
     let image = world.disk(0).clone();
-    world.crash(1);
+    match how {
+        Absence::Stopped => drop(world.stop(&[(absent, 0)], |_, _| {})?),
+        Absence::Killed => world.kill(absent),
+        Absence::CrashedLater => {
+            world.commit(0, Upsert(1, 7))?;
+            world.run(SECOND)?;
+            world.crash(absent);
+        }
+        Absence::Crashed => world.crash(absent),
+    }
+    Ok(image)
+}
+
+/// The fleet grows from two while n1 is down, and n0 then goes back to before that.
+fn roll_back_the_sole_voter(world: &mut World, how: Absence) -> Outcome {
+    let image = image_before(world, 1, how)?;
     for host in [(); 3].map(|()| world.add_host()) {
         world.start(host)?;
     }
@@ -206,66 +235,124 @@ fn boot_and_ask(world: &mut World) -> Outcome<bool> {
 #[test]
 fn a_rolled_back_sole_voter_hears_of_later_members_though_its_one_peer_is_as_old() {
     play(2, |world| {
-        roll_back_the_sole_voter(world)?;
+        roll_back_the_sole_voter(world, Absence::Crashed)?;
         assert!(boot_and_ask(world)?);
         assert_eq!(world.disk(0).ledger.members().count(), 5);
         Ok(())
     });
 }
 
-fn cut_off_a_rolled_back_sole_voter(boots: bool) {
+fn cut_off_a_rolled_back_sole_voter(boots: bool, how: Absence) {
     play_with(2, &settings(boots), |world| {
-        roll_back_the_sole_voter(world)?;
+        roll_back_the_sole_voter(world, how)?;
         world.isolate(&[0, 1]);
         assert!(!boot_and_ask(world)?);
-        Ok(())
+        // Its disk has now caught up with n1, and must not pass for the latest.
+        for restart in [World::kill, World::reboot] {
+            restart(world, 0);
+            assert!(!boot_and_ask(world)?);
+        }
+        world.converge()?;
+        world.must_change_schema(0)
     });
 }
 
 #[test]
 fn a_rolled_back_sole_voter_that_is_cut_off_with_a_peer_as_old_decides_nothing() {
-    cut_off_a_rolled_back_sole_voter(false);
+    cut_off_a_rolled_back_sole_voter(false, Absence::Crashed);
+    TELLING.into_iter().for_each(|how| cut_off_a_rolled_back_sole_voter(true, how));
 }
 
 /// Both disks, and all that reaches them, are those of a fleet of two that returns from a power cut.
 #[test]
 #[should_panic(expected = "OneSchema")]
-fn known_issue_that_sole_voter_forks_the_fleet_if_its_machine_has_booted_too() {
-    cut_off_a_rolled_back_sole_voter(true);
+fn known_issue_that_sole_voter_forks_the_fleet_if_both_look_as_after_a_power_cut() {
+    cut_off_a_rolled_back_sole_voter(true, Absence::Crashed);
 }
 
 #[test]
-fn a_voter_whose_mark_shows_a_lost_decree_does_not_help_to_use_its_number_again() {
-    play_with(3, &settings(false), |world| {
-        world.run(20 * SECOND)?;
-        let image = world.disk(0).clone();
-        world.crash(2);
-        world.must_change_schema(0)?;
-        world.restore(0, image, Restore::Undetected);
-        world.wipe(1);
-        world.heal();
-        world.run(20 * SECOND)?;
-        assert_eq!(world.state(0), Some(State::Waiting));
-        assert!(!passes_a_schema_change(world, 2)?);
-        Ok(())
-    });
+fn voters_that_were_shut_down_in_any_order_need_no_operator() {
+    for (size, order) in [(2, [0, 1]), (2, [1, 0]), (3, [0, 1]), (3, [1, 0])] {
+        play_with(size, &settings(true), |world| {
+            for host in order {
+                world.run(20 * SECOND)?;
+                world.stop(&[(host, 0)], |_, _| {})?;
+            }
+            (2..size).for_each(|host| world.wipe(host));
+            world.heal();
+            world.until("answering", |world| world.divergence().is_none())?;
+            world.must_change_schema(0)
+        });
+    }
 }
 
-#[test]
-#[should_panic(expected = "the number was used again")]
-fn known_issue_that_voter_uses_the_number_again_if_its_machine_has_booted_too() {
-    play_with(3, &settings(true), |world| {
-        world.run(20 * SECOND)?;
-        let image = world.disk(0).clone();
-        world.crash(2);
+/// n0 and n1 agree on a decree, and then n0 is rolled back and n1 wiped.
+fn forget_a_decree(boots: bool, how: Absence) {
+    play_with(3, &settings(boots), |world| {
+        let image = image_before(world, 2, how)?;
         world.must_change_schema(0)?;
         world.restore(0, image, Restore::Undetected);
         world.wipe(1);
         world.heal();
         world.run(20 * SECOND)?;
         assert!(!passes_a_schema_change(world, 2)?, "the number was used again");
+        assert!(world.state(0) == Some(State::Waiting) || boots && world.needs_trust(0));
         Ok(())
     });
+}
+
+#[test]
+fn a_rolled_back_voter_does_not_help_to_use_a_lost_decrees_number_again() {
+    forget_a_decree(false, Absence::Crashed);
+    TELLING.into_iter().for_each(|how| forget_a_decree(true, how));
+}
+
+#[test]
+#[should_panic(expected = "the number was used again")]
+fn known_issue_that_voter_uses_the_number_again_if_all_look_as_after_a_power_cut() {
+    forget_a_decree(true, Absence::Crashed);
+}
+
+/// n4 goes back to before its delete, which n2 and n3 have missed. With `has_shared`, those two have
+/// an earlier write that its image lacks. For `cut_for` it reaches only them.
+fn boot_beside_stale_peers(has_shared: bool, cut_for: Micros) {
+    play_with(5, &settings(true), |world| {
+        world.commit(4, Upsert(1, 7))?;
+        world.run(30 * SECOND)?;
+        let image = world.disk(4).clone();
+        if has_shared {
+            world.commit(4, Upsert(1, 8))?;
+            world.run(SECOND)?;
+        }
+        let cut = world.isolate(&[2, 3]);
+        assert!(world.commit_strict(4, Delete(1, 7))?);
+        world.restore(4, image, Restore::Undetected);
+        world.network.heal(cut);
+        let cut = world.isolate(&[2, 3, 4]);
+        world.boot(4);
+        world.run(cut_for)?;
+        assert!(!world.answers(4), "it shows a deleted row");
+        world.network.heal(cut);
+        world.start(4)?;
+        assert!(!world.holders(7).contains(&4));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_booted_disk_gives_slow_peers_time_though_half_have_answered() {
+    boot_beside_stale_peers(false, SECOND);
+}
+
+#[test]
+fn a_booted_disk_that_is_shown_to_be_old_does_not_go_by_half_of_its_peers() {
+    boot_beside_stale_peers(true, 20 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "it shows a deleted row")]
+fn known_issue_a_booted_image_that_reaches_only_peers_as_old_shows_old_rows() {
+    boot_beside_stale_peers(false, 20 * SECOND);
 }
 
 #[test]
@@ -316,5 +403,23 @@ fn a_pair_keeps_its_one_voter_when_the_other_disk_moves() {
         world.kill(0);
         world.start(0)?;
         world.must_change_schema(0)
+    });
+}
+
+/// The absent one holds seals back, so each still counts as having moved when the next goes.
+#[test]
+fn four_voters_of_five_move_one_after_another_and_go_on_deciding_while_the_fifth_is_down() {
+    play(5, |world| {
+        world.run(20 * SECOND)?;
+        world.crash(4);
+        for host in 0..4 {
+            world.stop(&[(host, 0)], |_, _| {})?;
+            let moved = world.add_host();
+            world.renumber(host, moved);
+            world.start(moved)?;
+            world.run(5 * SECOND)?;
+            world.must_change_schema(moved)?;
+        }
+        Ok(())
     });
 }

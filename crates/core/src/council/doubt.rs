@@ -38,7 +38,8 @@ impl Doubt {
         self.level == Level::Suspect
     }
 
-    pub(super) fn has_booted(self) -> bool {
+    /// Whether the machine has booted since the votes were last recovered.
+    pub fn has_booted(self) -> bool {
         self.level != Level::Nothing
     }
 

@@ -102,11 +102,14 @@ impl World {
             && self.is_in_doubt(host)
     }
 
-    /// Whether a member's run began with no assurance.
+    /// Whether a member's run began with no assurance, or an earlier one did and never recovered.
     pub(super) fn was_in_doubt(&self, member: MemberId) -> bool {
-        let hosts = self.living().into_iter().filter(|host| self.disk(*host).member == member);
-        let mut runs = hosts.filter_map(|host| self.machines[host].run.as_ref());
-        runs.any(|run| run.startup.returning && !run.startup.is_assured)
+        let mut hosts = self.living().into_iter().filter(|host| self.disk(*host).member == member);
+        hosts.any(|host| {
+            let run = self.machines[host].run.as_ref();
+            run.is_some_and(|run| run.startup.returning && !run.startup.is_assured)
+                || self.disk(host).vote.as_ref().is_some_and(|vote| vote.doubt.has_booted())
+        })
     }
 
     /// Whether the node has yet to answer, and began with no assurance.

@@ -119,14 +119,13 @@ fn a_stopping_node_tells_its_peers_of_writes_that_reach_it_before_it_leaves() {
 #[test]
 fn peers_that_each_left_with_a_part_are_copies_together() {
     play(5, |world| {
-        let mut cut = world.isolate(&[2, 3]);
+        // The second pair never gets the first write, and has no reason yet to take n4 for dead.
+        world.network.cut([0, 1].into(), [2, 3].into(), true);
+        world.network.cut([4].into(), [2, 3].into(), false);
         for (key, pair) in [(7, [0, 1]), (8, [2, 3])] {
             world.commit(pair[0], Upsert(1, key))?;
             world.until("shared", |world| world.holders(key).contains(&4))?;
             stop(world, &pair)?;
-            // From here on, only the last node's summaries could bring the others the first write.
-            world.network.heal(cut);
-            cut = world.network.cut([4].into(), [2, 3].into(), false);
         }
         assert_eq!(stop(world, &[4])?, [4]);
         Ok(())

@@ -161,12 +161,22 @@ impl Handover {
     }
 
     /// For the schema and for each origin, the members whose summaries show what is owed of it.
-    fn holders<'a>(&'a self, owed: &'a Owed) -> impl Iterator<Item = Vec<MemberId>> {
+    fn holders<'a>(
+        &'a self,
+        owed: &'a Owed,
+        ledger: &'a Ledger,
+    ) -> impl Iterator<Item = Vec<MemberId>> {
         let those = |holds: &dyn Fn(&Summary) -> bool| {
             self.seen.iter().filter(|it| holds(&it.1)).map(|it| it.0).collect()
         };
         let schema = those(&|known| known.decree >= owed.schema_number);
-        let writes = move |&(origin, version)| those(&|known| known.version(origin) >= version);
+        // A summary leaves out the origins that a seal has closed, and its author holds them whole.
+        let is_closed = |known: &Summary, origin| {
+            ledger.is_closed(origin) && known.prune_point >= ledger.prune_point()
+        };
+        let writes = move |&(origin, version)| {
+            those(&|known| known.version(origin) >= version || is_closed(known, origin))
+        };
         owed.versions.iter().map(writes).chain([schema])
     }
 }
@@ -247,7 +257,7 @@ impl Engine {
             let all = holders.iter().chain(&stop.takers);
             all.filter_map(|id| Some(others.get(id)?.card.address)).collect()
         };
-        let rarest = self.handover.holders(owed).map(places_of).min_by_key(BTreeSet::len);
+        let rarest = self.handover.holders(owed, ledger).map(places_of).min_by_key(BTreeSet::len);
         let places = rarest.unwrap_or_default();
         let has_taker = stop.takers.iter().any(|id| others.contains_key(id));
         let needed = if has_taker {

@@ -24,17 +24,14 @@ impl World {
 
     /// A node answers. If it is new, it must hold what its witnesses did when it was admitted.
     pub(super) fn check_admitted(&mut self, host: Host) {
-        let Run { startup, origin, .. } = &*self.run_mut(host);
-        let origin = *origin;
+        let Run { startup, .. } = &*self.run_mut(host);
+        // A stale request can displace its admission between its start and its first answer.
+        let number = startup.admitted_by;
         let (returning, undisturbed) = (startup.returning, startup.undisturbed);
         let Disk { member, ledger, past, .. } = self.disk(host);
         if returning || past.tampered {
             return;
         }
-        // A stale request can displace it, and have it admitted again before it hears of either.
-        // The admission of an earlier run would be an older floor, and counts for nothing.
-        let number =
-            ledger.admitted(*member).filter(|it| it.origin == origin).map_or(0, |it| it.number);
         let Some(then) = self.history.admissions.get(&(*member, number)) else {
             return self.violate(
                 Check::NoStaleAnswers,

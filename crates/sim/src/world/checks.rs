@@ -23,6 +23,8 @@ pub struct Startup {
     pub undisturbed: bool,
     /// Its member had caught up and started before this run.
     pub returning: bool,
+    /// The decree that admitted this run, as its ledger had it when its start was written.
+    pub admitted_by: u64,
     /// Its machine has kept running since, or an operator vouches for its disk.
     pub is_assured: bool,
     pub heard_at: Micros,
@@ -47,6 +49,7 @@ impl World {
         let returning = ledger.member(*member).is_some_and(|me| me.started.is_some());
         Startup {
             returning,
+            admitted_by: 0,
             is_assured: self.assurance(host).covers(ledger),
             undisturbed: floor.is_some(),
             floor,

@@ -1,5 +1,6 @@
 //! What a clean stop says of its disk.
 
+use meshrow_core::control::Seal;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
@@ -128,6 +129,23 @@ fn peers_that_each_left_with_a_part_are_copies_together() {
             stop(world, &pair)?;
         }
         assert_eq!(stop(world, &[4])?, [4]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_seal_that_closes_an_origin_during_a_stop_takes_no_proof_away() {
+    play(5, |world| {
+        let ended = world.commit(1, Upsert(1, 7))?.origin;
+        world.crash(1);
+        world.start(1)?;
+        let closes = |seal: Seal| seal.ends.iter().any(|end| end.origin == ended);
+        world.just_until(|world| world.disk(0).ledger.next_seal().is_some_and(closes))?;
+        world.crash(4);
+        world.write(2, vec![Upsert(1, 8)], Mode::Local);
+        // The last node's clients keep the others waiting.
+        let hosts = [0, 0, 0, 3 * SECOND].into_iter().enumerate();
+        assert_eq!(world.stop(&Vec::from_iter(hosts), |_, _| {})?.len(), 4);
         Ok(())
     });
 }

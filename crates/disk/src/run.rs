@@ -58,6 +58,9 @@ impl Run {
                 self.send(Errand::Serve { request, wants, budget_bytes });
             }
             Action::Stage(piece) => self.send(Errand::Stage(piece)),
+            Action::ServeStaged { request, id, indexes } => {
+                self.send(Errand::ServeStaged { request, id, indexes });
+            }
             Action::Assemble(id) => self.send(Errand::Assemble(id)),
             Action::Discard(id) => self.send(Errand::Discard(id)),
             Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
@@ -72,6 +75,7 @@ impl Run {
             Action::Deliver { from, channel: Channel::Audit, payload } => {
                 let _ = self.audits.try_send(audit::Input::Frame(from, payload));
             }
+            Action::CatchingUp(is_so) => self.shared.is_catching_up.store(is_so, Relaxed),
             Action::State(state) => {
                 self.shared.is_ready.store(state == State::Ready, Relaxed);
                 self.tell_snapshots(snapshot::Input::State(state));

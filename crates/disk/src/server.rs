@@ -19,6 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub enum Errand {
     Serve { request: u64, wants: Vec<Want>, budget_bytes: usize },
     Stage(Piece),
+    ServeStaged { request: u64, id: TxnId, indexes: Vec<u32> },
     Assemble(TxnId),
     Discard(TxnId),
     SaveVote(MemberId, Vote),
@@ -49,6 +50,13 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             Errand::Stage(piece) => {
                 shared.stats.lock().piece_bytes_in += piece.data.len() as u64;
                 staging.stage(&piece);
+            }
+            Errand::ServeStaged { request, id, indexes } => {
+                let pieces = indexes.into_iter().filter_map(|index| staging.piece(id, index));
+                shared.emit(
+                    origin,
+                    Event::Served { request, found: Found::Pieces(pieces.collect()) },
+                );
             }
             Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
             Errand::Assemble(id) => {

@@ -36,6 +36,8 @@ pub struct Shared {
     pub timeline: Mutex<Timeline>,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
+    /// Whether it has said that the node is fetching what it has missed.
+    pub is_catching_up: AtomicBool,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
@@ -74,6 +76,7 @@ impl Shared {
             busy_since: Mutex::default(),
             timeline: Mutex::default(),
             is_ready: AtomicBool::new(false),
+            is_catching_up: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
             on_peers: Mutex::default(),
@@ -111,6 +114,7 @@ impl Shared {
         let mut host = self.host.lock();
         host.origin = origin;
         self.is_ready.store(false, Relaxed);
+        self.is_catching_up.store(false, Relaxed);
         (host.notify)(notice);
     }
 

@@ -79,6 +79,19 @@ impl Staging {
         Some(lost.total.into()).filter(|total| !self.has_room_for(*total))
     }
 
+    /// Gives a piece back, if it was kept unharmed.
+    pub fn piece(&self, id: TxnId, index: u32) -> Option<Piece> {
+        let stage = self.stages.get(&id)?;
+        let (len, crc) = (*stage.present.get(index as usize)?)?;
+        let piece = Piece { id, index, total: stage.total, data: Bytes::new() };
+        let mut data = vec![0; len];
+        match stage.place.as_ref()? {
+            Place::Memory(bytes) => data.copy_from_slice(&bytes[piece.offset()..][..len]),
+            Place::File(file) => file.read_exact_at(&mut data, piece.offset() as u64).ok()?,
+        }
+        (crc32fast::hash(&data) == crc).then(|| Piece { data: data.into(), ..piece })
+    }
+
     /// Gives the whole transaction, if every piece was kept unharmed and they decode as `id`.
     pub fn assemble(&mut self, id: TxnId) -> Option<Txn> {
         let stage = self.stages.remove(&id)?;
@@ -143,6 +156,7 @@ mod tests {
         for len in [200_000, 3 * IN_MEMORY] {
             let (txn, pieces) = pieces_of(len);
             pieces.iter().chain(&pieces[..2]).for_each(|piece| staging.stage(piece));
+            assert!(pieces.iter().all(|it| staging.piece(it.id, it.index).as_ref() == Some(it)));
             assert!(staging.assemble(txn.id()) == Some(txn));
         }
         assert!(staging.stages.is_empty());
@@ -156,6 +170,8 @@ mod tests {
         let Some(Place::File(file)) = &staging.stages[&txn.id()].place else { panic!() };
         // No byte of the transaction has this value.
         file.write_all_at(&[255], 2 * IN_MEMORY as u64).unwrap();
+        let sound = pieces.iter().filter_map(|piece| staging.piece(piece.id, piece.index));
+        assert_eq!(sound.count(), pieces.len() - 1);
         assert!(staging.assemble(txn.id()).is_none());
     }
 

@@ -44,12 +44,32 @@ struct Cut {
     both_ways: bool,
 }
 
-/// A host's link for what it receives. Live frames wait only for live ones.
+/// One direction of a host's link. Live frames wait only for live ones.
 #[derive(Debug)]
 struct ThinLink {
     bytes_per_second: u64,
     live_until: Micros,
     busy_until: Micros,
+}
+
+impl ThinLink {
+    fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, live_until: 0, busy_until: 0 }
+    }
+
+    /// When a frame that reaches the link at `due` has passed it, unless it is dropped.
+    fn pass(&mut self, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
+        let time = bytes as u64 * SECOND / self.bytes_per_second;
+        let ahead = if lane != Lane::Bulk { self.live_until } else { self.busy_until };
+        if ahead > due + LONGEST_QUEUE {
+            return None;
+        }
+        self.busy_until = self.busy_until.max(due) + time;
+        if lane != Lane::Bulk {
+            self.live_until = self.live_until.max(due) + time;
+        }
+        Some(ahead.max(due) + time)
+    }
 }
 
 #[derive(Debug)]
@@ -59,6 +79,9 @@ pub struct Network {
     cuts: BTreeMap<CutId, Cut>,
     cuts_made: u64,
     thin: BTreeMap<Host, ThinLink>,
+    uplinks: BTreeMap<Host, ThinLink>,
+    /// The bytes that each narrowed uplink has carried.
+    pub carried: BTreeMap<Host, usize>,
     /// The last arrival on each connection. Its order must not leak into a run.
     last_arrival: HashMap<(Host, Host, u8), Micros>,
 }
@@ -71,6 +94,8 @@ impl Network {
             cuts: BTreeMap::new(),
             cuts_made: 0,
             thin: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
+            carried: BTreeMap::new(),
             last_arrival: HashMap::new(),
         }
     }
@@ -88,7 +113,18 @@ impl Network {
 
     /// Limits what a host receives.
     pub fn narrow(&mut self, host: Host, bytes_per_second: u64) {
-        self.thin.insert(host, ThinLink { bytes_per_second, live_until: 0, busy_until: 0 });
+        self.thin.insert(host, ThinLink::new(bytes_per_second));
+    }
+
+    /// Limits what a host sends to other regions.
+    pub fn narrow_uplink(&mut self, host: Host, bytes_per_second: u64) {
+        self.uplinks.insert(host, ThinLink::new(bytes_per_second));
+    }
+
+    /// When a frame for another region has left its sender. Gives `None` as [`Self::queue`] does.
+    pub fn depart(&mut self, from: Host, lane: Lane, bytes: usize, now: Micros) -> Option<Micros> {
+        let Some(link) = self.uplinks.get_mut(&from) else { return Some(now) };
+        link.pass(lane, bytes, now).inspect(|_| *self.carried.entry(from).or_default() += bytes)
     }
 
     pub fn widen(&mut self, host: Host) {
@@ -98,29 +134,21 @@ impl Network {
     /// When a frame that reaches the link of `to` at `due` has passed it. Gives `None` if so much
     /// waits that the sender's transport would drop the frame.
     pub fn queue(&mut self, to: Host, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
-        let Some(link) = self.thin.get_mut(&to) else { return Some(due) };
-        let time = bytes as u64 * SECOND / link.bytes_per_second;
-        let ahead = if lane != Lane::Bulk { link.live_until } else { link.busy_until };
-        if ahead > due + LONGEST_QUEUE {
-            return None;
-        }
-        link.busy_until = link.busy_until.max(due) + time;
-        if lane != Lane::Bulk {
-            link.live_until = link.live_until.max(due) + time;
-        }
-        Some(ahead.max(due) + time)
+        self.thin.get_mut(&to).map_or(Some(due), |link| link.pass(lane, bytes, due))
     }
 
     /// Ends every cut, widens every link and clears the weather.
     pub fn heal_all(&mut self) {
         self.thin.clear();
+        self.uplinks.clear();
         self.cuts.clear();
         self.weather = Weather::default();
     }
 
     /// Whether a thin link delays frames, or frames that one delayed are still a second away.
     pub fn is_congested(&self, now: Micros) -> bool {
-        !self.thin.is_empty() || self.last_arrival.values().any(|at| *at > now + SECOND)
+        !(self.thin.is_empty() && self.uplinks.is_empty())
+            || self.last_arrival.values().any(|at| *at > now + SECOND)
     }
 
     pub fn cuts(&self) -> usize {

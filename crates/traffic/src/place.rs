@@ -176,6 +176,12 @@ impl Place {
                     node.tally.pulls_served += u64::from(world.script.measured().contains(&now));
                     Some((now + DISK_READ, Event::Served { request, found }))
                 }
+                Action::ServeStaged { request, id, indexes } => {
+                    let txn = world.history.txn(id);
+                    let pieces = indexes.into_iter().filter_map(|index| txn.pieces(index).next());
+                    let found = meshrow_core::engine::Found::Pieces(pieces.collect());
+                    Some((now + DISK_READ, Event::Served { request, found }))
+                }
                 Action::Assemble(id) => {
                     let txn = Some(world.history.txn(id));
                     Some((now + DISK_READ, Event::Assembled { id, txn }))

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use super::inbox::Way;
 use super::outbox::Outbox;
-use super::{Action, Want};
+use super::{Action, MAX_PUSHED_TXN_BYTES, Want};
 use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::{MAX_TXN_BYTES, Piece};
@@ -118,6 +118,19 @@ impl Assembly {
     pub fn coming(&self, now: Micros, origin: OriginId) -> impl Iterator<Item = u64> {
         let all = self.within(Want { origin, after: 0, until: u64::MAX });
         all.filter(move |(_, partial)| partial.is_coming(now)).map(|(id, _)| id.version)
+    }
+
+    /// Which pieces of a transaction are staged, and how long one is.
+    pub fn staged(&self, id: TxnId) -> Option<(&[bool], usize)> {
+        let partial = self.0.get(&id)?;
+        Some((&partial.staged, partial.total as usize / partial.staged.len()))
+    }
+
+    /// The origins with a transaction whose rest only a pull will bring, and who sent its latest piece.
+    pub fn unpushed(&self) -> impl Iterator<Item = (OriginId, SocketAddr)> {
+        let is_unpushed =
+            |it: &Partial| it.way != Way::Pushed || it.total as usize > MAX_PUSHED_TXN_BYTES;
+        self.0.iter().filter(move |(_, it)| is_unpushed(it)).map(|(id, it)| (id.origin, it.source))
     }
 
     /// The partly staged transactions in a range, each with the pieces that it lacks.

@@ -63,7 +63,9 @@ impl Engine {
             Message::Rival(rival) => self.on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
             Message::Pull(_) if self.double.withholds_writes() && !self.must_join_anew() => {}
-            Message::Pull(pull) => self.server.on_pull(from, pull, &self.durable, &mut self.out),
+            Message::Pull(pull) => {
+                self.server.on_pull(steady, from, pull, (&self.durable, &self.inbox), &mut self.out)
+            }
             Message::Pulled(part) => {
                 let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
                 for piece in &part.pieces {

@@ -71,6 +71,8 @@ pub struct Inbox {
     waiting_len: usize,
     /// Each with its weight, and whether it is arrears.
     with_writer: VecDeque<(TxnId, usize, bool)>,
+    /// The large ones among them, which peers need not wait for.
+    large_with_writer: Vec<Txn>,
     writer_bytes: usize,
     arrears_bytes: usize,
     shares: Shares,
@@ -92,6 +94,7 @@ impl Inbox {
             pulled_bytes: 0,
             waiting_len: 0,
             with_writer: VecDeque::new(),
+            large_with_writer: Vec::new(),
             writer_bytes: 0,
             arrears_bytes: 0,
             shares: Shares::default(),
@@ -109,6 +112,17 @@ impl Inbox {
 
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    /// A transaction that is whole and waits here, or a large one that the writer is busy with.
+    pub fn uncommitted(&self, id: TxnId) -> Option<&Txn> {
+        let waiting = self.queues.get(&id.origin).and_then(|queue| queue.get(id));
+        waiting.or_else(|| self.large_with_writer.iter().find(|txn| txn.id() == id))
+    }
+
+    /// See [`Assembly::staged`].
+    pub fn staged(&self, id: TxnId) -> Option<(&[bool], usize)> {
+        self.assembly.staged(id)
     }
 
     /// Whether an origin is over or frozen, even if only its waiting first transaction shows that.
@@ -251,6 +265,7 @@ impl Inbox {
             }
             self.with_writer.retain(|(id, ..)| !over(*id));
         }
+        self.large_with_writer.retain(|txn| !over(txn.id()));
         self.waits.note_change();
         self.free_shares(txns);
         has_oldest
@@ -260,6 +275,7 @@ impl Inbox {
     pub fn reset(&mut self, durable: &Ledger) {
         self.admitted = durable.clone();
         self.with_writer.clear();
+        self.large_with_writer.clear();
         self.shares = Shares::default();
         (self.writer_bytes, self.arrears_bytes) = (0, 0);
         self.waits.wake_all();
@@ -399,6 +415,7 @@ impl Inbox {
         self.writer_bytes += bytes;
         self.arrears_bytes += if late { bytes } else { 0 };
         self.with_writer.push_back((txn.id(), bytes, late));
+        self.large_with_writer.extend((bytes == LARGE_BYTES).then(|| txn.clone()));
         out.act(Action::Apply(txn));
     }
 

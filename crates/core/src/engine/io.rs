@@ -82,7 +82,7 @@ pub struct Want {
     pub until: u64,
 }
 
-/// What the log has for an [`Action::Serve`].
+/// What the host has for an [`Action::Serve`] or an [`Action::ServeStaged`].
 #[derive(Clone, Debug)]
 pub enum Found {
     Txns {
@@ -95,6 +95,8 @@ pub enum Found {
     },
     /// The log no longer has, or never had, the first wanted version of some origin.
     Gone,
+    /// The staged pieces that were asked for, without any that are lost or damaged.
+    Pieces(Vec<Piece>),
 }
 
 /// Where a node stands, for choosing the sources of a snapshot.
@@ -144,7 +146,7 @@ pub enum Event {
     SnapshotFailed,
     /// A donor's ledger shows that the fleet has left this node's state out of its history.
     LeftOut,
-    /// The answer to an [`Action::Serve`].
+    /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].
     Served {
         request: u64,
         found: Found,
@@ -235,6 +237,12 @@ pub enum Action {
     },
     /// Keep one piece of a large transaction. It need not be synced.
     Stage(Piece),
+    /// Read these staged pieces, for a peer.
+    ServeStaged {
+        request: u64,
+        id: TxnId,
+        indexes: Vec<u32>,
+    },
     /// Every piece is staged: hand back the whole, and forget it.
     Assemble(TxnId),
     /// Forget the staged pieces.
@@ -252,6 +260,8 @@ pub enum Action {
     JoinAnew,
     /// The state changed. It starts as `Waiting`.
     State(State),
+    /// Whether the node is fetching what it has missed, and needs its link for that. It starts false.
+    CatchingUp(bool),
     /// What keeps a starting node from answering has changed.
     Hindered(Obstacle),
     /// From now on, give the `Author` this timeline's time for a stamp.

@@ -134,8 +134,11 @@ impl Engine {
             self.out.act(Action::Author(Control::Understands(FORMAT)));
         }
         let time = self.clocks().confirmed_level(now).map(|_| self.clocks().wall(now));
+        let (puts_off_report, puts_off_seal) = (self.puts_off_report(now), self.puts_off_seal(now));
         let behind = || self.repair.behind(&self.inbox);
-        if let Some(report) = self.upkeep.report((now, time), self.inbox.admitted(), behind) {
+        if !puts_off_report
+            && let Some(report) = self.upkeep.report((now, time), self.inbox.admitted(), behind)
+        {
             self.out.act(Action::Author(Control::Report(report)));
         }
         self.propose_admissions(now);
@@ -167,7 +170,8 @@ impl Engine {
             && !self.is_calling_roll()
             && self.has_voice()
             && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
-            && !(self.repair.is_snapshot_running() && matches!(decree, Decree::Seal(_)))
+            && !((self.repair.is_snapshot_running() || puts_off_seal)
+                && matches!(decree, Decree::Seal(_)))
         {
             let called = self.upkeep.taken_for_gone(now, &decree, &self.durable);
             self.propose_if_silent(now, CHORE, (decree, called), CHORE_TIMEOUT);

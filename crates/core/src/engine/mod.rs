@@ -10,6 +10,7 @@ mod backpressure;
 mod clock;
 mod double;
 mod entry;
+mod feeds;
 mod forecast;
 mod fork;
 mod frames;
@@ -28,6 +29,7 @@ pub(crate) mod reach;
 mod repair;
 mod seeds;
 mod serve;
+mod spreading;
 mod strain;
 mod strict;
 mod summaries;
@@ -57,6 +59,7 @@ pub use self::reach::{Goal, Reached};
 use self::repair::{Repair, Surroundings};
 use self::seeds::Seeds;
 use self::serve::Server;
+use self::spreading::Spreading;
 use self::strain::Strain;
 pub use self::strict::STRICT_COPIES;
 use self::strict::Strict;
@@ -71,8 +74,8 @@ use crate::timeline::Timeline;
 use crate::txn::Txn;
 use crate::wire::{Hold, Message};
 
-/// A longer transaction would overflow the transport's queues, so it is not pushed. Each node that
-/// gets it tells its neighbours, who pull it.
+/// A longer transaction would overflow the transport's queues, so only its first piece is pushed, and
+/// nodes pull the rest from each other. Each node that gets it also tells its neighbours.
 const MAX_PUSHED_TXN_BYTES: usize = 15 << 20;
 /// The council requests of the engine's own proposals.
 const CHORE: u64 = 1 << 63;
@@ -106,7 +109,10 @@ pub struct Engine {
     inbox: Inbox,
     offers: Offers,
     repair: Repair,
+    /// What the host was last told.
+    is_catching_up: bool,
     server: Server,
+    spreading: Spreading,
     strain: Strain,
     backpressure: Backpressure,
     strict: Strict,
@@ -170,7 +176,9 @@ impl Engine {
             inbox: Inbox::new(ledger.clone()),
             offers: Offers::default(),
             repair: Repair::new(rng.fork()),
+            is_catching_up: false,
             server: Server::default(),
+            spreading: Spreading::default(),
             strain: Strain::default(),
             backpressure: Backpressure::default(),
             strict: Strict::default(),
@@ -276,7 +284,7 @@ impl Engine {
             Event::LeftOut => self.move_to(State::Outcast),
             Event::SnapshotFailed => self.repair.on_snapshot_ended(steady),
             Event::Served { request, found } => {
-                self.server.on_served(request, found, &mut self.out)
+                self.server.on_served(steady, request, found, &mut self.out)
             }
             Event::Assembled { id, txn } => self.inbox.on_assembled(steady, id, txn, &mut self.out),
             Event::Await { request, goal, timeout } => {
@@ -337,7 +345,11 @@ impl Engine {
         if due(self.repair.deadline()) {
             self.refresh_nearest(steady);
             let around = surroundings(&self.inbox, &self.nearest, self.state);
-            self.repair.tick(steady, &around, &mut self.out);
+            self.repair.tick(steady, &around, &self.circle, &mut self.out);
+            if self.is_catching_up != self.repair.is_catching_up(steady) {
+                self.is_catching_up ^= true;
+                self.out.act(Action::CatchingUp(self.is_catching_up));
+            }
             if let Some(donors) = self.repair.take_donors() {
                 let (outcast, site) = (self.state == State::Outcast, self.site());
                 self.out.act(Action::Snapshot { donors, outcast, site });
@@ -459,11 +471,13 @@ impl Engine {
             if txn.control().is_some() {
                 self.handover.on_control(txn, &self.durable, self.origin);
             }
+            self.spreading.on_committed(now.steady, txn);
             if own {
                 self.backpressure.on_written(txn.id().version, txn.encoded_len());
             }
-            if own && txn.encoded_len() <= MAX_PUSHED_TXN_BYTES && !self.double.withholds_writes() {
-                txn.pieces(0).for_each(|piece| self.overlay.broadcast(now.steady, piece));
+            if own && !self.double.withholds_writes() {
+                let pushed = if txn.encoded_len() > MAX_PUSHED_TXN_BYTES { 1 } else { usize::MAX };
+                txn.pieces(0).take(pushed).for_each(|it| self.overlay.broadcast(now.steady, it));
             }
         }
         if txns.iter().any(|txn| txn.encoded_len() > MAX_PUSHED_TXN_BYTES) {
@@ -538,7 +552,7 @@ impl Engine {
         self.inbox.hold_seals(self.repair.is_snapshot_running());
         self.inbox.release(now, &mut self.out);
         self.make_offer(now);
-        if !self.inbox.is_empty() {
+        if self.inbox.has_obstacles() {
             self.repair.watch(now);
         }
         if let Some(ahead) = self.repair.review_replay(now, &self.inbox, self.is_ready()) {

@@ -16,6 +16,9 @@ use crate::wire::{Pulled, Rest};
 const FIRST_BUDGET: u32 = 256 << 10;
 /// Enough that an answer which fills it is a long one.
 const LEAST_BUDGET: u32 = 128 << 10;
+/// After this many silences in a row, pulls ask for this little. The answers may only be queued
+/// behind other traffic, and then so will each repeat be.
+const PROBING: (usize, u32) = (2, 16 << 10);
 /// An answer should take about this long, so that the round trip before it costs little.
 const ANSWER_TIME: Micros = 2 * SECOND;
 /// An answer should take no more than this of the inbox's memory.
@@ -23,6 +26,8 @@ const ANSWER_WEIGHT: u64 = 8 << 20;
 /// The first part of an answer is small, so a peer that is up sends it within this time, or within
 /// twice what it took the time before.
 const FIRST_PATIENCE: Micros = 800 * MILLI;
+/// But not more than this. A jam that made one answer late may have broken the next one's connection.
+const LONGEST_FIRST_PATIENCE: Micros = 4 * SECOND;
 /// A later part gets four times the longest wait for one in this pull or the last, within these
 /// bounds. The upper one is also how long a pull is remembered after it is given up.
 const PATIENCE: (Micros, Micros) = (3 * SECOND, 12 * SECOND);
@@ -33,6 +38,8 @@ pub struct Pulls {
     /// The origins of those that are not given up.
     asked: BTreeSet<OriginId>,
     budget: u32,
+    /// How often pulls have been given up since an answer last ended.
+    silences: usize,
     /// The patience for a first part, of the peers that need more than [`FIRST_PATIENCE`].
     distant: BTreeMap<SocketAddr, Micros>,
     /// The patience for later parts that the last long answer called for.
@@ -72,6 +79,7 @@ impl Default for Pulls {
             by_request: BTreeMap::new(),
             asked: BTreeSet::new(),
             budget: FIRST_BUDGET,
+            silences: 0,
             distant: BTreeMap::new(),
             patience: PATIENCE.0,
             gained_at: None,
@@ -120,7 +128,8 @@ impl Pulls {
         if self.by_request.insert(request, pull).is_some() {
             self.list_asked();
         }
-        if is_main { self.budget } else { self.budget.min(FIRST_BUDGET) }
+        let budget = if is_main { self.budget } else { self.budget.min(FIRST_BUDGET) };
+        if self.silences >= PROBING.0 { PROBING.1 } else { budget }
     }
 
     /// After the last part of an answer, returns what was asked for, what follows, and how fast it came.
@@ -134,7 +143,7 @@ impl Pulls {
         let wait = now - pull.heard_at;
         if pull.longest_wait.is_none() {
             pull.begun_at = now;
-            match (2 * wait).min(PATIENCE.1) {
+            match (2 * wait).min(LONGEST_FIRST_PATIENCE) {
                 patience if patience > FIRST_PATIENCE => self.distant.insert(from, patience),
                 _ => self.distant.remove(&from),
             };
@@ -157,6 +166,7 @@ impl Pulls {
             return None;
         };
         let pull = self.by_request.remove(&part.request)?;
+        self.silences = 0;
         self.list_asked();
         if matches!(rest, Rest::More(_)) && pull.bytes > 0 {
             let in_time = pull.bytes * ANSWER_TIME / (now - pull.asked_at).max(1);
@@ -184,6 +194,7 @@ impl Pulls {
         }
         if !silent.is_empty() {
             self.budget = self.budget.min(FIRST_BUDGET);
+            self.silences += 1;
             self.list_asked();
         }
         silent

@@ -12,6 +12,7 @@ use super::forecast::{self, Forecast};
 use super::inbox::{Inbox, Needs};
 use super::outbox::Outbox;
 use super::pulls::Pulls;
+use super::strict::Circle;
 use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::wire::{Message, Pull, Pulled, Rest, Standing, Summary};
@@ -20,6 +21,9 @@ use crate::wire::{Message, Pull, Pulled, Rest, Standing, Summary};
 const SUMMARY_GRACE: Micros = 250 * MILLI;
 /// So may what a waiting transaction lacks.
 const GAP_GRACE: Micros = 100 * MILLI;
+/// The time between two pulls for a gap is this part of its age, from the grace up to the longest.
+/// It grows slowly, since it may take many tries to find a peer that is ahead and has a place.
+const GAP_AGE_PER_BACKOFF: Micros = 32;
 const MAX_GAP_BACKOFF: Micros = 2 * SECOND;
 /// How often the inbox is looked at while something waits there.
 const SCAN: Micros = 25 * MILLI;
@@ -82,8 +86,11 @@ struct View {
 struct Gap {
     /// The first version that it lacks, or `None` while answers keep bringing more.
     next: Option<u64>,
+    since: Micros,
     pull_at: Micros,
     tries: u32,
+    /// The peer that last brought some of it.
+    feeder: Option<SocketAddr>,
 }
 
 #[derive(Debug)]
@@ -131,9 +138,26 @@ impl Repair {
         self.views.values().map(|view| view.summary.lacked_by(inbox.admitted())).max().unwrap_or(0)
     }
 
+    /// Whether a peer that answers clients lately showed that it lacks this transaction.
+    pub fn is_lacked(&self, now: Micros, id: TxnId) -> bool {
+        self.views.values().any(|View { summary, seen_at, .. }| {
+            now < seen_at + VIEW_LIFE
+                && summary.standing == Standing::Ready
+                && summary.version(id.origin) < id.version
+        })
+    }
+
     /// Whether a long pull has lately brought something.
     pub fn is_gaining(&self, now: Micros) -> bool {
         self.pulls.is_gaining(now)
+    }
+
+    /// Whether it is looking for something that others have, or has lately pulled much.
+    pub fn is_catching_up(&self, now: Micros) -> bool {
+        self.is_gaining(now)
+            || self.is_snapshot_running()
+            || self.pulls.deadline().is_some()
+            || self.gaps.values().any(|gap| gap.tries > 0)
     }
 
     fn scan_by(&mut self, at: Micros) {
@@ -222,17 +246,18 @@ impl Repair {
                 .get_or_insert(Forecast::new(now, from))
                 .on_answer(now, from, link, rest, here);
         }
+        let leaves_more = matches!(rest, Rest::More(_));
+        for want in wants.iter().filter(|_| link.bytes > 0 && (leaves_more || part.is_long)) {
+            let pull_at = if leaves_more { now } else { now + GAP_GRACE };
+            let fed = Gap { next: None, since: now, pull_at, tries: 0, feeder: Some(from) };
+            self.gaps.entry(want.origin).and_modify(|gap| *gap = fed);
+        }
         match rest {
             Rest::Nothing => false,
             Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, wants),
             Rest::More(left) => {
                 if let Some(view) = self.views.get_mut(&from) {
                     (view.seen_at, view.pull_at) = (now, Some(now));
-                }
-                for want in &wants {
-                    self.gaps
-                        .entry(want.origin)
-                        .and_modify(|gap| *gap = Gap { next: None, pull_at: now, tries: 0 });
                 }
                 forecast::is_too_much(left, around.ready)
                     && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
@@ -297,7 +322,7 @@ impl Repair {
         sooner
     }
 
-    pub fn tick(&mut self, now: Micros, around: &Surroundings, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Micros, around: &Surroundings, circle: Circle, out: &mut Outbox) {
         self.scan_at = None;
         self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
         for silent in self.pulls.expire(now) {
@@ -315,7 +340,7 @@ impl Repair {
                 self.pull(now, holder, [wants], around, out);
             }
             self.pull_from_views(now, around, &needs, out);
-            self.pull_gaps(now, around, &needs, out);
+            self.pull_gaps(now, (around, circle), &needs, out);
         }
         self.urgent.clear();
 
@@ -353,27 +378,50 @@ impl Repair {
         }
     }
 
-    fn pull_gaps(&mut self, now: Micros, around: &Surroundings, needs: &Needs, out: &mut Outbox) {
+    fn pull_gaps(
+        &mut self,
+        now: Micros,
+        (around, circle): (&Surroundings, Circle),
+        needs: &Needs,
+        out: &mut Outbox,
+    ) {
         let inbox = around.inbox;
         let obstacles = inbox.obstacles(needs);
         self.gaps.retain(|origin, _| obstacles.contains_key(origin));
-        // The few nearest peers, in turn with the one that sent the waiting transaction.
         let near = self.rng.choice(around.nearest.iter().take(8)).copied();
+        let home = &circle[..circle.iter().take_while(|(_, elsewhere)| !elsewhere).count()];
+        let mut draw = None;
         let mut asks = BTreeMap::<SocketAddr, Vec<_>>::new();
         for (origin, source) in obstacles {
             let Some(next) = inbox.next_missing(now, origin, needs) else { continue };
             if inbox.is_backlog(origin) && self.is_on_its_way(origin, next) {
                 continue;
             }
-            let fresh = || Gap { next: Some(next), pull_at: now + GAP_GRACE, tries: 0 };
-            let gap = self.gaps.entry(origin).or_insert_with(fresh);
+            let pull_at = now + GAP_GRACE;
+            let fresh = |feeder| Gap { next: Some(next), since: now, pull_at, tries: 0, feeder };
+            let gap = self.gaps.entry(origin).or_insert_with(|| fresh(None));
             if *gap.next.get_or_insert(next) != next {
-                *gap = fresh();
+                *gap = fresh(gap.feeder);
             }
             if gap.pull_at <= now && !self.pulls.asks_for(origin) {
-                let peer = near.filter(|_| !gap.tries.is_multiple_of(2)).unwrap_or(source);
+                // Whoever sent the waiting transaction takes turns with the few nearest peers. If
+                // that does not help, any other peer may be ahead and have a place.
+                let peer = match gap.tries % 4 {
+                    0 => gap.feeder.take(),
+                    1 => near,
+                    _ if gap.tries == 2 => None,
+                    _ => {
+                        // It is for the node that brought it into this region to look abroad.
+                        let is_from_home = home.iter().any(|(peer, _)| *peer == source);
+                        let peers = if is_from_home { home } else { circle };
+                        let draw = *draw.get_or_insert_with(|| self.rng.usize(..));
+                        draw.checked_rem(peers.len()).map(|at| peers[at].0)
+                    }
+                };
+                let (peer, backoff) =
+                    (peer.unwrap_or(source), (now - gap.since) / GAP_AGE_PER_BACKOFF);
                 gap.tries += 1;
-                gap.pull_at = now + MAX_GAP_BACKOFF.min(GAP_GRACE << (gap.tries / 2).min(8));
+                gap.pull_at = now + backoff.clamp(GAP_GRACE, MAX_GAP_BACKOFF);
                 let until = inbox.newest_waiting(origin).unwrap_or(u64::MAX);
                 asks.entry(peer).or_default().push(inbox.wants(now, origin, until, needs));
             }

@@ -1,13 +1,15 @@
-//! Answers peers' pulls from the log.
+//! Answers peers' pulls from the log, and from large transactions that are not in it yet.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use super::inbox::MAX_ARREARS_BYTES;
+use super::feeds::Feeds;
+use super::forecast;
+use super::inbox::{Inbox, MAX_ARREARS_BYTES};
 use super::outbox::Outbox;
 use super::{Action, Found, Lane, Want};
-use crate::ids::OriginId;
+use crate::ids::{Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::{PIECE_BYTES, Piece, Txn};
 use crate::wire::{Left, Message, Pull, Pulled, Rest, Summary};
@@ -18,14 +20,27 @@ pub const MAX_PULL_BYTES: u32 = 4 << 20;
 const PROMPT_BYTES: usize = 4 << 10;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
+/// So do those that lack more than this while other peers are being fed: see [`Feeds`].
+const BYTES_WITHOUT_PLACE: u32 = 256 << 10;
+/// No transaction of that length has more pieces.
+const MOST_PIECES_WITHOUT_PLACE: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Server {
-    serving: BTreeMap<u64, (SocketAddr, Pull)>,
+    serving: BTreeMap<u64, Serving>,
+    feeds: Feeds,
     requests: u64,
     /// For each origin, the version after which the log may lack something: a pull for it found
     /// nothing, and none has been served since.
     gone: BTreeMap<OriginId, u64>,
+}
+
+/// A pull that waits for the host.
+#[derive(Debug)]
+struct Serving {
+    to: SocketAddr,
+    pull: Pull,
+    has_more_staged: bool,
 }
 
 impl Server {
@@ -36,62 +51,151 @@ impl Server {
             .any(|(origin, after)| !held.is_closed(*origin) && peer.version(*origin) <= *after)
     }
 
-    pub fn on_pull(&mut self, from: SocketAddr, mut pull: Pull, held: &Ledger, out: &mut Outbox) {
-        let clip = |want: Want| Want { until: want.until.min(held.version(want.origin)), ..want };
-        pull.wants =
-            pull.wants.drain(..).map(clip).filter(|want| want.after < want.until).collect();
-        let wants = pull.wants.clone();
-        if wants.is_empty() || self.serving.len() >= MAX_SERVING {
+    pub fn on_pull(
+        &mut self,
+        now: Micros,
+        from: SocketAddr,
+        mut pull: Pull,
+        (held, inbox): (&Ledger, &Inbox),
+        out: &mut Outbox,
+    ) {
+        let has_place = self.feeds.has_place(now, from);
+        // Reading a large transaction takes too long to do it only to turn the asker away.
+        let lacks_much = |(_, lacked): &(_, Vec<Range<u32>>)| {
+            lacked.iter().map(Range::len).sum::<usize>() > MOST_PIECES_WITHOUT_PLACE
+        };
+        if self.serving.len() >= MAX_SERVING || !has_place && pull.resume.iter().any(lacks_much) {
             return answer(from, pull.request, Vec::new(), Rest::Nothing, out);
+        }
+        let most = if has_place { MAX_PULL_BYTES } else { BYTES_WITHOUT_PLACE };
+        pull.budget_bytes = pull.budget_bytes.clamp(1, most);
+        let clip = |want: &Want| Want { until: want.until.min(held.version(want.origin)), ..*want };
+        let wants: Vec<_> = pull.wants.iter().map(clip).filter(|it| it.after < it.until).collect();
+        if wants.is_empty() {
+            return self.pass_on(now, from, pull, inbox, out);
         }
         if self.gone.len() > held.origins().len() {
             self.gone.retain(|origin, _| held.origins().contains_key(origin));
         }
-        self.requests += 1;
-        pull.budget_bytes = pull.budget_bytes.clamp(1, MAX_PULL_BYTES);
         let budget_bytes = pull.budget_bytes as usize;
-        self.serving.insert(self.requests, (from, pull));
-        out.act(Action::Serve { request: self.requests, wants, budget_bytes });
+        let request = self.begin(from, Pull { wants: wants.clone(), ..pull }, false);
+        out.act(Action::Serve { request, wants, budget_bytes });
     }
 
-    pub fn on_served(&mut self, request: u64, found: Found, out: &mut Outbox) {
-        let Some((to, pull)) = self.serving.remove(&request) else { return };
-        let request = pull.request;
-        let Found::Txns { txns, remaining_bytes, snapshot_bytes } = found else {
-            for want in &pull.wants {
-                let after = self.gone.entry(want.origin).or_default();
-                *after = want.after.max(*after);
+    /// Answers from a transaction that is not committed here yet. Otherwise a large one would have
+    /// to reach each node whole, and be applied there, before it set out for the next.
+    fn pass_on(
+        &mut self,
+        now: Micros,
+        to: SocketAddr,
+        pull: Pull,
+        inbox: &Inbox,
+        out: &mut Outbox,
+    ) {
+        let resume: BTreeMap<_, _> = pull.resume.iter().cloned().collect();
+        for want in pull.wants.iter().filter(|want| want.after < want.until) {
+            let id = TxnId { origin: want.origin, version: want.after + 1 };
+            if let Some(txn) = inbox.uncommitted(id).filter(|it| it.encoded_len() > PIECE_BYTES) {
+                let (pieces, is_cut) = within_budget(&pull, lacked_pieces(txn, resume.get(&id)));
+                return self.reply(now, to, &pull, pieces, is_cut.then(Left::default), out);
             }
-            return answer(to, request, Vec::new(), Rest::Gone, out);
-        };
-        for id in txns.iter().map(Txn::id) {
-            if self.gone.get(&id.origin) == Some(&(id.version - 1)) {
-                self.gone.remove(&id.origin);
+            let Some((staged, piece_bytes)) = inbox.staged(id) else { continue };
+            let mut all = lacked(resume.get(&id))
+                .flat_map(|range| range.start..range.end.min(staged.len() as u32))
+                .filter(|index| staged[*index as usize]);
+            let count = (pull.budget_bytes as usize).div_ceil(piece_bytes);
+            let indexes: Vec<_> = all.by_ref().take(count).collect();
+            if !indexes.is_empty() {
+                let is_cut = all.next().is_some();
+                let request =
+                    self.begin(to, Pull { wants: Vec::new(), resume: Vec::new(), ..pull }, is_cut);
+                return out.act(Action::ServeStaged { request, id, indexes });
             }
         }
-        let resume: BTreeMap<_, _> = pull.resume.into_iter().collect();
-        let mut all = txns.iter().flat_map(|txn| lacked_pieces(txn, resume.get(&txn.id())));
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        while bytes < pull.budget_bytes as usize
-            && let Some(piece) = all.next()
-        {
-            bytes += piece.data.len();
-            pieces.push(piece);
-        }
-        let rest = if remaining_bytes > 0 || all.next().is_some() {
-            Rest::More(Left { log_bytes: remaining_bytes, file_bytes: snapshot_bytes })
-        } else {
-            Rest::Nothing
+        answer(to, pull.request, Vec::new(), Rest::Nothing, out);
+    }
+
+    fn begin(&mut self, to: SocketAddr, pull: Pull, has_more_staged: bool) -> u64 {
+        self.requests += 1;
+        self.serving.insert(self.requests, Serving { to, pull, has_more_staged });
+        self.requests
+    }
+
+    pub fn on_served(&mut self, now: Micros, request: u64, found: Found, out: &mut Outbox) {
+        let Some(Serving { to, pull, has_more_staged }) = self.serving.remove(&request) else {
+            return;
         };
-        answer(to, request, pieces, rest, out);
+        let (pieces, left) = match found {
+            Found::Gone => {
+                for want in &pull.wants {
+                    let after = self.gone.entry(want.origin).or_default();
+                    *after = want.after.max(*after);
+                }
+                return answer(to, pull.request, Vec::new(), Rest::Gone, out);
+            }
+            Found::Pieces(pieces) => {
+                let left = (has_more_staged && !pieces.is_empty()).then(Left::default);
+                (pieces, left)
+            }
+            Found::Txns { txns, remaining_bytes, snapshot_bytes } => {
+                for id in txns.iter().map(Txn::id) {
+                    if self.gone.get(&id.origin) == Some(&(id.version - 1)) {
+                        self.gone.remove(&id.origin);
+                    }
+                }
+                let resume: BTreeMap<_, _> = pull.resume.iter().cloned().collect();
+                let all = txns.iter().flat_map(|txn| lacked_pieces(txn, resume.get(&txn.id())));
+                let (pieces, is_cut) = within_budget(&pull, all);
+                let left = Left { log_bytes: remaining_bytes, file_bytes: snapshot_bytes };
+                (pieces, (is_cut || remaining_bytes > 0).then_some(left))
+            }
+        };
+        self.reply(now, to, &pull, pieces, left, out);
+    }
+
+    /// Sends an answer, unless it is one of a long run and the asker has no place.
+    fn reply(
+        &mut self,
+        now: Micros,
+        to: SocketAddr,
+        pull: &Pull,
+        mut pieces: Vec<Piece>,
+        left: Option<Left>,
+        out: &mut Outbox,
+    ) {
+        let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
+        let is_much = left.is_some() || bytes > BYTES_WITHOUT_PLACE as usize + PIECE_BYTES;
+        let mut rest = left.map_or(Rest::Nothing, Rest::More);
+        if !is_much || self.feeds.has_place(now, to) {
+            self.feeds.on_answer(now, to, bytes, left.is_some());
+        } else if !left.is_some_and(|left| forecast::is_too_much(left, true)) {
+            // Otherwise the answer goes, to tell the asker that it needs a snapshot.
+            (pieces, rest) = (Vec::new(), Rest::Nothing);
+        }
+        answer(to, pull.request, pieces, rest, out);
     }
 }
 
-/// All of a transaction's pieces, or those in `lacked`.
-fn lacked_pieces(txn: &Txn, lacked: Option<&Vec<Range<u32>>>) -> impl Iterator<Item = Piece> {
-    let all = lacked.is_none().then_some(0..u32::MAX);
-    let ranges = all.into_iter().chain(lacked.into_iter().flatten().cloned());
-    ranges.flat_map(|range| txn.pieces(range.start).take(range.len()))
+/// The first pieces, up to the pull's budget, and whether any are left out.
+fn within_budget(pull: &Pull, mut all: impl Iterator<Item = Piece>) -> (Vec<Piece>, bool) {
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    while bytes < pull.budget_bytes as usize
+        && let Some(piece) = all.next()
+    {
+        bytes += piece.data.len();
+        pieces.push(piece);
+    }
+    (pieces, all.next().is_some())
+}
+
+/// The pieces that an asker lacks of a transaction, given what it has listed for it.
+fn lacked(listed: Option<&Vec<Range<u32>>>) -> impl Iterator<Item = Range<u32>> {
+    let all = listed.is_none().then_some(0..u32::MAX);
+    all.into_iter().chain(listed.into_iter().flatten().cloned())
+}
+
+fn lacked_pieces(txn: &Txn, listed: Option<&Vec<Range<u32>>>) -> impl Iterator<Item = Piece> {
+    lacked(listed).flat_map(|range| txn.pieces(range.start).take(range.len()))
 }
 
 fn answer(to: SocketAddr, request: u64, pieces: Vec<Piece>, rest: Rest, out: &mut Outbox) {

@@ -175,7 +175,7 @@ impl Audit<'_> {
         self.peers = cards.iter().map(|card| (card.address, card.region.clone())).collect();
     }
 
-    /// Gives `None` if the peer did not answer, or has another schema.
+    /// Gives `None` if the peer did not answer or has another schema, or if this node is behind.
     fn compare(
         &mut self,
         subject: Subject,
@@ -201,6 +201,10 @@ impl Audit<'_> {
         ) else {
             return Ok(None);
         };
+        // It would be shown the very rows that it is pulling, over the same link.
+        if self.run.shared.is_catching_up.load(Relaxed) {
+            return Ok(None);
+        }
         let (theirs, own) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(own));
         let keys: BTreeSet<_> =
             own.symmetric_difference(&theirs).map(|(_, key)| key.clone()).collect();

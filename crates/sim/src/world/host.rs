@@ -32,7 +32,7 @@ pub struct Run {
     pub state: State,
     pub timeline: Timeline,
     pub jobs: Jobs,
-    pub staged: BTreeMap<TxnId, BTreeMap<u32, Bytes>>,
+    pub staged: BTreeMap<TxnId, BTreeMap<u32, Piece>>,
     /// What has come due while the process is paused.
     pub frozen: Option<Vec<Happening>>,
     pub strict: BTreeMap<u64, (Stamp, bool)>,
@@ -250,8 +250,15 @@ impl World {
                 });
                 self.notify(host, Event::Served { request, found });
             }
-            Action::Stage(Piece { id, index, data, .. }) => {
-                self.run_mut(host).staged.entry(id).or_default().insert(index, data);
+            Action::Stage(piece) => {
+                self.run_mut(host).staged.entry(piece.id).or_default().insert(piece.index, piece);
+            }
+            Action::ServeStaged { request, id, indexes } => {
+                self.count("pull: served from staged pieces");
+                let staged = self.run_mut(host).staged.get(&id);
+                let pieces = indexes.iter().filter_map(|index| staged?.get(index)).cloned();
+                let found = Found::Pieces(pieces.collect());
+                self.notify(host, Event::Served { request, found });
             }
             Action::Assemble(id) => self.assemble(host, id),
             Action::Discard(id) => {
@@ -285,7 +292,7 @@ impl World {
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.on_transfer_frame(host, from, &payload)
             }
-            Action::Deliver { .. } | Action::KeepOpen(_) => {}
+            Action::Deliver { .. } | Action::KeepOpen(_) | Action::CatchingUp(_) => {}
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")
             }
@@ -300,7 +307,7 @@ impl World {
         let pieces = self.run_mut(host).staged.remove(&id).unwrap_or_default();
         let failed = self.rng.u8(..50) == 0;
         self.count(if failed { "pieces: staging failed" } else { "pieces: assembled" });
-        let whole = pieces.into_values().collect::<Vec<_>>().concat();
+        let whole = pieces.into_values().map(|piece| piece.data).collect::<Vec<_>>().concat();
         let txn = Txn::decode(whole.into()).ok().filter(|_| !failed);
         self.notify(host, Event::Assembled { id, txn });
     }
@@ -310,10 +317,13 @@ impl World {
         if let Some(tap) = &mut self.tap {
             tap.push((from, frame.clone()));
         }
+        let (now, is_cut) = (self.now(), self.network.is_cut(from, target));
+        let stays = is_cut || self.machines[from].region.name == self.machines[target].region.name;
+        let left =
+            if stays { Some(now) } else { self.network.depart(from, lane, frame.len(), now) };
+        let Some(left) = left else { return self.count("frame: dropped at a thin link") };
         // About 300 Mbit/s.
-        let due =
-            self.now() + self.delay(from, target) + self.rng.u64(..MILLI) + frame.len() as u64 / 40;
-        let is_cut = self.network.is_cut(from, target);
+        let due = left + self.delay(from, target) + self.rng.u64(..MILLI) + frame.len() as u64 / 40;
         let due =
             if is_cut { Some(due) } else { self.network.queue(target, lane, frame.len(), due) };
         let Some(due) = due else { return self.count("frame: dropped at a thin link") };

@@ -29,6 +29,13 @@ pub struct Tokens {
     barriers: BTreeMap<u64, (u64, Vec<u64>)>,
 }
 
+impl Tokens {
+    /// Keeps later writes from following any token so far.
+    pub fn forget_issued(&mut self) {
+        self.issued.clear();
+    }
+}
+
 #[derive(Debug)]
 struct Issued {
     token: Token,

@@ -75,6 +75,11 @@ fn a_directory_that_moves_twice_waits_for_peers_that_pull_a_few_large_writes() {
             }
             move_directory(world, 3);
             world.boot(3);
+            // Each loss of the staged pieces costs 20 s, so after two of them the time begins again.
+            world.until("everywhere", |world| {
+                world.counts.get("pieces: staging failed") >= Some(&2)
+                    || [6, 7].iter().all(|key| world.holders(*key) == world.living())
+            })?;
             assert_everywhere(world, 7)?;
             assert_everywhere(world, 6)
         });

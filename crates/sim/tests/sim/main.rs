@@ -16,6 +16,7 @@ mod late_writes;
 mod latecomers;
 mod liveness;
 mod migrations;
+mod relays;
 mod seats;
 mod seeds;
 mod silence;

@@ -59,7 +59,11 @@ impl Inbox {
     /// The origins that hold something up, each with a peer that may have what is missing.
     pub fn obstacles(&self, needs: &Needs) -> BTreeMap<OriginId, SocketAddr> {
         let queued = self.queues.iter().map(|(origin, queue)| (*origin, queue.source));
-        needs.clone().into_iter().chain(queued).collect()
+        needs.clone().into_iter().chain(self.assembly.unpushed()).chain(queued).collect()
+    }
+
+    pub fn has_obstacles(&self) -> bool {
+        !self.is_empty() || self.assembly.unpushed().next().is_some()
     }
 
     /// Whether enough that was pulled is waiting, so that only what holds it up should be.

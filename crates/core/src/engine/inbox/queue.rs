@@ -46,6 +46,10 @@ impl Queue {
         self.txns.contains_key(&id.version)
     }
 
+    pub fn get(&self, id: TxnId) -> Option<&Txn> {
+        self.txns.get(&id.version).map(|(txn, _)| txn)
+    }
+
     pub fn head(&self) -> Option<&Txn> {
         self.txns.values().next().map(|(txn, _)| txn)
     }

@@ -17,6 +17,9 @@ use crate::txn::Piece;
 pub const UPLINK: u64 = 30;
 /// Sharing work costs a further crossing, so it must gain at least this.
 const WORTH_SHARING: Micros = 20 * MILLI;
+/// A helper may have to dial first, which takes longer than one transaction of fine pieces does
+/// here. So those are shared only with this much queued.
+const WORTH_SHARING_FINE: Micros = 300 * MILLI;
 /// With this much queued, spare copies would come too late to help, and only delay the rest.
 const TOO_BUSY_FOR_SPARES: Micros = 400 * MILLI;
 
@@ -147,8 +150,8 @@ impl Abroad {
         links: &Links<Errand>,
     ) -> Option<SocketAddr> {
         let start = self.busy_until.max(now);
-        // A helper has to dial first, which takes longer than a short transaction does here.
-        if start < now + WORTH_SHARING || batch.first().is_some_and(Piece::is_fine) {
+        let is_fine = batch.first().is_some_and(Piece::is_fine);
+        if start < now + if is_fine { WORTH_SHARING_FINE } else { WORTH_SHARING } {
             return None;
         }
         let one_copy = size(batch) as u64 / UPLINK;

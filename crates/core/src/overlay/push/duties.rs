@@ -1,5 +1,6 @@
 //! What a node does with a batch: the duty that came with it, and the hop that takes it on.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::message::{Batch, Duty, Message, PLANES, Plane, is_large, planes_of, size};
@@ -12,6 +13,8 @@ use crate::txn::Piece;
 
 /// About what a packet's headers add to a batch.
 const PACKET_BYTES: usize = 60;
+/// More than this for one region is left to repair. The first copies may only be held up.
+const MOST_RESENT_ABROAD: usize = 128 << 10;
 
 impl Push {
     /// Starts a batch of this node's own on its way.
@@ -144,7 +147,15 @@ impl Push {
     }
 
     pub(super) fn resend(&mut self, now: Micros, lost: Vec<Errand>, directory: &Directory) {
+        let mut abroad = BTreeMap::new();
         for errand in lost.into_iter().filter(|errand| now < errand.since + WORTH_RESENDING) {
+            if let Goal::Region(region) = &errand.goal {
+                let bytes: &mut usize = abroad.entry(region.clone()).or_default();
+                if *bytes >= MOST_RESENT_ABROAD {
+                    continue;
+                }
+                *bytes += size(&errand.batch);
+            }
             self.run(now, errand, directory);
         }
     }

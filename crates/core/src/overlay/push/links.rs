@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use super::mending::{Receiving, Sending};
-use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk};
+use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk, size};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::overlay::smooth;
 
@@ -24,6 +24,14 @@ const FAR: Micros = 300 * MILLI;
 const MAX_ROUND_TRIP: Micros = 5 * SECOND;
 /// An answer that takes this much longer than the quickest has waited in a queue.
 const QUEUED: Micros = 30 * MILLI;
+/// A link is jammed while answers take this much longer than the quickest, or do not come.
+const JAMMED: Micros = 250 * MILLI;
+/// What a jammed link to another region is still given: this many bytes, and as many again in this
+/// time. More would only wait in a queue, ahead of the pulls that bring each write just once. It is
+/// not nothing, since this node may be one that can send and not hear.
+const TRICKLE: (u64, Micros) = (64 << 10, 4 * SECOND);
+/// Such a link is asked to answer at least once in this many bytes, so that a jam shows early.
+const ASK_BYTES: usize = 32 << 10;
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
 
@@ -37,6 +45,7 @@ pub struct Target {
 struct Link<T> {
     near: bool,
     asked: Option<Micros>,
+    bytes_since_ask: usize,
     /// While an answer is awaited: until when, and after how many asks.
     awaited: Option<(Micros, u8)>,
     /// What was sent since the last ask that was answered, and when.
@@ -51,6 +60,12 @@ struct Link<T> {
     quickest: Micros,
     /// Since when every answer has been late, or has not come.
     late_since: Option<Micros>,
+    /// When the first ask since the last answer went.
+    unanswered_since: Option<Micros>,
+    /// Until when a late answer counts.
+    jammed_until: Micros,
+    /// When what it was given while jammed will have trickled through.
+    trickles_until: Micros,
     sending: Sending,
     receiving: Receiving,
 }
@@ -60,6 +75,7 @@ impl<T> Default for Link<T> {
         Self {
             near: false,
             asked: None,
+            bytes_since_ask: 0,
             awaited: None,
             unconfirmed: VecDeque::new(),
             answered: false,
@@ -70,6 +86,9 @@ impl<T> Default for Link<T> {
             tick_millis: 0,
             quickest: Micros::MAX,
             late_since: None,
+            unanswered_since: None,
+            jammed_until: 0,
+            trickles_until: 0,
             sending: Sending::default(),
             receiving: Receiving::default(),
         }
@@ -83,6 +102,26 @@ impl<T> Link<T> {
         let due = (now + round_trip + self.jitter + SLACK).next_multiple_of(GRID);
         self.awaited = Some((due, tries));
         due
+    }
+
+    fn is_ask_due(&self, now: Micros, duty: &Duty) -> bool {
+        self.bytes_since_ask >= ASK_BYTES || self.asked.is_none_or(|at| now >= at + duty.ask_gap())
+    }
+
+    /// Whether a batch is worth sending. Repair brings one that is not.
+    fn takes(&mut self, now: Micros, duty: &Duty, batch: &Batch) -> bool {
+        let grace = if duty.is_spare(batch) { SLACK } else { JAMMED };
+        let patience = self.round_trip.unwrap_or(FAR) + grace;
+        let is_silent = self.unanswered_since.is_some_and(|since| now > since + patience);
+        if self.near || batch.is_empty() || !is_silent && now >= self.jammed_until {
+            return true;
+        }
+        let (bytes, time) = TRICKLE;
+        let has_room = self.trickles_until < now + time;
+        if has_room {
+            self.trickles_until = self.trickles_until.max(now) + size(batch) as u64 * time / bytes;
+        }
+        has_room
     }
 
     fn doubt(&mut self) -> impl Iterator<Item = T> {
@@ -147,16 +186,24 @@ impl<T> Links<T> {
     }
 
     pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
+        let link = self.links.entry(to.addr).or_default();
+        link.near = to.near;
+        if !link.takes(now, &duty, &batch) {
+            if link.is_ask_due(now, &duty) {
+                self.probe(now, to);
+            }
+            return;
+        }
         if is_bulk(&batch) {
             // It may wait long in its lane, so the ask goes by itself.
             self.out.push((to.addr, Message::Work { ask: None, number: 0, duty, batch }));
             return self.send(now, to, Duty::Probe, Batch::default(), fallback);
         }
-        let link = self.links.entry(to.addr).or_default();
-        link.near = to.near;
-        let asks = link.asked.is_none_or(|asked| now >= asked + duty.ask_gap());
+        link.bytes_since_ask += if to.near { 0 } else { size(&batch) };
+        let asks = link.is_ask_due(now, &duty);
         if asks {
-            link.asked = Some(now);
+            (link.asked, link.bytes_since_ask) = (Some(now), 0);
+            link.unanswered_since.get_or_insert(now);
         }
         if !link.doubted {
             link.unconfirmed.extend(fallback.map(|fallback| (now, fallback)));
@@ -213,6 +260,10 @@ impl<T> Links<T> {
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
         (link.tick_millis, link.quickest) = (tick_millis, link.quickest.min(sample));
         link.late_since = link.late_since.or(Some(now)).filter(|_| sample > link.quickest + QUEUED);
+        link.unanswered_since = None;
+        if sample > link.quickest + JAMMED {
+            link.jammed_until = now + (sample - link.quickest).min(SECOND);
+        }
         while link.unconfirmed.pop_front_if(|(sent, _)| *sent + sample <= now).is_some() {}
         let round_trip = smooth(link.round_trip, sample);
         link.jitter = (link.jitter - link.jitter / 16).max(sample - round_trip).min(MAX_JITTER);

@@ -83,6 +83,12 @@ pub struct Beat {
 }
 
 impl Duty {
+    /// Whether the first plane brings the same batch to the same regions.
+    pub fn is_spare(&self, batch: &[Piece]) -> bool {
+        matches!(self, Self::Enter(plane) | Self::Detour(plane, _) if *plane != Plane::First)
+            && !is_large(batch)
+    }
+
     /// How often the receiver is asked whether it is alive. That is most often where many nodes
     /// wait behind a silent one and no other plane serves them.
     pub fn ask_gap(&self) -> Micros {

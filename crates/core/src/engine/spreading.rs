@@ -1,0 +1,71 @@
+//! Keeps a node's chores from making other writes wait for large ones that are still on their way.
+//!
+//! Writes come to depend on a seal, which lies behind all that its publisher wrote before. And a
+//! report depends on the end of each ended origin, with the reporter's own writes behind it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Engine;
+use crate::ids::{Micros, OriginId, SECOND, TxnId};
+use crate::txn::{PIECE_BYTES, Txn};
+
+/// A chore waits while a neighbour lacks this much of an origin's long transactions.
+const MUCH_BYTES: usize = 2 << 20;
+/// Any write should have spread in this time, so no chore waits for longer.
+const LONGEST: Micros = 30 * SECOND;
+const REMEMBERED: usize = 1024;
+
+#[derive(Debug, Default)]
+pub struct Spreading {
+    /// The long transactions that were lately committed here, oldest first, each with when.
+    recent: VecDeque<(Micros, TxnId, usize)>,
+    seal: Delay,
+    report: Delay,
+}
+
+/// Since when a chore has had a reason to wait.
+#[derive(Debug, Default)]
+struct Delay(Option<Micros>);
+
+impl Delay {
+    /// If large writes never end, the chore gets one turn in every few.
+    fn goes_on(&mut self, now: Micros, has_reason: bool) -> bool {
+        self.0 = has_reason.then(|| self.0.unwrap_or(now));
+        self.0.is_some_and(|since| (now - since) % (LONGEST + LONGEST / 4) < LONGEST)
+    }
+}
+
+impl Spreading {
+    pub fn on_committed(&mut self, now: Micros, txn: &Txn) {
+        if txn.encoded_len() > PIECE_BYTES {
+            self.recent.drain(..usize::from(self.recent.len() == REMEMBERED));
+            self.recent.push_back((now, txn.id(), txn.encoded_len()));
+        }
+    }
+}
+
+impl Engine {
+    /// The origins of which some neighbour lacks much.
+    fn unspread(&mut self, now: Micros) -> Vec<OriginId> {
+        let recent = &mut self.spreading.recent;
+        while recent.pop_front_if(|(at, ..)| *at + LONGEST < now).is_some() {}
+        let mut lacked = BTreeMap::<_, usize>::new();
+        for (_, id, bytes) in recent.iter().filter(|it| self.repair.is_lacked(now, it.1)) {
+            *lacked.entry(id.origin).or_default() += bytes;
+        }
+        lacked.into_iter().filter(|(_, bytes)| *bytes >= MUCH_BYTES).map(|it| it.0).collect()
+    }
+
+    /// Whether to leave the next seal to another voter.
+    pub(super) fn puts_off_seal(&mut self, now: Micros) -> bool {
+        let has_reason = self.unspread(now).contains(&self.origin);
+        self.spreading.seal.goes_on(now, has_reason)
+    }
+
+    /// An unclaimed origin spreads only through a report, so that one does not wait.
+    pub(super) fn puts_off_report(&mut self, now: Micros) -> bool {
+        let (unspread, held) = (self.unspread(now), self.inbox.admitted());
+        let is_named = |origin: &OriginId| held.is_ended(*origin) && !held.is_unclaimed(*origin);
+        self.spreading.report.goes_on(now, unspread.iter().any(is_named))
+    }
+}

@@ -116,7 +116,7 @@ async fn catalog_queries_and_savepoints_keep_to_the_budget() {
     client.batch_execute(&format!("BEGIN;{}COMMIT", "SAVEPOINT a;".repeat(5000))).await.unwrap();
 
     let set = |name| format!("SET {name} = '{}';", "x".repeat(8000));
-    let settings = ["jit", "lock_timeout", "search_path", "client_min_messages"].map(set).concat();
+    let settings = ["jit", "IntervalStyle", "search_path", "client_min_messages"].map(set).concat();
     let savepoints = format!("{settings}BEGIN;{}", "SAVEPOINT a;".repeat(9999));
     let error = client.batch_execute(&savepoints).await.unwrap_err();
     assert_eq!(error.code().unwrap().code(), "53000", "{error:?}");

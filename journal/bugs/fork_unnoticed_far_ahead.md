@@ -1,8 +1,8 @@
 # A fork went unnoticed once one side was 256 decrees ahead
 
-**Found by** reading the code, and then staged in the simulator.
+**Found by** reading the code, and then staged in the simulator and on real processes.
 
-**How it showed.** Force split a fleet, and one side passed over 256 more decrees than the other. After the heal neither reported a fork. The side ahead also took the other's decrees for repeats of its own, and the writes after them.
+**How it showed.** Force split a fleet, and one side passed over 256 more decrees than the other. After the heal neither reported a fork. The side ahead also took the other's decrees for repeats of its own, and the writes after them, so the two sides' rows merged in silence.
 
 **Cause.** A node compared a peer's latest digest with its own for that number, and kept only 256. Seals use those up in minutes.
 

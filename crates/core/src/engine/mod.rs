@@ -273,11 +273,14 @@ impl Engine {
             Event::Installed(ledger) => {
                 self.durable = *ledger;
                 self.inbox.reset(&self.durable);
-                self.repair.on_snapshot_ended(steady);
+                self.repair.on_installed(steady);
                 self.on_members_changed();
                 self.on_progress(now);
                 self.answer_reach(steady);
                 self.timers.exchange_now();
+                if self.is_ready() {
+                    self.look_for_other_sides(steady);
+                }
             }
             // Repair brings it again, and meanwhile nothing else must wait for it to commit.
             Event::Skipped => self.inbox.reset(&self.durable),

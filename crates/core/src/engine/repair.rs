@@ -63,6 +63,8 @@ pub struct Repair {
     forecast: Option<Forecast>,
     /// When the last snapshot began and ended.
     last_snapshot: (Micros, Micros),
+    /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
+    merging_until: Micros,
     snapshot: Snapshot,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
@@ -112,6 +114,7 @@ impl Repair {
             pulls: Pulls::default(),
             forecast: None,
             last_snapshot: (0, 0),
+            merging_until: 0,
             snapshot: Snapshot::Unneeded(0),
             donors: None,
             trailing: None,
@@ -254,7 +257,12 @@ impl Repair {
         }
         match rest {
             Rest::Nothing => false,
-            Rest::Gone => self.plan_snapshot(now, GONE_GRACE, from, wants),
+            Rest::Gone => {
+                let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
+                let goes_on = around.ready && is_long && now < self.merging_until;
+                let grace = if goes_on { DONOR_GRACE } else { GONE_GRACE };
+                self.plan_snapshot(now, grace, from, wants)
+            }
             Rest::More(left) => {
                 if let Some(view) = self.views.get_mut(&from) {
                     (view.seen_at, view.pull_at) = (now, Some(now));
@@ -289,6 +297,12 @@ impl Repair {
     pub fn on_unreachable(&mut self, peer: SocketAddr) {
         self.views.remove(&peer);
         self.pulls.on_unreachable(peer);
+    }
+
+    /// After a partition of many sides one snapshot is not enough, so the next need not wait.
+    pub fn on_installed(&mut self, now: Micros) {
+        self.on_snapshot_ended(now);
+        (self.snapshot, self.merging_until) = (Snapshot::Unneeded(now), now + VIEW_LIFE);
     }
 
     pub fn on_snapshot_ended(&mut self, now: Micros) {
@@ -492,7 +506,10 @@ impl Repair {
         let others =
             self.views.iter().filter(|(peer, view)| *peer != ahead && suits(&view.summary));
         let donors = others.map(|(peer, _)| *peer).chain([*ahead]).collect();
-        let donors = by_distance(donors, around.nearest);
+        let mut donors = by_distance(donors, around.nearest);
+        let gain = |peer: &_| self.views.get(peer).map_or(0, |it| it.summary.lacked_by(ledger));
+        let most = donors.iter().map(gain).max().unwrap_or(0) / 10 * 9;
+        donors.sort_by_cached_key(|peer| std::cmp::Reverse(gain(peer).min(most)));
         self.donors = Some(donors);
         self.snapshot = Snapshot::Running(now);
     }

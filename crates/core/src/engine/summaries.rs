@@ -171,6 +171,14 @@ impl Engine {
         }
     }
 
+    /// Near peers have mostly merged with the same sides as this node, so it asks any.
+    pub(super) fn look_for_other_sides(&mut self, now: Micros) {
+        self.refresh_nearest(now);
+        for peer in self.rng.choose_multiple(self.nearest.iter().copied(), DONORS_ASKED) {
+            self.send_summary(peer, Some(Purpose::Exchange), None);
+        }
+    }
+
     pub(super) fn send_summary(
         &mut self,
         to: SocketAddr,

@@ -8,7 +8,7 @@ use super::Ledger;
 use crate::ids::{Micros, OriginId, SECOND, Stamp};
 
 /// Changes reach back this much further than their asker needs, so that they also serve its
-/// neighbours.
+/// neighbours. Of an origin whose writes it has all of, they bring only what is this new.
 const SLACK: Micros = 3 * SECOND;
 /// Pages go to a peer that lacks this many times as many transactions as it alone holds.
 const LOPSIDED: u64 = 4;
@@ -73,12 +73,16 @@ impl Ledger {
     pub fn base_for(&self, peer: &Base) -> Option<Base> {
         // Pulls that began before the ask have taken each of the peer's neighbours a different way
         // into what they all lack, so that is sent from where the earliest origin stops.
-        let lacks = |(origin, time): &(_, Micros)| peer.time(*origin) < *time;
-        let known = self.ends().filter(|(origin, _)| peer.times.contains_key(origin));
-        let cut = known.filter(lacks).map(|(origin, _)| peer.time(origin)).min().unwrap_or(0);
-        let leave_out = |end @ (origin, time): (_, Micros)| {
-            let held = if lacks(&end) { cut.min(peer.time(origin)) } else { peer.time(origin) };
-            Some((origin, time.min(held.saturating_sub(SLACK)))).filter(|end| end.1 > peer.floor)
+        let lacks = |(origin, wrote): &(_, Micros)| peer.time(*origin) < *wrote;
+        let lacked: BTreeMap<_, _> = self.write_times().filter(lacks).collect();
+        let known = lacked.keys().filter(|origin| peer.times.contains_key(origin));
+        let cut = known.map(|origin| peer.time(*origin)).min().unwrap_or(0);
+        let newest = self.ends().map(|(_, time)| time).max().unwrap_or(0);
+        let leave_out = |(origin, time): (_, Micros)| {
+            let held = peer.time(origin);
+            let shared = if lacked.contains_key(&origin) { cut.min(held) } else { newest };
+            let until = time.min(held).min(shared.saturating_sub(SLACK));
+            (until > peer.floor).then_some((origin, until))
         };
         let floor = peer.floor.min(self.prune_point());
         let times = self.ends().filter_map(leave_out).collect();

@@ -1,3 +1,4 @@
+mod bases;
 mod landmarks;
 mod members;
 mod migrations;

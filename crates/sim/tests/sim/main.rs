@@ -15,6 +15,7 @@ mod large_decrees;
 mod late_writes;
 mod latecomers;
 mod liveness;
+mod many_sides;
 mod migrations;
 mod relays;
 mod seats;

@@ -1,12 +1,20 @@
-# A large write by one voter holds up other nodes' small writes
+# A large write by one voter held up other nodes' small writes
 
 **Found by** an independent test that checked recorded histories, run by a model.
 
 **How it showed.** With no fault, the voter that proposes seals committed 24 MB over links of 20 Mbit/s. Its neighbour's one-row inserts
-stopped reaching the far region for 28 s, and an `other_region` insert got 504. The same happens when any node restarts just after a large
+stopped reaching the far region for 28 s, and an `other_region` insert got 504. The same happened when any node restarted just after a large
 write.
 
-**Cause, by reading.** A write after pruning depends on the transaction that published the seal, and that lies behind its publisher's large
+**Cause.** A write after pruning depends on the transaction that published the seal, and that lay behind its publisher's large
 write. Reports depend on the end of each ended origin in the same way.
 
-**Open.** No fix has been tried. `known-issues/large_write_of_sealer_stalls_other_origins.py` shows it, and is expected to fail.
+**Fix.** The dependencies stay, and the chores wait. While a neighbour's summary lacks 2 MiB of a voter's transactions of over 64 KiB, that
+voter proposes no seal, and the turn passes to the next. While one lacks as much of an ended origin, a node puts off its report. Neither waits for over 30 s.
+
+**Considered.** A write could depend on the pruned deletes in place of the seal, but that is a dependency on every origin that has deleted.
+
+**Cost.** Pruning can come up to 30 s later. A seal whose vote has begun when the large write commits is still published behind it, and so
+is any other decree of that node. Small writes then wait as before, until the large one has spread.
+
+**Test.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` in `crates/sim/tests/sim/relays.rs`.

@@ -54,3 +54,21 @@ fn a_node_that_returns_on_a_thin_link_fetches_what_it_missed_once() {
     let received = received(&away);
     assert!(received < MISSED * 6 / 5, "{received} bytes");
 }
+
+#[test]
+fn a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only() {
+    const MISSED: u64 = 2_000_000;
+    let fleet = TestFleet::up(3, 3);
+    let (writer, away) = (fleet.n(0), fleet.n(2));
+    fleet.partition("n2").unwrap();
+    let is_missed = |node: &Http| node.members().iter().any(|it| it["alive"] == false);
+    eventually("its peers miss it", || is_missed(&writer) && is_missed(&fleet.n(1)));
+    (0..500).for_each(|id| insert(&writer, id, MISSED / 500));
+    fleet.set_links(LinkSettings { wan_mbit: Some(1.5), ..LinkSettings::default() }).unwrap();
+    let before = received(&away);
+    fleet.heal().unwrap();
+    eventually("it has caught up", || away.count() == 500);
+    // Neither pushes that were queued for it nor its audit may bring the same rows again.
+    let received = received(&away) - before;
+    assert!(received < MISSED * 3 / 2, "{received} bytes");
+}

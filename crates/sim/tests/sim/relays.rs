@@ -180,3 +180,15 @@ fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "µs, and")]
+fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {
+    play((30, 30), 250_000, |world| {
+        let cut = world.isolate(&[ORIGIN]);
+        let last = write(world, ORIGIN, 60, 50_000, 30 * MILLI)?;
+        world.run(6 * SECOND)?;
+        world.network.heal(cut);
+        spreads(world, last, 30, usize::MAX)
+    });
+}

@@ -13,7 +13,7 @@ use crate::identity::Identity;
 use crate::recovery::Recovered;
 use crate::replica::Replica;
 use crate::shown::mark;
-use crate::{Directory, Error, random_id, recovery, replies, set_aside, stranded};
+use crate::{Directory, Error, random_id, rebuild, recovery, replies, set_aside, stranded};
 
 impl Directory {
     /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
@@ -36,7 +36,15 @@ impl Directory {
         if recovery::holds_nothing(self)? && !set_aside::take_back(self)? {
             return Err(Error::NoData(self.path().to_owned()));
         }
-        let mut db = match recovery::recover_in_place(self, &Options::default()) {
+        let options = Options::default();
+        let recovered = match recovery::recover_in_place(self, &options) {
+            Err(Error::Damaged(why)) if rebuild::set_log_aside(self, &options, &why)? => {
+                tracing::warn!("{why}; the log's writes that data.db cannot take will be stranded");
+                recovery::recover_in_place(self, &options)
+            }
+            other => other,
+        };
+        let mut db = match recovered {
             Ok(Recovered { mut replica, .. }) => {
                 set_aside::replay(self, &mut replica)?;
                 set_aside::salvage(self, &replica.ledger);

@@ -5,7 +5,6 @@ use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_store::Database;
 
-use crate::directory::remove_if_there;
 use crate::identity::Identity;
 use crate::ledger_tail::LedgerTail;
 use crate::recovery::{IF_ALONE, Recovered, recover_in_place};
@@ -43,7 +42,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     let recovered = match recover_in_place(dir, options) {
         Err(Error::Damaged(_)) if files != Files::Both => {
             let rest = if files == Files::Log { Files::Tables } else { Files::Log };
-            set_aside::move_files(rest, dir.path(), &folder)?;
+            set_aside::move_aside(dir, rest, &folder)?;
             set_aside::discard_live_files(dir)?;
             files = Files::Both;
             recover_in_place(dir, options)?
@@ -53,7 +52,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     let place = folder.display();
     let outcome = match files {
         Files::Tables => {
-            remove_if_there(&folder)?;
+            set_aside::remove(&folder)?;
             "data.db was built again from the log".into()
         }
         Files::Log => format!(
@@ -65,6 +64,16 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
         ),
     };
     Ok(Recovered { warning: Some(format!("{reason}; {outcome}")), ..recovered })
+}
+
+/// Sets the log aside if the tables can do without it, and says whether it did.
+pub fn set_log_aside(dir: &Directory, options: &Options, reason: &str) -> Result<bool, Error> {
+    holds(save_ledger_from_its_tail(dir, options))?;
+    let stands_alone = holds(tables_stand_alone(dir, options))?;
+    if stands_alone {
+        set_aside::put(dir, Files::Log, reason)?;
+    }
+    Ok(stands_alone)
 }
 
 /// Makes the tables do without the log that they have applied. Says whether that changed anything.

@@ -4,6 +4,7 @@
 //! old log has. If it then holds all that it did, it is the same member again. Otherwise it comes to
 //! the fleet like a copy of its old directory, and what it could not apply is stranded.
 
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -22,6 +23,8 @@ use crate::stranded::Basis;
 use crate::{Directory, Error, Rebuilding, replies, stranded};
 
 const FOLDER: &str = "set-aside";
+/// The way from a folder to the directory's log.
+const LIVE_LOG: &str = "../../log";
 /// Says why the files were set aside.
 const REASON: &str = "reason";
 /// Marks a folder whose log has been applied.
@@ -62,8 +65,29 @@ pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
     let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
     let _ = fs::copy(dir.path().join(identity::SPARE), folder.join(identity::SPARE));
     meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
-    move_files(files, dir.path(), &folder)?;
+    move_aside(dir, files, &folder)?;
     Ok(folder)
+}
+
+/// A log that is a link or a mount point stays on its own disk, since this one may have no room for it.
+pub fn move_aside(dir: &Directory, files: Files, folder: &Path) -> io::Result<()> {
+    let (log, moved) = (dir.log_path(), folder.join(LOG));
+    let moves_log = files != Files::Tables && log.exists();
+    if moves_log && (log.is_symlink() || fs::rename(&log, &moved).is_err()) {
+        let place = tempfile::Builder::new().prefix("set-aside-").tempdir_in(&log)?.keep();
+        fs::set_permissions(&place, log.metadata()?.permissions())?;
+        meshrow_log::sync_dir(&log)?;
+        symlink(Path::new(LIVE_LOG).join(place.file_name().unwrap_or_default()), moved)?;
+    }
+    move_files(files, dir.path(), folder)
+}
+
+/// Removes a folder, and its log wherever that is.
+pub fn remove(folder: &Path) -> io::Result<()> {
+    if let Some(log) = folder.join(LOG).read_link().ok().filter(|it| it.starts_with(LIVE_LOG)) {
+        remove_if_there(&folder.join(log))?;
+    }
+    remove_if_there(folder)
 }
 
 /// Puts the last folder's files in the place of the directory's, which are discarded.
@@ -71,12 +95,13 @@ pub fn take_back(dir: &Directory) -> io::Result<bool> {
     let Some(folder) = folders(dir)?.pop() else { return Ok(false) };
     discard_live_files(dir)?;
     move_files(Files::Both, &folder, dir.path())?;
-    fs::remove_dir_all(folder)?;
+    remove(&folder)?;
     Ok(true)
 }
 
 pub fn discard_live_files(dir: &Directory) -> io::Result<()> {
-    move_files(Files::Both, dir.path(), dir.scratch_folder()?.path())
+    if_there(meshrow_log::remove_log(&dir.log_path()))?;
+    move_files(Files::Tables, dir.path(), dir.scratch_folder()?.path())
 }
 
 pub fn move_files(files: Files, from: &Path, to: &Path) -> io::Result<()> {
@@ -157,15 +182,16 @@ fn member_of(
     Ok(Some(identity.member).filter(|id| is_same && ledger.member(*id).is_some()))
 }
 
-/// Says whether the replica then holds every record.
+/// Says whether the replica then holds every record that was not given up.
 fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
     let (mut count, mut bytes, mut holds_all) = (0, 0, true);
     replica.begin()?;
-    for record in log.reader().intact() {
+    for (is_given_up, record) in log.reader().intact_with_standing() {
         holds_all &= record.is_ok();
         let Ok(record) = record else { continue };
         bytes += record.note.len();
-        let txn = Some(record.payload).filter(|_| !replica.ledger.contains(record.id));
+        let is_wanted = !is_given_up && !replica.ledger.contains(record.id);
+        let txn = Some(record.payload).filter(|_| is_wanted);
         let txn = txn.and_then(|payload| Txn::decode(payload).ok());
         if let Some(txn) = txn.filter(|txn| replica.ledger.check(txn) == Verdict::Ready) {
             match replica.carry_out(&txn) {
@@ -179,7 +205,7 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
         }
         // The retry of one that will be stranded must not run either.
         replies::save(&mut replica.db, &record.note)?;
-        holds_all &= replica.ledger.contains(record.id);
+        holds_all &= is_given_up || replica.ledger.contains(record.id);
         if bytes > BATCH_BYTES {
             replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;
             bytes = 0;
@@ -195,7 +221,7 @@ pub fn salvage(dir: &Directory, fleet: &Ledger) {
     let folders = folders(dir).unwrap_or_default();
     for folder in folders.iter().filter(|folder| !folder.join(SALVAGED).exists()) {
         let tidied = match salvage_folder(dir, folder, fleet) {
-            Ok(true) => remove_if_there(folder),
+            Ok(true) => remove(folder),
             Err(Error::Storage(why)) => Err(io::Error::other(why)),
             _ => {
                 tracing::warn!(

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
@@ -21,26 +21,39 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     sync_dir(path.parent().unwrap_or(Path::new(".")))
 }
 
-/// Moves the log in `from` to `to`, which has none. Either folder may be a link or a mount point,
-/// and then stays where it is. A crash leaves the whole log in at least one of them.
+/// Moves the log's files from the folder `from` to the folder `to`, which has no log. They are copied
+/// only if they cannot be renamed. A crash leaves each in at least one of the two, and the log's end in `from`
+/// unless `to` has all.
 pub fn move_log(from: &Path, to: &Path) -> io::Result<()> {
     if from.symlink_metadata()?.is_dir() && !to.exists() && fs::rename(from, to).is_ok() {
         return Ok(());
     }
-    let mut files = from.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-    files.retain(|path| path.is_file());
-    // The oldest segment goes first, so that what is left is always the end of the log.
-    files.sort();
+    let files = files_of_log(from)?;
     fs::create_dir_all(to)?;
     for file in &files {
-        let copy = to.join(file.file_name().unwrap_or_default());
-        fs::copy(file, &copy)?;
-        File::open(copy)?.sync_all()?;
+        let moved = to.join(file.file_name().unwrap_or_default());
+        if fs::rename(file, &moved).is_err() {
+            fs::copy(file, &moved)?;
+            File::open(moved)?.sync_all()?;
+        }
     }
     sync_dir(to)?;
     sync_dir(to.parent().unwrap_or(to))?;
-    files.iter().try_for_each(fs::remove_file)?;
-    sync_dir(from)
+    remove_log(from)
+}
+
+/// Removes the log's files. Their folder stays, since it may be a link or a mount point.
+pub fn remove_log(dir: &Path) -> io::Result<()> {
+    files_of_log(dir)?.iter().try_for_each(fs::remove_file)?;
+    sync_dir(dir)
+}
+
+/// The oldest segment comes first, so that what a removal leaves is always the end of the log.
+fn files_of_log(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = dir.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|path| path.is_file());
+    files.sort();
+    Ok(files)
 }
 
 /// Maps part of a file, so that large values cost page cache and no heap.

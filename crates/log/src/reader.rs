@@ -15,7 +15,10 @@ use crate::{Error, Position, Record};
 
 /// A view of the log's synced records. Clones share it.
 #[derive(Clone, Debug)]
-pub struct Reader(Arc<RwLock<Vec<Part>>>);
+pub struct Reader {
+    parts: Arc<RwLock<Vec<Part>>>,
+    floor: Position,
+}
 
 /// The answer to a pull.
 #[derive(Debug, Default)]
@@ -27,17 +30,17 @@ pub struct Pulled {
 }
 
 impl Reader {
-    pub(crate) fn new(parts: Vec<Part>) -> Self {
-        Self(Arc::new(RwLock::new(parts)))
+    pub(crate) fn new(parts: Vec<Part>, floor: Position) -> Self {
+        Self { parts: Arc::new(RwLock::new(parts)), floor }
     }
 
     /// The segments, oldest first. There is always one.
     pub(crate) fn parts(&self) -> RwLockReadGuard<'_, Vec<Part>> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
+        self.parts.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) fn parts_mut(&self) -> RwLockWriteGuard<'_, Vec<Part>> {
-        self.0.write().unwrap_or_else(PoisonError::into_inner)
+        self.parts.write().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Where the oldest kept segment begins.
@@ -96,11 +99,17 @@ impl Reader {
 
     /// The record at a position that [`crate::Log::append`] returned.
     pub fn read(&self, at: Position) -> Result<Record, Error> {
-        self.replay(at)?.next().ok_or(Error::OutOfRange(at))?.map(|(_, record)| record)
+        self.history(at)?.next().ok_or(Error::OutOfRange(at))?.map(|(_, record)| record)
     }
 
-    /// Every record from `from`, a position between records, to the present end.
+    /// Every record from `from`, a position between records, to the present end. None of them may
+    /// have been [given up](crate::Log::give_up).
     pub fn replay(&self, from: Position) -> Result<Replay, Error> {
+        if from < self.floor { Err(Error::OutOfRange(from)) } else { self.history(from) }
+    }
+
+    /// The same, for records that are only looked at. They may have been given up.
+    pub fn history(&self, from: Position) -> Result<Replay, Error> {
         if from < self.start() || from > self.end() {
             return Err(Error::OutOfRange(from));
         }
@@ -111,9 +120,19 @@ impl Reader {
 
     /// Every record that was found when the log was opened or added since, stepping over damage.
     pub fn intact(&self) -> impl Iterator<Item = Result<Record, Error>> + use<> {
+        self.intact_with_standing().map(|(_, record)| record)
+    }
+
+    /// The same, each with whether it was [given up](crate::Log::give_up).
+    pub fn intact_with_standing(
+        &self,
+    ) -> impl Iterator<Item = (bool, Result<Record, Error>)> + use<> {
         let stops: Vec<_> = self.parts().iter().map(|p| (p.segment.clone(), p.offsets())).collect();
-        stops.into_iter().flat_map(|(segment, offsets)| {
-            offsets.into_iter().map(move |offset| Ok(segment.read(offset.into())?.0))
+        let floor = self.floor;
+        stops.into_iter().flat_map(move |(segment, offsets)| {
+            offsets.into_iter().map(u64::from).map(move |offset| {
+                (segment.start + offset < floor, segment.read(offset).map(|(record, _)| record))
+            })
         })
     }
 

@@ -13,7 +13,7 @@ use crate::mark::Mark;
 use crate::parity::Parity;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
-use crate::{Cut, Error, Faults, Position, Reader, files};
+use crate::{Cut, Error, Faults, Position, Reader, files, floor};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
@@ -97,7 +97,7 @@ impl Log {
             mark: Mark::open_file(dir)?,
             dir: dir.to_owned(),
             options,
-            reader: Reader::new(parts),
+            reader: Reader::new(parts, floor::read(dir, active.log_id)?),
             active,
             synced: len,
             written: len,
@@ -282,6 +282,12 @@ impl Log {
         self.sync()?;
         self.roll()?;
         Ok(self.active.start)
+    }
+
+    /// From the next `open`, no replay passes through the records so far. They can still be read.
+    pub fn give_up(&mut self) -> Result<(), Error> {
+        self.sync()?;
+        Ok(floor::write(&self.dir, self.id(), self.end())?)
     }
 
     /// The position up to which `trim` must go for the log to have at most about `max_bytes`, if

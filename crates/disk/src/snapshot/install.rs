@@ -257,6 +257,8 @@ impl Handover for Files<'_, '_> {
         let writer = &mut *self.writer;
         (writer.member, writer.restart) = (MemberId(random_id()?), true);
         Identity::save(writer.dir, writer.member, &mut writer.replica)?;
+        // Its stranded writes are the operator's to replay or discard, and no repair may apply them.
+        writer.replica.log.give_up()?;
         // Until it has caught up, it may lack writes of its own that the fleet has.
         Ok(writer.replica.db.set_hidden(true)?)
     }

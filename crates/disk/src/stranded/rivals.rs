@@ -73,7 +73,7 @@ impl Rivals {
     /// Reads on, through all that `ledger` holds. The log ended at `end` with that ledger.
     pub fn read(&mut self, log: &Reader, end: Position, ledger: &Ledger) -> Result<(), Error> {
         // A part that cannot be read is a gap like any other.
-        let records = log.replay(self.read_to.max(log.start())).into_iter().flatten();
+        let records = log.history(self.read_to.max(log.start())).into_iter().flatten();
         for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
             let txn = Txn::decode(record.payload).ok().filter(|txn| ledger.contains(txn.id()));
             let Some(txn) = txn else { continue };

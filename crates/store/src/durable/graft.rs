@@ -39,6 +39,10 @@ impl Graft {
     /// Call it on the writer's thread, between transactions.
     pub(crate) fn begin(writer: &Connection, path: &Path) -> Result<Self> {
         let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
+        if main.has_failed_to_sync() {
+            // No graft can be committed until the file has been opened and repaired again.
+            return Err(Error::Storage("a sync failed during the last snapshot".into()));
+        }
         let head_len = hold.pages as usize * hold.page_size;
         Ok(Self {
             found_len: Some(main.file().metadata()?.len().max(head_len as u64)),
@@ -121,5 +125,23 @@ impl Drop for Graft {
             // If it fails, a later checkpoint does it.
             let _ = self.main.shrink(len as usize, || self.main.file().set_len(len));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Database;
+
+    #[test]
+    fn after_a_failed_sync_no_graft_begins_until_the_file_is_opened_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("data.db");
+        let mut db = Database::open(&path).unwrap();
+        let graft = db.begin_graft().unwrap();
+        graft.main.synced(Err(std::io::Error::other("EIO"))).unwrap_err();
+        drop(graft);
+        assert!(db.begin_graft().is_err());
+        drop(db);
+        Database::open(&path).unwrap().begin_graft().unwrap().sync().unwrap();
     }
 }

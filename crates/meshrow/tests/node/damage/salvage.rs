@@ -9,6 +9,7 @@ use super::{back_up, dir_of, fleet_with_rows, flip_in, write_until_the_log_is_cu
 use crate::harness::{Http, TestFleet, eventually};
 use crate::process::{Process, meshrow};
 
+const FIRST_SEGMENT: &str = "log/0000000000000000.log";
 const UNSENT: &str = "SELECT value FROM items WHERE id = -1";
 
 /// The writer saves the identity anew whenever it looks whether to cut the log.
@@ -197,4 +198,72 @@ fn a_node_that_starts_from_anothers_backup_knows_none_of_its_keys() {
     node.http.await_health();
     node.http.write_keyed("boot", "", register).ok();
     assert_eq!(node.http.count(), 2);
+}
+
+#[test]
+fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
+    // With a member away nothing is sealed, so the retired member's writes could still be applied.
+    let fleet = TestFleet::up(5, 1);
+    let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
+    node.write("INSERT INTO items VALUES (1, 'wanted')").ok();
+    fleet.converge();
+    back_up(&node, &backup);
+    fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
+    node.write("DELETE FROM items").ok();
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    node.post("/v1/stranded/discard", "").ok();
+    fleet.stop("n2").unwrap();
+
+    // The log continues the backup, and reaches back to the fleet's founding too.
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    assert!(meshrow("restore", &dir, &[]).arg(&backup).status().unwrap().success());
+    come_back(&fleet);
+    let token = node.write("INSERT INTO items VALUES (2, 'later')").token();
+    assert_eq!(fleet.n(0).rows_after(&token, "SELECT id FROM items"), json!([[1], [2]]));
+    assert_eq!(node.get("/v1/stranded").ok()["transactions"], json!([]));
+}
+
+#[test]
+fn a_log_on_its_own_disk_is_set_aside_there_and_removed_after_the_rebuild() {
+    let fleet = fleet_with_rows();
+    let (dir, elsewhere) = (dir_of(&fleet, "n2"), fleet.dir().join("other-disk"));
+    fleet.partition("n2").unwrap();
+    fleet.n(2).write("INSERT INTO items VALUES (-1, 'unsent')").ok();
+    fleet.kill("n2").unwrap();
+    fs::rename(dir.join("log"), &elsewhere).unwrap();
+    std::os::unix::fs::symlink(&elsewhere, dir.join("log")).unwrap();
+    fs::remove_file(dir.join("data.db")).unwrap();
+    fleet.run(meshrow_fleet::Verb::Start { names: "n2".into(), wait: Default::default() }).unwrap();
+    eventually("it rebuilds", || fleet.n(2).get("/v1/health").body.contains("files were damaged"));
+    let old_log = dir.join("set-aside/0001/log").canonicalize().unwrap();
+    assert!(old_log.starts_with(elsewhere.canonicalize().unwrap()), "{old_log:?}");
+
+    fleet.heal().unwrap();
+    fleet.n(2).await_health();
+    assert_eq!(fleet.n(2).rows(UNSENT), json!([["unsent"]]));
+    eventually("the old log is gone", || !old_log.exists());
+}
+
+#[test]
+fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
+    back_up(&node, &backup);
+    fleet.stop("n2").unwrap();
+    write_until_the_log_is_cut(&fleet.n(0), &dir_of(&fleet, "n0"));
+    eventually("both logs are cut", || !dir_of(&fleet, "n1").join(FIRST_SEGMENT).exists());
+    come_back(&fleet);
+    assert_eq!(node.status()["counters"]["snapshots_installed"], 1);
+    node.write("UPDATE items SET value = 'after the snapshot' WHERE id = 0").ok();
+    fleet.stop("n2").unwrap();
+
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    assert!(meshrow("restore", &dir, &["--new-fleet"]).arg(&backup).status().unwrap().success());
+    let alone = Process::start(&dir, &[]);
+    alone.http.await_health();
+    let listed = alone.http.get("/v1/stranded").body;
+    assert!(listed.contains("after the snapshot"), "{listed}");
 }

@@ -400,6 +400,10 @@ impl Repair {
         out: &mut Outbox,
     ) {
         let inbox = around.inbox;
+        // Only a summary can tell an empty node whether to pull, or to stay empty for a snapshot.
+        if inbox.admitted().is_empty() {
+            return;
+        }
         let obstacles = inbox.obstacles(needs);
         self.gaps.retain(|origin, _| obstacles.contains_key(origin));
         let near = self.rng.choice(around.nearest.iter().take(8)).copied();

@@ -103,3 +103,24 @@ fn a_thin_link_carries_a_small_snapshot_in_place_of_a_long_log() {
         Ok(())
     });
 }
+
+#[test]
+fn an_empty_node_that_needs_a_snapshot_pulls_nothing_for_the_pushes_that_reach_it() {
+    play(2, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        world.wipe(1);
+        world.network.weather.loss = 0.3;
+        world.tap = Some(Vec::new());
+        world.boot(1);
+        while world.disk(1).ledger.is_empty() {
+            world.commit(0, Upsert(1, 1))?;
+            let mut sent = world.tap.replace(Vec::new()).unwrap().into_iter();
+            let is_pull =
+                |frame: &[u8]| matches!(Envelope::decode(frame).unwrap().message, Message::Pull(_));
+            let has_pulled = sent.any(|(from, frame)| from == 1 && is_pull(&frame));
+            assert!(!has_pulled || !world.disk(1).ledger.is_empty() && snapshots(world) > 0);
+        }
+        Ok(())
+    });
+}

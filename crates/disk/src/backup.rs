@@ -120,6 +120,8 @@ impl Directory {
             replies::create_table(&mut db)?;
             replies::forget_all(db.connection())?;
         }
+        // It is older than what this node may have shown.
+        db.set_hidden(true)?;
         db.close()?;
         set_aside::discard_live_files(self)?;
         if let Some(folder) = continued {

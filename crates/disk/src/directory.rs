@@ -69,6 +69,27 @@ impl Directory {
         }
     }
 
+    /// Whoever copied the directory here may not have synced it, and new writes build on all of it.
+    pub(crate) fn sync_files(&self) -> io::Result<()> {
+        for folder in [self.log_path(), self.path.join(DB_FILES[0]), self.path.clone()] {
+            let Some(entries) = if_there(folder.read_dir())? else { continue };
+            for entry in entries {
+                let path = entry?.path();
+                // Closing one of these would drop SQLite's locks. Opening the database syncs it.
+                let is_locked = [DB, "data.db-shm"].iter().any(|name| path.ends_with(name));
+                // What cannot be opened is not the node's, or fails where it is needed.
+                if !is_locked
+                    && path.is_file()
+                    && let Ok(file) = File::open(path)
+                {
+                    file.sync_all()?;
+                }
+            }
+            meshrow_log::sync_dir(&folder)?;
+        }
+        Ok(())
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -53,6 +53,7 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
 }
 
 pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
+    dir.sync_files()?;
     let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options)?;
     let set_aside = set_aside::awaits_replay(dir)?;
@@ -71,8 +72,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     let is_member = replica.ledger.member(member).is_some();
     let rebuilding = set_aside.filter(|_| !is_member);
     let is_latest = is_member && mark::peek(member).covers(&replica.ledger);
-    let is_blank = replica.ledger.is_empty() && rebuilding.is_none();
-    replica.db.set_hidden(!is_latest && !is_blank)?;
+    replica.db.set_hidden(!is_latest)?;
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;

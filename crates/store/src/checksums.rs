@@ -314,6 +314,11 @@ impl Checksums {
         self.commits.lock().in_doubt = true;
     }
 
+    /// Between transactions, whether a commit has failed so that no other may follow.
+    pub fn is_in_doubt(&self) -> bool {
+        self.commits.lock().in_doubt
+    }
+
     /// Seals the first page, which is about to end a commit as this frame.
     pub fn seal(&self, frame: u32, first: &mut [u8]) -> io::Result<()> {
         let (commits, size, len) = (&mut *self.commits.lock(), first.len(), seal::pages(first));

@@ -23,7 +23,12 @@ impl Moment {
         let (pages, ledger, position) = run.on_writer(move |writer| {
             let replica = &mut writer.replica;
             replica.save_ledger()?;
-            Ok((replica.db.still(&scratch), replica.ledger.clone(), replica.applied()))
+            let pages = replica.db.still(&scratch);
+            if pages.is_err() {
+                // If it was the file that failed, the writer must stop too.
+                replica.db.tend()?;
+            }
+            Ok((pages, replica.ledger.clone(), replica.applied()))
         })?;
         Ok(Self { pages: pages?.finish()?, ledger, position })
     }

@@ -29,8 +29,10 @@ fn a_restored_file_is_guarded_before_the_node_first_starts() {
     let ((_, backup), dir) = (directory_and_backup(temp.path()), temp.path().join("restored"));
     assert!(meshrow("restore", &dir, &[&backup]).status().unwrap().success());
     let file = dir.join("data.db");
-    let write = rusqlite::Connection::open(&file).unwrap().execute("DELETE FROM items", []);
-    assert!(write.unwrap_err().to_string().contains("readonly"));
+    for sql in ["DELETE FROM items", "SELECT * FROM items"] {
+        let outcome = rusqlite::Connection::open(&file).unwrap().execute_batch(sql);
+        assert!(outcome.unwrap_err().to_string().contains("not a database"));
+    }
 
     let mut bytes = fs::read(&file).unwrap();
     let at = bytes.windows(7).position(|it| it == b"a sound").unwrap();

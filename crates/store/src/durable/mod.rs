@@ -228,6 +228,9 @@ impl Checkpointer {
         if self.main.checksums().met_damage() {
             return Err(keeper::damaged());
         }
+        if self.main.checksums().is_in_doubt() {
+            return Err(Error::Storage("a commit to data.db-wal could not be written".into()));
+        }
         let frames = self.frames.load(Ordering::Relaxed);
         if self.gaps.is_waiting(self.wal_bytes()) {
             self.start_at = self.start_at.max(frames);

@@ -290,10 +290,15 @@ fn has_len(file: &std::fs::File, len: i64) -> bool {
 unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
     // SAFETY: SQLite's arguments are passed on as they came.
     unsafe {
-        match flush(file) {
+        let code = match flush(file) {
             SQLITE_OK => real!(state(file), xSync(file, flags)),
             code => code,
+        };
+        // SQLite rolls back the commit that it was syncing, though that is sealed and counted.
+        if code != SQLITE_OK && state(file).is_wal {
+            state(file).main.checksums().on_failed_commit();
         }
+        code
     }
 }
 

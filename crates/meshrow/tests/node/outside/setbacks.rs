@@ -3,14 +3,15 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use serde_json::json;
 use tempfile::tempdir;
 
 use super::Program;
-use super::volume::{Volume, write_back};
+use super::volume::{Volume, run, write_back};
 use crate::damage::write_until_the_log_is_cut;
-use crate::harness::{ITEMS, eventually, numbers};
+use crate::harness::{BINARY, ITEMS, eventually, numbers};
 use crate::process::Process;
 
 fn start(dir: &Path) -> Process {
@@ -165,4 +166,94 @@ fn a_last_batch_that_is_damaged_after_a_power_cut_is_not_dropped_in_silence() {
             || health.body.contains("damaged")
             || health.status == 200 && node.http.count() == 1
     });
+}
+
+#[test]
+fn an_empty_disk_is_hidden_from_other_programs_until_its_node_answers() {
+    let (first, dir, secret) =
+        (tempdir().unwrap(), tempdir().unwrap(), "--secret=0123456789abcdef");
+    assert!(crate::process::meshrow("init", first.path(), &[secret]).status().unwrap().success());
+    let seed = Process::start(first.path(), &[secret]);
+    seed.http.await_health();
+    seed.http.migrate(ITEMS).ok();
+    let signal = |signal| rustix::process::kill_process(seed.pid(), signal).unwrap();
+    signal(rustix::process::Signal::STOP);
+    let node = Process::start(dir.path(), &[secret, "--seed", &seed.peer]);
+    eventually("it has opened its directory", || dir.path().join("identity").exists());
+    let (mut program, sql) = (Program::open(dir.path()), "SELECT count(*) FROM items");
+    let answer = program.ask(sql);
+    assert!(answer.contains("not a database"), "{answer}");
+    signal(rustix::process::Signal::CONT);
+    node.http.await_health();
+    eventually("it reads", || program.ask(sql) == "0");
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_directory_that_was_copied_without_a_sync_is_whole_after_a_start_and_a_power_cut() {
+    let (temp, original) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut node = start(original.path());
+    for id in 0..4 {
+        node.http.write(&format!("INSERT INTO items VALUES ({id}, randomblob(9000000))")).ok();
+    }
+    node.terminate();
+    let volume = Volume::new(temp.path());
+    let dir = &volume.path.join("node");
+    run(Command::new("cp").arg("-a").args([original.path(), dir]));
+    let copied = fs::read(dir.join("identity")).unwrap();
+    let node = Process::start(dir, &[]);
+    eventually("it has opened the copy", || fs::read(dir.join("identity")).unwrap() != copied);
+    let files = || {
+        let log = fs::read_dir(dir.join("log")).unwrap().map(|it| it.unwrap().path());
+        let mut paths: Vec<_> = log.filter(|it| it.extension() == Some("log".as_ref())).collect();
+        paths.sort();
+        // The newest segment is still being written.
+        *paths.last_mut().unwrap() = dir.join("key");
+        paths.iter().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>()
+    };
+    let before = files();
+    assert!(before.len() > 1);
+    volume.cut_power();
+    drop(node);
+    volume.remount();
+    assert!(files() == before, "the power cut took part of the copy");
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn a_sync_that_fails_during_a_backup_leaves_the_file_sound() {
+    let temp = tempdir().unwrap();
+    let (dir, trace) = (&temp.path().join("node"), temp.path().join("trace"));
+    let mut node = start(dir);
+    write_until_the_log_is_cut(&node.http, dir);
+    node.terminate();
+    let mut node = start(dir);
+    let back_up = || {
+        let mut command = Command::new(BINARY);
+        command.args(["backup", "--overwrite", "--url", &node.http.url]);
+        command.arg(temp.path().join("saved.db")).status().unwrap().success()
+    };
+    assert!(back_up());
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO:when=1", "-p"]);
+    strace.arg(node.child.id().to_string()).arg("-P").arg(dir.join("data.db-wal"));
+    let mut strace = strace.arg("-o").arg(&trace).stderr(Stdio::null()).spawn().unwrap();
+    eventually("a sync has failed", || {
+        back_up();
+        fs::read_to_string(&trace).is_ok_and(|it| it.contains("INJECTED"))
+    });
+    let tracer = rustix::process::Pid::from_child(&strace);
+    rustix::process::kill_process(tracer, rustix::process::Signal::TERM).unwrap();
+    strace.wait().unwrap();
+
+    let rows = format!("{} REPLACE INTO items SELECT i, randomblob(500) FROM n", numbers(20_000));
+    eventually("it takes writes", || node.http.write(&rows).status == 200);
+    node.terminate();
+    let node = Process::start(dir, &[]);
+    eventually("it answers", || {
+        let health = node.http.get("/v1/health");
+        assert!(!health.body.contains("were damaged"), "{}", health.body);
+        health.status == 200
+    });
+    assert_eq!(node.http.count(), 20_001);
 }

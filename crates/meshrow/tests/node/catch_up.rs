@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use meshrow_fleet::Verb;
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode};
 use serde_json::json;
 
 use crate::harness::{Http, TestFleet, eventually, numbers};
@@ -68,10 +68,22 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
             health.status == 200 || health.body.contains("a snapshot")
         });
         // Only a connection from before the kill can read after it.
-        let file = Connection::open(db_path(&fleet, "n1")).unwrap();
-        file.execute_batch("PRAGMA schema_version").unwrap();
+        let outside = Connection::open(db_path(&fleet, "n1")).unwrap();
+        let count = || outside.query_row("SELECT count(*) FROM items", [], |row| row.get(0));
+        let is_hidden =
+            |error: rusqlite::Error| error.sqlite_error_code() == Some(ErrorCode::NotADatabase);
+        assert!(count().map_or_else(is_hidden, |rows: u32| rows == 2800));
         std::thread::sleep(wait);
         fleet.kill("n1").unwrap();
+        assert!(count().map_or_else(is_hidden, |rows| rows == 2800));
+
+        // The file is hidden until its node answers, so a copy shows what the kill has left.
+        let folder = tempfile::tempdir().unwrap();
+        let copy = folder.path().join("data.db");
+        std::fs::copy(db_path(&fleet, "n1"), &copy).unwrap();
+        std::fs::copy(&wal, copy.with_extension("db-wal")).unwrap();
+        meshrow_store::unseal(&copy).unwrap();
+        let file = Connection::open(copy).unwrap();
         let check = file.query_row("PRAGMA integrity_check", [], |row| row.get(0));
         assert_eq!(check, Ok("ok".to_owned()));
         if file.table_exists(None, "items").unwrap() {

@@ -46,6 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if args.sql == ["-"] => vec![read_text("-".as_ref())?],
         None => args.sql.clone(),
     };
+    let texts: Vec<_> = texts.iter().map(|text| lexer::with_line_feeds(text)).collect();
     let script = Script::split(&texts)?;
     ensure!(!script.statements.is_empty(), "there is no statement to run");
     if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {

@@ -123,6 +123,19 @@ fn a_reader_that_leaves_changes_neither_the_work_nor_the_status() {
 }
 
 #[test]
+fn a_lone_carriage_return_ends_a_comment_and_stays_in_a_string() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["exec", NOTES]).ok();
+    for end in ["\r", "\n"] {
+        let script = "DELETE FROM notes;\r-- it's new\rINSERT INTO notes VALUES ('a\rb', '', 1);";
+        shell.feed(&["exec", "--file", "-"], &[script, end].concat()).ok();
+        let query = "SELECT hex(id) AS id -- in bytes\rFROM notes";
+        let rows = shell.feed(&["query", "-f", "csv", "-"], &[query, end].concat());
+        assert_eq!(rows.ok(), "id\n610D62\n");
+    }
+}
+
+#[test]
 fn a_script_runs_whole_or_not_at_all() {
     let shell = Shell::with_nodes(1);
     shell.run(&["exec", NOTES]).ok();

@@ -100,6 +100,18 @@ pub fn tokens(sql: &str) -> impl Iterator<Item = Token<'_>> {
     })
 }
 
+/// `sql` with a line feed for each lone carriage return that is not in quotes. Editors and
+/// PostgreSQL end a `--` comment there, and SQLite would take the lines after it for more comment.
+pub fn with_line_feeds(sql: &str) -> String {
+    let fed = sql.split("\r\n").map(|it| it.replace('\r', "\n")).collect::<Vec<_>>().join("\r\n");
+    let (mut text, mut copied) = (String::with_capacity(sql.len()), 0);
+    for token in tokens(&fed) {
+        text.extend([&fed[copied..token.offset], &sql[token.offset..token.end()]]);
+        copied = token.end();
+    }
+    text + &fed[copied..]
+}
+
 /// The statements among `tokens`, without their semicolons. Empty ones are left out.
 pub fn statements<'t, 'a>(tokens: &'t [Token<'a>]) -> impl Iterator<Item = &'t [Token<'a>]> {
     tokens.split(|token| token.is(";")).filter(|statement| !statement.is_empty())

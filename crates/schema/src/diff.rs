@@ -55,14 +55,14 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     // SQLite compiles every view when it drops a column, and no index may name that column.
     let renew_views = edits.iter().any(|edit| !edit.dropped.is_empty());
-    let keeps_view = |old: &View, new: &View| !renew_views && same_view(live, old, new);
+    let kept_views = if renew_views { Vec::new() } else { kept_views(live, &wanted) };
+    let keeps_view = |view: &View| kept_views.iter().any(|it| it.eq_ignore_ascii_case(&view.name));
     let keeps_index = |old: &Index, new: &Index| {
         same_index(live, old, new) && !edits.iter().any(|it| it.disturbs(old))
     };
 
     let mut diff = Diff::default();
-    for view in live.views.iter().filter(|old| !wanted.views.iter().any(|new| keeps_view(old, new)))
-    {
+    for view in live.views.iter().filter(|old| !keeps_view(old)) {
         diff.push(format!("DROP VIEW {}", quote(&view.name)), false);
     }
     for index in
@@ -82,11 +82,11 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     {
         diff.push(&index.sql, false);
     }
-    for view in wanted.views.iter().filter(|new| !live.views.iter().any(|old| keeps_view(old, new)))
-    {
+    for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
         // One that is only made again keeps its mark, which a file need not have.
-        let marked = live.views.iter().find(|old| old.is_marked() && same_view(live, old, view));
-        diff.push(&marked.unwrap_or(view).sql, false);
+        let lacks_mark = !view.is_marked()
+            && live.views.iter().any(|old| old.is_marked() && same_view(live, old, view));
+        diff.push(if lacks_mark { View::marked(&view.sql) } else { view.sql.clone() }, false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
     Ok(diff)
@@ -101,6 +101,7 @@ pub fn is_blank(file: &str) -> bool {
 /// `sqlite3 .dump` puts around DDL, no-break spaces pasted from a page, and lone carriage returns.
 fn tidy(file: &str) -> String {
     let file = if file.contains('\n') { file.to_owned() } else { file.replace('\r', "\n") };
+    let file = lexer::with_line_feeds(&file);
     let mut text = file.clone();
     for statement in lexer::statements(&tokenize(&file)) {
         let wraps = statement[0].is_any(&["BEGIN", "COMMIT", "END"]) && statement.len() <= 3
@@ -226,6 +227,23 @@ fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {
         definitions.iter().flat_map(|it| clauses(it, "CHECK")).map(canonical).collect();
     checks.sort();
     checks
+}
+
+/// The names of the live views that can stay. One that was converted for the types of a table or a
+/// view that goes is made again from the file, which alone has what its author wrote.
+fn kept_views<'a>(live: &'a Catalog, wanted: &Catalog) -> Vec<&'a str> {
+    let with_new = |old| Some((old, wanted.views.iter().find(|new| same_view(live, old, new))?));
+    let same: Vec<_> = live.views.iter().filter_map(with_new).collect();
+    let is_outdated = |old: &View, new: &View| {
+        let tokens = tokenize(&old.sql);
+        let (tables, views) = live.named_in(&tokens);
+        let loses_source = tables.iter().any(|table| wanted.table(&table.name).is_none())
+            || views.iter().any(|view| same.iter().all(|(it, _)| it.name != view.name));
+        loses_source
+            && (canonical(&tokens) != canonical(&tokenize(&new.sql))
+                || !ddl::typed_constants(live, &old.sql).is_empty())
+    };
+    same.iter().filter(|(old, new)| !is_outdated(old, new)).map(|(old, _)| &*old.name).collect()
 }
 
 /// Whether the view of the file is the live one, as planning converts it if it can. So a view that an

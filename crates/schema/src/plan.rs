@@ -1,6 +1,6 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 
@@ -78,8 +78,9 @@ pub struct Draft {
     change: Change,
     /// The schema before this change.
     old: Catalog,
-    /// The views that this change creates under the rules.
-    new_views: Vec<String>,
+    /// The views that this change creates under the rules, each with its
+    /// [typed constants](ddl::typed_constants) at that time.
+    new_views: BTreeMap<String, BTreeSet<usize>>,
 }
 
 impl Draft {
@@ -88,7 +89,7 @@ impl Draft {
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
         let (catalog, old) = (catalog.clone(), catalog.clone());
-        Ok(Self { conn, catalog, change, old, new_views: Vec::new() })
+        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new() })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -179,11 +180,18 @@ impl Draft {
             }
             "INDEX" => self.create_index(tokens, &name),
             _ => {
-                self.new_views.push(name);
                 // What cannot be converted yet is left for the end, when all its tables exist.
                 let sql = sql();
                 inspect::refresh_statements(&self.conn, &mut self.catalog)?;
-                self.run_judged(ddl::view(&self.catalog, &sql).unwrap_or(sql), None, None)
+                let (sql, typed) = match ddl::view(&self.catalog, &sql) {
+                    Ok(converted) => {
+                        let typed = ddl::typed_constants(&self.catalog, &converted);
+                        (converted, typed)
+                    }
+                    Err(_) => (sql, BTreeSet::new()),
+                };
+                self.new_views.insert(name, typed);
+                self.run_judged(sql, None, None)
             }
         }
     }
@@ -389,15 +397,34 @@ impl Draft {
         Ok(())
     }
 
-    /// Makes a view again if this change made or replaced its tables after it. One that is older
-    /// than these rules stays as it is.
-    fn convert_view(&mut self, view: &View, is_new: bool) -> Result<(), Error> {
+    /// Makes a view again if this change made or replaced what it reads. One that is older than
+    /// these rules stays as it is.
+    fn convert_view(&mut self, view: &View) -> Result<(), Error> {
         let fits =
             |catalog, view: &View| ddl::view(catalog, &view.sql).is_ok_and(|it| it == view.sql);
+        let tokens = tokenize(&view.sql);
         let old = self.old.views.iter().find(|it| it.name == view.name);
-        let was_right =
-            || self.old.tables != self.catalog.tables && old.is_some_and(|it| fits(&self.old, it));
-        if !is_new && !was_right() || fits(&self.catalog, view) {
+        let was_typed = match (self.new_views.get(&view.name), old) {
+            (Some(typed), _) => typed.clone(),
+            (None, Some(old))
+                if self.old.named_in(&tokens) != self.catalog.named_in(&tokens)
+                    && fits(&self.old, old) =>
+            {
+                ddl::typed_constants(&self.old, &old.sql)
+            }
+            _ => return Ok(()),
+        };
+        // What its author wrote there is gone.
+        if !was_typed.is_empty()
+            && !was_typed.is_subset(&ddl::typed_constants(&self.catalog, &view.sql))
+        {
+            refuse!(
+                "it holds a constant in the stored form of a time, a UUID or a boolean, and this \
+                 change takes that type from the column beside it. Drop the view first, and create \
+                 it again at the end of the same change"
+            );
+        }
+        if fits(&self.catalog, view) {
             return Ok(());
         }
         let converted = ddl::view(&self.catalog, &view.sql)?;
@@ -409,9 +436,9 @@ impl Draft {
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         for view in self.catalog.views.clone() {
-            let is_new = self.new_views.contains(&view.name);
+            let is_new = self.new_views.contains_key(&view.name);
             check_view(&self.conn, &self.catalog, &view, is_new)
-                .and_then(|()| self.convert_view(&view, is_new))
+                .and_then(|()| self.convert_view(&view))
                 .map_err(|error| error.blame(None, &format!("view {}", view.name)))?;
         }
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;

@@ -1,11 +1,13 @@
 //! Converts the constants that a view, a constraint, a generated column or an index compares with a
 //! typed column. The schema must run on any SQLite, so what only the node could convert is refused.
 
+use std::collections::BTreeSet;
+
 use meshrow_api::Params;
 
 use super::reader::{Read, Reader};
 use super::relations::{Columns, Relations, defined};
-use super::rewrite::rewrite;
+use super::rewrite::{constant, rewrite};
 use crate::error::refuse;
 use crate::forms::as_written;
 use crate::lexer::tokenize;
@@ -19,6 +21,20 @@ pub(crate) fn view(catalog: &Catalog, sql: &str) -> Result<String, Error> {
     let mut reader = Reader::new(&relations, &tokens);
     let read = reader.view().map(drop);
     finish(&reader, read, sql)
+}
+
+/// Which tokens of a view are constants that meet a typed column, and so may have been converted.
+/// They are counted from the end, since SQLite stores the statement without `IF NOT EXISTS`.
+pub(crate) fn typed_constants(catalog: &Catalog, sql: &str) -> BTreeSet<usize> {
+    let tokens = tokenize(sql);
+    let relations = Relations::behind(catalog, &tokens);
+    let mut reader = Reader::new(&relations, &tokens);
+    if reader.view().is_err() {
+        return BTreeSet::new();
+    }
+    let values = reader.flow.values.iter().filter(|it| it.compared.is_some() && it.site.len() == 1);
+    let places = values.map(|it| it.site.start as usize);
+    places.filter(|&at| constant(&tokens[at]).is_some()).map(|at| tokens.len() - at).collect()
 }
 
 /// A `CREATE INDEX` statement for `table`, converted.

@@ -38,6 +38,7 @@ fn how_a_file_is_saved_makes_no_difference() {
     assert_eq!(converge(&Node::with(""), &saved), clean);
     assert_eq!(converge(&Node::with(""), &FILE.replace(' ', "\u{a0}")), clean);
     assert_eq!(converge(&Node::with(""), &FILE.replace('\n', "\r")), clean);
+    assert_eq!(converge(&Node::with(""), &(FILE.replace('\n', "\r") + "\n")), clean);
     let dumped = format!("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;{FILE}COMMIT;");
     assert_eq!(converge(&Node::with(""), &dumped), clean);
 }
@@ -102,5 +103,57 @@ fn a_changed_column_or_key_is_refused_with_advice() {
     ] {
         let error = diff(&live, &FILE.replace(from, to)).unwrap_err().to_string();
         assert!(error.contains(advice), "{to}: {error}");
+    }
+}
+
+/// An outer view compares a column of an inner one with a constant, and is declared first.
+fn nested_views(kind: &str, constant: &str, column: &str) -> String {
+    format!(
+        "CREATE TABLE t (id PRIMARY KEY, plain TEXT, typed {kind});
+         CREATE VIEW top AS SELECT id FROM middle WHERE v = '{constant}';
+         CREATE VIEW middle AS SELECT * FROM bottom;
+         CREATE VIEW bottom AS SELECT id, {column} AS v FROM t"
+    )
+}
+
+const SPELLINGS: [(&str, &str, &str); 2] =
+    [("TIMESTAMP", "2027-01-01T05:00:00", "'2027-01-01 05:00:00'"), ("BOOLEAN", "true", "1")];
+
+#[test]
+fn a_view_follows_the_types_of_an_inner_view_that_a_file_replaces() {
+    for (kind, constant, stored) in SPELLINGS {
+        let node = Node::with(&nested_views(kind, constant, "plain"));
+        let row = format!("INSERT INTO t VALUES (7, '{constant}', {stored})");
+        node.conn.execute(&row, []).unwrap();
+        for column in ["typed", "plain", "typed"] {
+            converge(&node, &nested_views(kind, constant, column));
+            assert_eq!(node.rows("SELECT id FROM top"), ["7"], "{kind} {column}");
+        }
+    }
+}
+
+#[test]
+fn ddl_that_replaces_an_inner_view_converts_the_outer_one_or_is_refused() {
+    for (kind, constant, stored) in SPELLINGS {
+        let node = Node::with(&nested_views(kind, constant, "plain"));
+        let row = format!("INSERT INTO t VALUES (7, '{constant}', {stored})");
+        node.conn.execute(&row, []).unwrap();
+        let bottom = |column| {
+            format!("DROP VIEW bottom; CREATE VIEW bottom AS SELECT id, {column} AS v FROM t;")
+        };
+        let top = format!(
+            "DROP VIEW top;
+             CREATE VIEW IF NOT EXISTS top AS SELECT id FROM middle WHERE v = '{constant}';"
+        );
+        for ddl in [bottom("typed"), top.clone() + &bottom("typed")] {
+            node.migrate(&ddl).unwrap();
+            assert_eq!(node.rows("SELECT id FROM top"), ["7"], "{ddl}");
+        }
+        for ddl in [bottom("plain"), top.clone() + &bottom("plain")] {
+            let error = node.migrate(&ddl).unwrap_err().to_string();
+            assert!(error.contains("view top") && error.contains("create it again"), "{error}");
+        }
+        node.migrate(&(bottom("plain") + &top)).unwrap();
+        assert_eq!(node.rows("SELECT id FROM top"), ["7"]);
     }
 }

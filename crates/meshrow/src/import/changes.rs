@@ -23,6 +23,8 @@ struct Column<'a> {
     form: Option<Type>,
     /// The column of the scratch table that has its affinity, if the file's may have another.
     affinity: Option<&'static str>,
+    /// The declared type of a `STRICT` column that may refuse the file's values.
+    strict: Option<String>,
     /// How many values change, and the first of them: harmlessly, and not.
     changed: [(u64, String); 2],
 }
@@ -30,6 +32,16 @@ struct Column<'a> {
 /// Reads a table as `target` would store it. It fails if a row would be refused or lost.
 pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> Result<Vec<Change>> {
     let forms = target.regular_columns();
+    let is_required = |it: &&meshrow_schema::Column| {
+        it.not_null && it.default.is_none() && it.generated.is_none() && table.rows > 0
+    };
+    if let Some(own) = target.columns.iter().filter(is_required).find(|it| !table.has(&it.name)) {
+        bail!(
+            "the file has no column {}, which cannot be NULL and has no default. Add it to the file",
+            own.name
+        )
+    }
+    let mut statement = source.select(table)?;
     let mut columns = Vec::new();
     for (name, declared) in table.columns.iter().zip(&table.types) {
         let Some(own) = target.column(name) else {
@@ -37,6 +49,9 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
                 "the fleet's table has no column {name}. Add it, or leave the table out with --table"
             )
         };
+        if own.generated.is_some() && table.rows > 0 {
+            bail!("the fleet generates column {name}, so it cannot take the file's values")
+        }
         if own.not_null && source.has_null(table, name)? {
             bail!(
                 "column {name} holds NULL, which a key or a NOT NULL column cannot. Correct or \
@@ -53,7 +68,8 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
             Affinity::Text => Some("text"),
             Affinity::None => None,
         };
-        columns.push(Column { name, form, affinity, changed: Default::default() });
+        let strict = (target.strict && !is_alike).then(|| own.declared_type.to_ascii_uppercase());
+        columns.push(Column { name, form, affinity, strict, changed: Default::default() });
     }
     let converts = |column: &Column| column.form.is_some() || column.affinity.is_some();
     let place = |name: &str| columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
@@ -70,18 +86,20 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
             || table.key.is_empty()
             || !key.iter().flatten().map(|&at| &table.columns[at]).eq(&table.key)
     });
-    if key.is_none() && !columns.iter().any(converts) {
+    if key.is_none() && !columns.iter().any(|it| converts(it) || it.strict.is_some()) {
         return Ok(Vec::new());
     }
 
     let scratch = scratch(target)?;
     let add_key = format!("INSERT INTO keys VALUES ({})", vec!["?"; target.key.len()].join(", "));
-    let mut statement = source.select(table)?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
         let mut converted = Vec::new();
         for (at, column) in columns.iter_mut().enumerate() {
-            converted.push(column.store(&scratch, row.get_ref_unwrap(at))?);
+            let cell = row.get_ref_unwrap(at);
+            let stored = column.store(&scratch, cell)?;
+            column.check_strict(stored.as_ref().map_or(cell, borrowed))?;
+            converted.push(stored);
         }
         let Some(key) = &key else { continue };
         let stored = |&at: &usize| converted[at].as_ref().map_or(row.get_ref_unwrap(at), borrowed);
@@ -124,6 +142,23 @@ fn scratch(target: &meshrow_schema::Table) -> Result<Connection> {
 }
 
 impl Column<'_> {
+    fn check_strict(&self, stored: ValueRef) -> Result<()> {
+        match (self.strict.as_deref(), stored) {
+            (None | Some("ANY"), _)
+            | (_, ValueRef::Null)
+            | (Some("INT" | "INTEGER"), ValueRef::Integer(_))
+            | (Some("REAL"), ValueRef::Real(_))
+            | (Some("TEXT"), ValueRef::Text(_))
+            | (Some("BLOB"), ValueRef::Blob(_)) => Ok(()),
+            (Some(declared), _) => bail!(
+                "column {} holds {}, which a STRICT table takes for no {declared}. Correct it, or \
+                 create the table yourself with that column declared ANY",
+                self.name,
+                show(&owned(stored))
+            ),
+        }
+    }
+
     /// What the column would hold, if that is not the value itself.
     fn store(&mut self, scratch: &Connection, cell: ValueRef) -> Result<Option<Value>> {
         let (old, new, is_same) = if let Some(kind) = self.form {

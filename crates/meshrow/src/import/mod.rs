@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement};
+use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, quote};
 
 use self::source::{Batch, Source, Table};
@@ -43,12 +44,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let checked = if args.ignore_checksum { Ok(()) } else { check_backup(&args.file) };
     let source = checked.and_then(|()| Source::open(&args.file, &args.tables));
-    let source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
+    let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
     args.target.run(async |client| {
         let live = live_schema(&client).await?;
-        if !args.replace {
-            check_empty(&client, &source, &live).await?;
-        }
+        source.fit_to(&live);
+        check_empty(&client, &source, &live, args.replace).await?;
         let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
         create_missing(&client, &source, &live).await?;
         changes.iter().for_each(|change| remark(format!("Converting {change}")));
@@ -135,11 +135,30 @@ fn overwriting(table: &Table, target: &meshrow_schema::Table) -> String {
     }
 }
 
-async fn check_empty(client: &Client, source: &Source, live: &Catalog) -> anyhow::Result<()> {
-    for table in source.tables.iter().filter(|table| live.table(&table.name).is_some()) {
-        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&table.name));
-        let row = client.query(sql.as_str()).await?.next().await?;
-        ensure!(row.is_none(), "{} has rows already: pass --replace to add to them", table.name);
+/// A table may have rows only with `replace`, and only if the file's rows can be found among them.
+async fn check_empty(
+    client: &Client,
+    source: &Source,
+    live: &Catalog,
+    replace: bool,
+) -> anyhow::Result<()> {
+    for table in &source.tables {
+        let (name, Some(target)) = (&table.name, live.table(&table.name)) else { continue };
+        let varies = |default: &str| calls(&tokenize(default)).next().is_some();
+        let mut lacking = target.key_columns().filter(|it| table.rows > 0 && !table.has(&it.name));
+        let refusal = match lacking.find(|it| it.default.as_deref().is_some_and(varies)) {
+            Some(column) => format!(
+                "{name} has rows already, and the file lacks {}, which is in its key, so a row that \
+                 is in both would be stored twice. To go on after a failure, delete the table's \
+                 rows, or leave it out with --table if it is whole. To add to them, give the file \
+                 that column",
+                column.name
+            ),
+            None if replace => continue,
+            None => format!("{name} has rows already: pass --replace to add to them"),
+        };
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(name));
+        ensure!(client.query(sql.as_str()).await?.next().await?.is_none(), refusal);
     }
     Ok(())
 }

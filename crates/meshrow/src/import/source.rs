@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use meshrow_client::api::Value;
-use meshrow_schema::quote;
+use meshrow_schema::{Catalog, quote};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
@@ -42,10 +42,12 @@ pub struct Object {
 
 pub struct Table {
     pub name: String,
-    /// Without the generated ones.
+    /// Without the generated ones, unless the fleet needs their values.
     pub columns: Vec<String>,
     /// Their declared types.
     pub types: Vec<String>,
+    /// The names and declared types of the others.
+    generated: Vec<(String, String)>,
     pub strict: bool,
     pub key: Vec<String>,
     pub rows: u64,
@@ -92,6 +94,19 @@ impl Source {
         Ok(Self { conn, objects, tables, left_out })
     }
 
+    /// Also reads the generated columns that are ordinary ones in the fleet.
+    pub fn fit_to(&mut self, live: &Catalog) {
+        for table in &mut self.tables {
+            let Some(target) = live.table(&table.name) else { continue };
+            let is_stored =
+                |name: &str| target.column(name).is_some_and(|it| it.generated.is_none());
+            for (name, declared) in table.generated.extract_if(.., |(name, _)| is_stored(name)) {
+                table.columns.push(name);
+                table.types.push(declared);
+            }
+        }
+    }
+
     pub fn has_null(&self, table: &Table, column: &str) -> Result<bool> {
         let sql = format!("SELECT 1 FROM {} WHERE {} IS NULL", quote(&table.name), quote(column));
         Ok(self.conn.prepare(&sql)?.exists([])?)
@@ -125,13 +140,19 @@ impl Source {
 }
 
 impl Table {
+    pub fn has(&self, column: &str) -> bool {
+        self.columns.iter().any(|it| it.eq_ignore_ascii_case(column))
+    }
+
     fn describe(conn: &Connection, name: &str) -> Result<Self> {
         let list = |what: &str, filter: &str| -> rusqlite::Result<Vec<String>> {
             let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
         };
         let count = format!("SELECT count(*) FROM {}", quote(name));
+        let generated = |what| list(what, "hidden > 1 ORDER BY cid");
         Ok(Self {
+            generated: generated("name")?.into_iter().zip(generated("type")?).collect(),
             name: name.to_owned(),
             columns: list("name", "NOT hidden ORDER BY cid")?,
             types: list("type", "NOT hidden ORDER BY cid")?,

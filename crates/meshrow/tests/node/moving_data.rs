@@ -194,6 +194,38 @@ fn import_changes_no_value_in_silence_and_merges_no_rows() {
 }
 
 #[test]
+fn import_fills_a_table_that_was_made_for_it_whole_and_once_or_writes_nothing() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let node = fleet.n(0);
+    let file = "CREATE TABLE first (id PRIMARY KEY); INSERT INTO first VALUES (1);
+        CREATE TABLE t (n, doc AS (json_array(n)) STORED, next AS (n + 1)); INSERT INTO t VALUES (1.5)";
+    Connection::open(temp.path().join("old.db")).unwrap().execute_batch(file).unwrap();
+    let import = || meshrow(temp.path(), &format!("import old.db --replace --url {}", node.url));
+    let create = |definition: &str| {
+        let ddl = json!(["DROP TABLE IF EXISTS t", format!("CREATE TABLE t {definition}")]);
+        node.post("/v1/migrations", ddl).ok();
+    };
+    for (definition, words) in [
+        ("(doc TEXT PRIMARY KEY, n INTEGER) STRICT", "no INTEGER"),
+        ("(n REAL PRIMARY KEY, doc BLOB) STRICT", "no BLOB"),
+        ("(n PRIMARY KEY, more NOT NULL)", "no column more"),
+        ("(doc PRIMARY KEY, n AS (length(doc)))", "generates column n"),
+    ] {
+        create(definition);
+        let refusal = import().unwrap_err();
+        assert!(refusal.contains(words) && refusal.contains("nothing was imported"), "{refusal}");
+    }
+    for default in ["(lower(hex(randomblob(16))))", "CURRENT_TIMESTAMP"] {
+        create(&format!(
+            "(id TEXT PRIMARY KEY DEFAULT {default}, n REAL, doc TEXT, next ANY) STRICT"
+        ));
+        import().unwrap();
+        assert!(import().unwrap_err().contains("stored twice"));
+        assert_eq!(node.rows("SELECT n, doc, next FROM t"), json!([[1.5, "[1.5]", 2.5]]));
+    }
+}
+
+#[test]
 fn import_is_strict_on_a_strict_node() {
     let (fleet, temp) = (TestFleet::up_with(3, 1, &["--strict"]), tempfile::tempdir().unwrap());
     let file = "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1)";

@@ -20,7 +20,8 @@ pub fn is_blind(request: &Request) -> bool {
         Request::Script(script) => {
             let is_insert =
                 |step: &Step| matches!(step, Step::Line(line, _) if inserts(&line.statement.sql));
-            script.steps.iter().all(is_insert)
+            !script.has_looked
+                && script.steps.iter().all(is_insert)
                 && script.new.iter().all(|it| inserts(&it.statement.sql))
         }
     }

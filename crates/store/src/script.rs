@@ -106,6 +106,8 @@ pub struct Script {
     pub alone_since: Option<Micros>,
     /// The names of the tables in which it locks rows without writing them.
     pub locks: Vec<String>,
+    /// Its client has seen results besides those of the steps, which its token must cover too.
+    pub has_looked: bool,
 }
 
 impl Script {

@@ -183,6 +183,24 @@ async fn a_read_token_makes_another_node_wait_for_what_the_session_read() {
 }
 
 #[tokio::test]
+async fn the_token_of_an_insert_covers_what_its_transaction_has_seen() {
+    let (cluster, _client) = Cluster::start(1).await;
+    let session = cluster.connect("n0").await;
+    let insert = "INSERT INTO things (n) VALUES (1)";
+    let covers_reads = async |statements: &[&str]| {
+        run(&session, statements).await;
+        text(&session, "SHOW meshrow.token").await.contains('.')
+    };
+    let read = "SELECT * FROM accounts";
+    assert!(covers_reads(&[&format!("{read}; {insert}")]).await);
+    assert!(covers_reads(&["BEGIN", read, insert, "COMMIT"]).await);
+    assert!(covers_reads(&["BEGIN", insert, read, "COMMIT"]).await);
+    let undone = "SAVEPOINT s; DELETE FROM accounts RETURNING id; ROLLBACK TO s";
+    assert!(covers_reads(&["BEGIN", undone, insert, "COMMIT"]).await);
+    assert!(!covers_reads(&[read, "BEGIN", insert, "COMMIT"]).await);
+}
+
+#[tokio::test]
 async fn the_members_table_is_on_this_port_too() {
     let (_cluster, client) = Cluster::start(1).await;
     let sql = "SELECT m.name, m.voter FROM meshrow_members m, accounts WHERE accounts.id = $1";

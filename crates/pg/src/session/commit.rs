@@ -77,10 +77,11 @@ impl Session {
         if writes {
             options.strict.get_or_insert(node.config().strict);
         }
-        let (locks, ddl) = (&transaction.locks, &transaction.ddl);
+        let (locks, ddl, has_looked) =
+            (&transaction.locks, &transaction.ddl, transaction.has_looked);
         let script = |steps, alone_since| {
             let (new, locks) = (last.clone(), locks.tables.iter().cloned().collect());
-            Script { steps, new, alone_since, locks, ..Script::default() }
+            Script { steps, new, alone_since, locks, has_looked, ..Script::default() }
         };
         // A schema change cannot be tried twice.
         if !ddl.is_empty() {

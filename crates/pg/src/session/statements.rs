@@ -39,7 +39,8 @@ impl Session {
         values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
-        if let Some(transaction) = &self.transaction {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_looked = true;
             let check = transaction.check_for(prepared);
             if transaction.affects(prepared) {
                 return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;

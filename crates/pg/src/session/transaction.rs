@@ -36,6 +36,8 @@ pub(super) struct Transaction {
     pub read_only: bool,
     /// A statement has used the database, so the modes can no longer be loosened.
     pub has_queried: bool,
+    /// The client has seen results that may not be among its steps.
+    pub has_looked: bool,
     /// What its statements take the time to be.
     pub time: SystemTime,
     /// The settings after a rollback, and after a commit.
@@ -109,6 +111,7 @@ impl Transaction {
             isolation: settings.isolation,
             read_only: settings.read_only,
             has_queried: false,
+            has_looked: false,
             time: SystemTime::now(),
             settings_before: settings.clone(),
             settings_after: settings.clone(),
@@ -354,7 +357,7 @@ impl Transaction {
         if writes < self.writes || ddl < self.ddl.len() {
             self.rehearsal = None;
         }
-        (self.writes, self.failed) = (writes, false);
+        (self.writes, self.failed, self.has_looked) = (writes, false, true);
         (self.locks.held, self.read_only) = (held, read_only);
         if let Some(drafted) = self.draft.take_if(|_| ddl < self.ddl.len()) {
             self.ddl.truncate(ddl);

@@ -239,14 +239,32 @@ fn scram(access: &Access) -> anyhow::Result<ScramAuth> {
     Ok(scram)
 }
 
-/// libpq takes channel binding whenever it is offered, and fails if the certificate's signature has no hash.
+/// libpq takes channel binding whenever it is offered, and hashes the certificate as its signature
+/// does. So it is offered only for the signatures whose hash `pgwire` gets right.
 fn bind_to(chain: &[u8], scram: &mut ScramAuth) -> anyhow::Result<()> {
-    const ED25519_AND_ED448: [&str; 2] = ["1.3.101.112", "1.3.101.113"];
+    const SIGNATURES: [&str; 9] = [
+        // RSA with MD5, SHA-1, SHA-256, SHA-384 and SHA-512.
+        "1.2.840.113549.1.1.4",
+        "1.2.840.113549.1.1.5",
+        "1.2.840.113549.1.1.11",
+        "1.2.840.113549.1.1.12",
+        "1.2.840.113549.1.1.13",
+        // ECDSA with the last four.
+        "1.2.840.10045.4.1",
+        "1.2.840.10045.4.3.2",
+        "1.2.840.10045.4.3.3",
+        "1.2.840.10045.4.3.4",
+    ];
+    const RSA_PSS: &str = "1.2.840.113549.1.1.10";
+    /// The identifier of SHA-256. The parameters of RSA-PSS name their hash after two short headers.
+    const SHA_256: [u8; 11] = [6, 9, 0x60, 0x86, 0x48, 1, 0x65, 3, 4, 2, 1];
     let certificate = Certificate::from_der(&CertificateDer::from_pem_slice(chain)?)?;
-    let algorithm = certificate.signature_algorithm().oid.to_string();
+    let signature = certificate.signature_algorithm();
+    let algorithm = signature.oid.to_string();
+    let hash = signature.parameters.as_ref().and_then(|it| it.value().get(4..4 + SHA_256.len()));
     anyhow::ensure!(
-        !ED25519_AND_ED448.contains(&&*algorithm),
-        "the certificate is signed without a hash"
+        SIGNATURES.contains(&&*algorithm) || algorithm == RSA_PSS && hash == Some(&SHA_256),
+        "the certificate is signed with the algorithm {algorithm}"
     );
     Ok(scram.configure_certificate(chain)?)
 }

@@ -92,21 +92,44 @@ fn psql_connects_with_a_certificate_that_no_password_can_be_bound_to() {
     connects_with_tls(&rcgen::PKCS_ED25519, "prefer");
 }
 
+#[test]
+#[ignore = "needs psql and openssl"]
+fn psql_connects_whichever_hash_has_signed_the_certificate() {
+    let (curve, pss) =
+        ("ec -pkeyopt ec_paramgen_curve:P-256", "rsa:2048 -sigopt rsa_padding_mode:pss");
+    for (key, hash, binding) in [
+        (curve, "sha224", "prefer"),
+        (curve, "sha384", "require"),
+        (pss, "sha256", "require"),
+        (pss, "sha384", "prefer"),
+    ] {
+        let words = format!(
+            "req -x509 -nodes -keyout - -subj /CN=node -addext subjectAltName=IP:127.0.0.1 -{hash} -newkey {key}"
+        );
+        let both = succeed("openssl", &words.split(' ').collect::<Vec<_>>());
+        let (key, cert) = both.split_at(both.find("-----BEGIN CERTIFICATE").unwrap());
+        connects_with_certificate(cert, key, binding);
+    }
+}
+
 fn connects_with_tls(algorithm: &'static rcgen::SignatureAlgorithm, binding: &str) {
-    let dir = tempfile::tempdir().unwrap();
-    let signing_key = rcgen::KeyPair::generate_for(algorithm).unwrap();
+    let key = rcgen::KeyPair::generate_for(algorithm).unwrap();
     let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
-    let identity =
-        rcgen::CertifiedKey { cert: names.self_signed(&signing_key).unwrap(), signing_key };
+    connects_with_certificate(
+        &names.self_signed(&key).unwrap().pem(),
+        &key.serialize_pem(),
+        binding,
+    );
+}
+
+fn connects_with_certificate(cert: &str, key: &str, binding: &str) {
+    let dir = tempfile::tempdir().unwrap();
     let file = |name: &str, contents: &str| {
         std::fs::write(dir.path().join(name), contents).unwrap();
         dir.path().join(name).to_str().unwrap().to_owned()
     };
-    let cert = file("cert.pem", &identity.cert.pem());
-    let (key, tokens) = (
-        file("key.pem", &identity.signing_key.serialize_pem()),
-        file("tokens", "meshrow read 0123456789abcdef"),
-    );
+    let cert = file("cert.pem", cert);
+    let (key, tokens) = (file("key.pem", key), file("tokens", "meshrow read 0123456789abcdef"));
     let flags = ["--tls-cert", &cert, "--tls-key", &key, "--tokens-file", &tokens];
     let (_node, address) = lone_node(&dir.path().join("node"), &flags);
     let psql = |options: &str| {

@@ -162,10 +162,21 @@ impl Client {
     }
 
     /// A change from which the subscription with this id includes all that a token covers.
-    pub(crate) async fn stream_position(&self, id: &str, token: &str) -> Result<u64, Error> {
+    ///
+    /// With `then_close`, the next call cannot use this connection, so a balancer chooses again.
+    pub(crate) async fn stream_position(
+        &self,
+        id: &str,
+        token: &str,
+        then_close: bool,
+    ) -> Result<u64, Error> {
         let url =
             self.url(&["subscriptions", id, "position"], &[("after", Some(token.to_owned()))]);
-        Ok(self.call::<meshrow_api::StreamPosition>(self.http.get(url), SLOW).await?.change_id)
+        let mut request = self.http.get(url);
+        if then_close {
+            request = request.header(reqwest::header::CONNECTION, "close");
+        }
+        Ok(self.call::<meshrow_api::StreamPosition>(request, SLOW).await?.change_id)
     }
 
     /// Runs statements as one transaction.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::Code;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::{Client, Error};
 
@@ -12,6 +13,9 @@ const SILENCE: Duration = Duration::from_secs(7);
 
 /// A reader that lags by less than this counts as current, as it does for a node.
 const BEHIND: Duration = Duration::from_secs(1);
+/// For how long a stream that goes on is sought among the nodes behind a balancer.
+const SEARCH: Duration = Duration::from_secs(10);
+const SEARCH_PAUSE: Duration = Duration::from_millis(20);
 /// Two machines' clocks may run apart by one part in this many.
 const DRIFT: u32 = 2000;
 
@@ -82,25 +86,44 @@ pub struct Progress {
 
 impl Progress {
     /// Waits until the reader has applied all that `token` covers, also if that left the result as
-    /// it was. It fails if the node cannot be asked, or does not get the write within 10 s.
+    /// it was. It fails if the subscription's node cannot be asked, or does not get the write within
+    /// 10 s. Behind a balancer, it looks for that node for about as long.
     pub async fn passed(&self, token: &str) -> Result<(), Error> {
         let (mut applied, mut stream) = (self.applied.clone(), String::new());
         let dropped = |_| Error::Query("the subscription was dropped".into());
         loop {
             let other = applied.wait_for(|place| place.stream != stream).await;
             stream = other.map_err(dropped)?.stream.clone();
-            let change_id = match self.client.stream_position(&stream, token).await {
-                // The reader will start over, on a stream with another id.
-                Err(error) if matches!(error.code(), Some(Code::NotFound | Code::StartOver)) => {
-                    continue;
-                }
-                position => position?,
-            };
+            let Some(change_id) = self.position(&stream, token).await? else { continue };
             let moved =
                 applied.wait_for(|it| it.stream != stream || it.change_id >= change_id).await;
             if moved.map_err(dropped)?.stream == stream {
                 return Ok(());
             }
+        }
+    }
+
+    /// Where `stream` passes `token`, unless the reader has left it or is about to.
+    async fn position(&self, stream: &str, token: &str) -> Result<Option<u64>, Error> {
+        let (mut missed, mut pause) = (None::<Instant>, Duration::ZERO);
+        loop {
+            let error = match self.client.stream_position(stream, token, missed.is_some()).await {
+                // Either the stream has ended, or another node has answered.
+                Err(error) if matches!(error.code(), Some(Code::NotFound | Code::StartOver)) => {
+                    error
+                }
+                position => return position.map(Some),
+            };
+            let since = *missed.get_or_insert_with(Instant::now);
+            let mut applied = self.applied.clone();
+            if timeout(pause, applied.wait_for(|place| place.stream != stream)).await.is_ok() {
+                return Ok(None);
+            }
+            // The stream still brings boundaries, so no other will take its place.
+            if applied.borrow().came >= since + SEARCH {
+                return Err(error);
+            }
+            pause = if since.elapsed() < SEARCH { SEARCH_PAUSE } else { SEARCH / 10 };
         }
     }
 

@@ -208,6 +208,31 @@ async fn a_stream_of_several_queries_gives_tokens_and_tells_when_it_has_passed_a
     assert!(top.next().await.unwrap_err().to_string().contains("not incremental"));
 }
 
+#[tokio::test]
+async fn progress_finds_its_node_behind_a_balancer() {
+    let fleet = TestFleet::up(3, 1);
+    let nodes = [0, 1, 2].map(|number| fleet.n(number).url.replace("http://", ""));
+    let balancer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&balancer.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(async move {
+        for node in nodes.iter().cycle() {
+            let (mut near, _) = balancer.accept().await.unwrap();
+            let mut far = tokio::net::TcpStream::connect(node).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let mut subscription = client.subscribe("SELECT id FROM items");
+    let progress = subscription.progress();
+    subscription.next().await.unwrap();
+    tokio::spawn(async move { while subscription.next().await.is_ok() {} });
+    for id in 0..3 {
+        let insert = format!("INSERT INTO items VALUES ({id}, 'a')");
+        let token = client.execute(&[insert.as_str().into()]).await.unwrap().token;
+        let passed = tokio::time::timeout(Duration::from_secs(60), progress.passed(&token));
+        passed.await.expect("it still waits").unwrap();
+    }
+}
+
 #[test]
 fn watch_prints_the_result_and_then_its_changes() {
     let fleet = TestFleet::up(1, 1);

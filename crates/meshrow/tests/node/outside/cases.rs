@@ -219,6 +219,22 @@ fn the_manuals_way_to_copy_the_file_ends_under_writes_and_can_found_a_fleet() {
     assert_whole(copy.path(), &start(copy.path()), "49999|49999|0.0");
 }
 
+/// SQLite 3.40 cannot do this to a file that it may only read.
+#[test]
+fn a_backup_gives_a_writable_copy_of_a_table_with_a_check_and_a_generated_column() {
+    let (dir, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    let node = start(dir.path());
+    let table = "CREATE TABLE t (id PRIMARY KEY, up BOOLEAN, next AS (id + 1))";
+    node.http.post("/v1/migrations", serde_json::json!([table])).ok();
+    node.http.write("INSERT INTO t VALUES (1, 1)").ok();
+    let mut backup = std::process::Command::new(crate::harness::BINARY);
+    run(backup.arg("backup").arg(copy.path().join("data.db")).args(["--url", &node.http.url]));
+    let plain = tempdir().unwrap();
+    let sql = format!("VACUUM INTO '{}/data.db'", plain.path().display());
+    assert_eq!(Program::open(copy.path()).ask(&sql), "");
+    assert_eq!(Program::open(plain.path()).ask("UPDATE t SET id = 2; SELECT next FROM t"), "3");
+}
+
 /// SQLite's `.backup` starts again after each commit that it sees, and in a read it sees none.
 #[test]
 fn sqlites_own_backup_ends_under_writes_inside_a_read_and_is_whole() {

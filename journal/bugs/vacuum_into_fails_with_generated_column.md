@@ -1,0 +1,11 @@
+# SQLite 3.40 could not copy data.db with VACUUM INTO
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** With a table that has a generated column and a `CHECK`, as each typed column has, the manual's command failed with `table vacuum_db.t has 3 columns but 4 values were supplied`.
+
+**Cause.** The fault is in that SQLite. It leaves `CHECK`s out when it opens a file that it may only read, so the copy's table differs from the original's. Its slower way to copy then cannot handle generated columns.
+
+**Fix.** Meshrow's code is unchanged: other programs must not be able to write `data.db`. Opening it read-write, by a URI or with `ATTACH` failed alike. A backup is a writable file, and the same command copies that, so the manual now says so.
+
+**Tests.** `a_backup_gives_a_writable_copy_of_a_table_with_a_check_and_a_generated_column`, in the node suite, runs the manual's new steps.

@@ -240,6 +240,7 @@ fn kept_views<'a>(live: &'a Catalog, wanted: &Catalog) -> Vec<&'a str> {
         let loses_source = tables.iter().any(|table| wanted.table(&table.name).is_none())
             || views.iter().any(|view| same.iter().all(|(it, _)| it.name != view.name));
         loses_source
+            && ddl::view(live, &new.sql).is_ok()
             && (canonical(&tokens) != canonical(&tokenize(&new.sql))
                 || !ddl::typed_constants(live, &old.sql).is_empty())
     };

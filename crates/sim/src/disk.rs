@@ -40,6 +40,12 @@ pub struct Past {
     pub tampered: bool,
     /// It was put in another machine than its member's.
     pub is_clone: bool,
+    /// Its latest run has stopped cleanly.
+    pub has_stopped: bool,
+    /// A run has begun without a mark, since an operator last vouched for it.
+    pub has_booted: bool,
+    /// One of those did not follow a clean stop.
+    pub has_lost_power: bool,
 }
 
 impl Disk {

@@ -137,6 +137,8 @@ pub struct History {
     pub usurped: BTreeSet<MemberId>,
     /// Those starts.
     pub clones: Vec<(MemberId, Stamp)>,
+    /// Members that have started again after something other than a power cut.
+    pub restarted: BTreeSet<MemberId>,
     /// Each origin's member, and the time of its first transaction.
     pub starts: BTreeMap<OriginId, (MemberId, Micros)>,
 }

@@ -30,6 +30,7 @@ impl World {
             w.leftovers().or_else(|| w.divergence())
         })?;
         self.check_outcome();
+        self.await_that(Check::Decrees, CONVERGE_WITHIN, Self::unrecovered)?;
         self.run(0).map(|()| took)
     }
 

@@ -99,6 +99,8 @@ impl World {
             tick_at: Micros::MAX,
             busy_ticks: 0,
         });
+        self.check_mark(host);
+        self.note_boot(host);
         self.later(host, 0, Step::Prune);
         self.drain(host);
     }

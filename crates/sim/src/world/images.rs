@@ -1,5 +1,6 @@
 //! The marks in machines' memories, and checks on disks that start without one that fits.
 
+use meshrow_core::council::majority;
 use meshrow_core::engine::State;
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::ledger::Member;
@@ -8,8 +9,17 @@ use meshrow_core::replica::mark::{Assurance, Mark};
 use super::host::Run;
 use super::{Restore, World, address, trace};
 use crate::disk::Disk;
+use crate::history::{End, Holdings, holdings, lacking};
 use crate::network::Host;
 use crate::verdict::Check;
+
+/// A mark, and what the tables held when it was made.
+#[derive(Clone, Debug)]
+pub(super) struct Marked {
+    mark: Mark,
+    held: Holdings,
+    decree: u64,
+}
 
 impl World {
     /// Cuts the machine's power. It is left stopped.
@@ -35,9 +45,48 @@ impl World {
 
     pub(super) fn move_mark(&mut self, host: Host, origin: OriginId) {
         let machine = &mut self.machines[host];
-        let Some(Disk { member, ledger, .. }) = &machine.disk else { return };
-        if let Some(mark) = Mark::of(ledger, origin, machine.marks.get(member).copied()) {
-            machine.marks.insert(*member, mark);
+        let Some(Disk { member, ledger, tables, .. }) = &machine.disk else { return };
+        if let Some(mark) = Mark::of(ledger, origin, machine.marks.get(member).map(|it| it.mark)) {
+            let (held, decree) = (holdings(tables, End::First), ledger.decree_number());
+            machine.marks.insert(*member, Marked { mark, held, decree });
+        }
+    }
+
+    /// A mark must pass every intact disk, and none that lacks what was shown. Other checks rely on that.
+    pub(super) fn check_mark(&mut self, host: Host) {
+        let Disk { member, ledger, past, .. } = self.disk(host);
+        let Some(Marked { mark, held, decree }) = self.machines[host].marks.get(member) else {
+            return;
+        };
+        if !Assurance::Mark(*mark).covers(ledger) {
+            if !past.tampered {
+                self.violate(Check::Saved, format!("n{host} is intact, and behind its mark"));
+            }
+            return;
+        }
+        let mut shown = held.clone();
+        self.history.drop_sealed_off(&mut shown, ledger.latest_digest());
+        let lost_decree = (ledger.decree_number() < *decree).then(|| "it lacks a decree".into());
+        if let Some(lack) = lacking(&self.held(host), &shown).or(lost_decree) {
+            self.violate(Check::Forward, format!("n{host} reaches its mark, though {lack}"));
+        }
+    }
+
+    /// Records how the run before the one that now begins has ended.
+    pub(super) fn note_boot(&mut self, host: Host) {
+        let (assurance, is_member) = (self.assurance(host), self.run_mut(host).startup.returning);
+        let Disk { member, past, .. } = self.disk_mut(host);
+        let (member, has_stopped) = (*member, std::mem::take(&mut past.has_stopped));
+        match assurance {
+            Assurance::Operator => (past.has_booted, past.has_lost_power) = (false, false),
+            Assurance::None if is_member => {
+                past.has_booted = true;
+                past.has_lost_power |= !has_stopped;
+            }
+            _ => {}
+        }
+        if has_stopped || matches!(assurance, Assurance::Mark(_)) {
+            self.history.restarted.insert(member);
         }
     }
 
@@ -45,7 +94,7 @@ impl World {
         let machine = &self.machines[host];
         match machine.marks.get(&self.disk(host).member) {
             _ if machine.is_trusted => Assurance::Operator,
-            Some(mark) => Assurance::Mark(*mark),
+            Some(it) => Assurance::Mark(it.mark),
             None => Assurance::None,
         }
     }
@@ -106,9 +155,10 @@ impl World {
     pub(super) fn was_in_doubt(&self, member: MemberId) -> bool {
         let mut hosts = self.living().into_iter().filter(|host| self.disk(*host).member == member);
         hosts.any(|host| {
-            let run = self.machines[host].run.as_ref();
+            let (run, Disk { past, vote, .. }) =
+                (self.machines[host].run.as_ref(), self.disk(host));
             run.is_some_and(|run| run.startup.returning && !run.startup.is_assured)
-                || self.disk(host).vote.as_ref().is_some_and(|vote| vote.doubt.has_booted())
+                || past.has_booted && vote.as_ref().is_some_and(|it| it.doubt.has_booted())
         })
     }
 
@@ -173,9 +223,26 @@ impl World {
         voters.0 < voters.1 && (region.0 == 0 || region.0 < region.1)
     }
 
-    /// Whether a voter has booted, and seen a sign that it may have lost votes.
+    /// Whether a voter has booted, and seen a sign that it may have lost votes that no other can
+    /// make up for. Its own word is not enough, or an engine could excuse itself from deciding.
     pub(super) fn needs_operator(&self, host: Host) -> bool {
-        self.machines[host].run.as_ref().is_some_and(|run| run.engine.needs_operator())
+        if !self.machines[host].run.as_ref().is_some_and(|run| run.engine.needs_operator()) {
+            return false;
+        }
+        let Disk { member: me, ledger, past, .. } = self.disk(host);
+        let is_lost = |id: &&MemberId| {
+            !self.living().into_iter().any(|it| {
+                self.disk(it).member == **id
+                    && ledger.member(**id).is_some_and(|home| home.card.address == address(it))
+                    && self.state(it) != Some(State::Outcast)
+            })
+        };
+        let voters = ledger.voters();
+        let lost = voters.iter().filter(|id| *id != me).filter(is_lost).count();
+        let has_sign = past.tampered
+            || self.history.usurped.contains(me)
+            || past.has_lost_power && self.history.restarted.iter().any(|it| it != me);
+        past.has_booted && has_sign && lost + 1 >= majority(voters.len())
     }
 
     /// Starts a node again, on the operator's word that its disk is the member's latest.

@@ -24,13 +24,13 @@ use meshrow_core::control::Card;
 use meshrow_core::engine::{Event, REPLACED_GRACE, State};
 use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND, Stamp};
 use meshrow_core::ledger::Origin;
-use meshrow_core::replica::mark::Mark;
 use meshrow_core::transfer::ImageId;
 use meshrow_geo::Region;
 
 pub use self::clients::{Mode, Outcome, Statement};
 pub use self::faults::{Restore, Trip};
 use self::host::Run;
+use self::images::Marked;
 use crate::disk::{Disk, Past};
 use crate::history::History;
 use crate::network::{Host, Network};
@@ -99,7 +99,7 @@ pub struct Machine {
     /// `None` while the node is not running.
     run: Option<Run>,
     /// What its memory says of each member that has run on it since it booted.
-    marks: BTreeMap<MemberId, Mark>,
+    marks: BTreeMap<MemberId, Marked>,
     /// The operator vouches for its disk, until the node has started.
     pub is_trusted: bool,
     /// The member that its disk was, until the next run begins.

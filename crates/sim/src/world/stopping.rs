@@ -33,6 +33,7 @@ impl World {
                         self.check_spared(host, &owed);
                         spared.push(host);
                     }
+                    self.disk_mut(host).past.has_stopped = true;
                     self.crash(host);
                     return false;
                 }

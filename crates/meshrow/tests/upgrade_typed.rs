@@ -49,6 +49,10 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     let upsert = format!("{insert} ON CONFLICT (id) DO UPDATE SET price = excluded.price");
     client.batch_execute(&upsert).await.unwrap();
     assert_eq!(http.rows("SELECT * FROM t"), json!([[upper, 2.5]]));
+    let new: String = (0..10_000).map(|n| format!("('f{n:031x}', 0), ")).collect();
+    let many = format!("INSERT INTO t VALUES {new} ('{UUID}', 0) ON CONFLICT DO NOTHING");
+    assert_eq!(client.execute(&many, &[]).await.unwrap(), 10_000);
+    client.batch_execute("DELETE FROM t WHERE price = 0").await.unwrap();
     client.batch_execute("UPDATE t SET id = id").await.unwrap();
     assert_eq!(http.rows("SELECT id FROM t"), json!([[UUID]]));
 

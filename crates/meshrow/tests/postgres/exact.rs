@@ -76,6 +76,22 @@ const VIEWS: Cases = &[
         "CREATE VIEW w AS SELECT sum(id) + 9007199254740992 AS n FROM t; SELECT n FROM w",
         "9007199254740993",
     ),
+    (
+        "CREATE VIEW w AS SELECT id + 1 AS n FROM t UNION ALL SELECT id * 0.25 FROM t;
+         SELECT min(n) FROM w",
+        "0.25",
+    ),
+    ("CREATE VIEW w AS SELECT sum(id) AS n FROM (SELECT id * 0.25 AS id FROM t) q; SELECT n FROM w", "0.25"),
+    (
+        "CREATE VIEW w AS WITH RECURSIVE r (id, more) AS (SELECT sum(id), true FROM t
+         UNION ALL SELECT id * 0.25, false FROM r WHERE more) SELECT id FROM r; SELECT min(id) FROM w",
+        "0.25",
+    ),
+    (
+        "CREATE VIEW w AS SELECT abs(-coalesce(sum(CASE WHEN id > 0.5 THEN id END), 0)) + 9007199254740992 AS n
+         FROM t; SELECT n FROM w",
+        "9007199254740993",
+    ),
     ("CREATE VIEW w AS SELECT id << 40 AS a, 12 >> 1 + 1 AS b FROM t; SELECT * FROM w", "1099511627776|3"),
     ("SELECT 1 << 31, 1 << 33, -8 >> 1, 1::int2 << 15, id << 64, id << '2' FROM t", "-2147483648|2|-4|-32768|1|4"),
 ];

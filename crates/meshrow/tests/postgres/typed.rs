@@ -165,6 +165,19 @@ async fn an_index_finds_every_spelling_in_a_column_without_a_constraint() {
     assert_eq!(text(&client, join).await, "5");
     let tests = format!("SELECT id = {uuid}, id = NULL, id IN (NULL, {uuid}) FROM old WHERE k > 1");
     assert_eq!(text(&client, &tests).await, "t|NULL|t,f|NULL|NULL,NULL|NULL|NULL");
+
+    let groups =
+        "SELECT min(k) FROM old GROUP BY id HAVING id = CASE WHEN count(*) > 1 THEN id END";
+    assert_eq!(text(&client, groups).await, "1");
+    assert_eq!(text(&client, &format!("SELECT 1 WHERE EXISTS ({groups})")).await, "1");
+    let new = "'abcdef87-2436-4587-8564-51e415501557'";
+    let upsert = format!(
+        "INSERT INTO old (k, b) VALUES (4, {new}) ON CONFLICT (k) DO UPDATE SET b = excluded.b
+         WHERE excluded.id = {new} RETURNING k"
+    );
+    assert_eq!(text(&client, &upsert).await, "4");
+    let delete = format!("DELETE FROM old WHERE k = 4 RETURNING id = {new}");
+    assert_eq!(text(&client, &delete).await, "t");
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ impl Translator<'_> {
             && function.over.is_some()
             && let Some(inside) = self.rarer_window(name, &arguments)?
         {
-            return Ok(Term::new(call(name, &inside.sql), inside.kind));
+            return Ok(inside.chosen_by(call(name, &inside.sql)));
         }
         let term = match (name, &arguments[..]) {
             ("row_number" | "rank" | "dense_rank", []) => Term::new(call(name, ""), Type::Int8),
@@ -67,7 +67,7 @@ impl Translator<'_> {
                 if [Type::Bool, Type::Uuid, Type::Bytes].into_iter().any(|kind| value.is(kind)) {
                     return no_function(name, &arguments);
                 }
-                Term::new(call(name, &value.collated()), value.kind).padded(value.padding)
+                value.chosen_by(call(name, &value.collated()))
             }
             ("bool_and" | "every" | "bool_or", [value]) => {
                 let value = self.coerce(value.clone(), Type::Bool)?;
@@ -83,7 +83,7 @@ impl Translator<'_> {
             }
             ("first_value" | "last_value" | "lag" | "lead", [value]) => {
                 let value = self.settle(value.clone())?;
-                Term::new(call(name, &value.sql), value.kind).padded(value.padding)
+                value.chosen_by(call(name, &value.sql))
             }
             ("sum" | "avg", [value]) => {
                 let is_window = function.over.is_some();
@@ -102,7 +102,8 @@ impl Translator<'_> {
                 let sum = match own {
                     _ if is_small => Term::new(sum, Type::Int8),
                     Type::Float8 => Term::new(sum, own),
-                    _ => Term::new(format!("({sum} || '')"), Type::Numeric),
+                    _ => Term::new(format!("({sum} || '')"), Type::Numeric)
+                        .whole_if(own.is_integer() || value.is_whole),
                 };
                 if name == "sum" {
                     return Ok(sum);

@@ -92,7 +92,10 @@ impl Translator<'_> {
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
         let padding = Padding::common(&terms);
-        terms.into_iter().map(|term| Ok(self.coerce_to_kind(term, kind)?.padded(padding))).collect()
+        let terms = terms.into_iter().map(|term| self.coerce_to_kind(term, kind));
+        let terms = terms.collect::<Result<Vec<_>>>()?;
+        let is_whole = terms.iter().all(|term| term.is_whole);
+        Ok(terms.into_iter().map(|term| term.padded(padding).whole_if(is_whole)).collect())
     }
 
     pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {
@@ -131,11 +134,11 @@ impl Translator<'_> {
         if let Origin::Constant(value) = &term.origin
             && let Ok(value) = meshrow_values::cast(value, from, to, &self.reading.zone)
         {
-            return Ok(Term::constant(value, to));
+            return Ok(Term::constant(value, to).whole_if(from.is_integer()));
         }
         let zone = self.zone_for(if from == Type::Timestamptz { from } else { to });
         let sql = format!("pg_cast({}, {}, {}, {zone})", term.sql, from.oid(), to.oid());
-        Ok(Term { not_null: term.not_null, ..Term::new(sql, to) })
+        Ok(Term { not_null: term.not_null, is_whole: from.is_integer(), ..Term::new(sql, to) })
     }
 
     fn literal(&mut self, text: &str, kind: Type) -> Result<Term> {

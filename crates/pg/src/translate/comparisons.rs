@@ -69,8 +69,10 @@ impl Translator<'_> {
             return Ok(negate(equal, sign == "<>"));
         }
         check_comparable(&left)?;
-        let hints = [(&left, sign, &right), (&right, mirrored, &left)]
-            .map(|(column, sign, other)| index_hint(column, sign, std::slice::from_ref(other)));
+        let hints =
+            [(&left, sign, &right), (&right, mirrored, &left)].map(|(column, sign, other)| {
+                index_hint(column, sign, std::slice::from_ref(other), self.is_filter)
+            });
         let hints: String = hints.into_iter().flatten().collect();
         Ok(Term::new(
             format!("({hints}{} {sign} {})", left.collated(), right.collated()),
@@ -143,7 +145,7 @@ impl Translator<'_> {
         let items = self.unify(items)?;
         let (subject, items) = items.split_last().expect("the subject is there");
         check_comparable(subject)?;
-        let hint = index_hint(subject, "=", items).unwrap_or_default();
+        let hint = index_hint(subject, "=", items, self.is_filter).unwrap_or_default();
         let items = list(items, Term::collated);
         Ok(Term::new(format!("({hint}{} IN ({items}))", subject.collated()), Type::Bool))
     }

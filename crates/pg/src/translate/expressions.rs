@@ -73,6 +73,18 @@ impl Translator<'_> {
         expr.map_or(Ok(String::new()), |expr| Ok(format!(" {keyword} {}", self.condition(expr)?)))
     }
 
+    /// The same for a condition that picks stored rows.
+    pub(super) fn filter(&mut self, keyword: &str, expr: Option<&Expr>) -> Result<String> {
+        self.as_filter(|it| it.clause(keyword, expr))
+    }
+
+    pub(super) fn as_filter<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let was_filter = std::mem::replace(&mut self.is_filter, true);
+        let result = work(self);
+        self.is_filter = was_filter;
+        result
+    }
+
     fn any_term(&mut self, expr: &Expr) -> Result<Term> {
         if let Some(digits) = written_number(expr) {
             return number(&digits);
@@ -258,7 +270,7 @@ impl Translator<'_> {
             None => format!("ELSE {} ", result.sql),
         };
         let arms: String = results.iter().enumerate().map(arm).collect();
-        Ok(Term::new(format!("(CASE {arms}END)"), results[0].kind).padded(results[0].padding))
+        Ok(results[0].chosen_by(format!("(CASE {arms}END)")))
     }
 
     /// The name that PostgreSQL gives to the column of an expression that has just been translated.

@@ -109,8 +109,7 @@ impl Translator<'_> {
                 if value.sql.contains("random") {
                     return unsupported("nullif of a random value");
                 }
-                Ok(Term::new(format!("iif({equal}, NULL, {})", value.sql), value.kind)
-                    .padded(value.padding))
+                Ok(value.chosen_by(format!("iif({equal}, NULL, {})", value.sql)))
             }
             // SQLite ignores the last argument if the second is empty, even where it is NULL.
             ("replace", [_, _, last]) if !last.not_null => {
@@ -185,11 +184,7 @@ impl Translator<'_> {
     fn choice(&mut self, name: &str, arguments: Vec<Term>) -> Result<Term> {
         let terms = self.unify(arguments)?;
         if name == "coalesce" {
-            return Ok(Term::new(
-                format!("coalesce({}, NULL)", list(&terms, plain)),
-                terms[0].kind,
-            )
-            .padded(terms[0].padding));
+            return Ok(terms[0].chosen_by(format!("coalesce({}, NULL)", list(&terms, plain))));
         }
         check_comparable(&terms[0])?;
         if terms.len() > 8 || terms.iter().any(|term| term.sql.contains("random")) {
@@ -209,7 +204,7 @@ impl Translator<'_> {
             "least" => format!("min({values})"),
             _ => format!("max({values})"),
         };
-        Ok(Term::new(sql, terms[0].kind).padded(terms[0].padding))
+        Ok(terms[0].chosen_by(sql))
     }
 
     /// The values as a client would see them.
@@ -233,7 +228,8 @@ impl Translator<'_> {
             _ => Float8,
         };
         let name = if name == "ceiling" { "ceil" } else { name };
-        Ok(Term::new(format!("pg_math('{name}', {})", self.coerce(number, kind)?.sql), kind))
+        let number = self.coerce(number, kind)?;
+        Ok(Term::new(format!("pg_math('{name}', {})", number.sql), kind).whole_if(number.is_whole))
     }
 
     /// `word` is a field, a unit or a time zone.

@@ -114,6 +114,8 @@ struct Translator<'a> {
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     array_uses: ArrayUses,
+    /// It is reading a condition that picks stored rows, which an index may serve.
+    is_filter: bool,
     /// It is reading SQL of the schema.
     is_stored: bool,
     /// Present if SQLite will run that as it is written.
@@ -173,6 +175,7 @@ impl<'a> Translator<'a> {
             doubt: None,
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
+            is_filter: false,
             is_stored: false,
             audit: None,
             view_kinds: ViewKinds::default(),

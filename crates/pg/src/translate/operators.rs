@@ -199,9 +199,12 @@ impl Translator<'_> {
                     }
                     (_, kind) => kind,
                 };
-                let left = self.coerce(left, one).and_then(|it| self.coerce(it, kind))?.sql;
-                let right = self.coerce(right, other).and_then(|it| self.coerce(it, kind))?.sql;
-                (format!("pg_arithmetic({left}, '{sign}', {right}, {})", kind.oid()), kind)
+                let left = self.coerce(left, one).and_then(|it| self.coerce(it, kind))?;
+                let right = self.coerce(right, other).and_then(|it| self.coerce(it, kind))?;
+                let is_whole = left.is_whole && right.is_whole && sign != "/";
+                let (left, right) = (left.sql, right.sql);
+                let sql = format!("pg_arithmetic({left}, '{sign}', {right}, {})", kind.oid());
+                return Ok(Term::new(sql, kind).whole_if(is_whole));
             }
             (Date, "+" | "-", _) if other.is_integer() => {
                 (format!("pg_add_days({} * {times})", operands(Date, other)?), Date)
@@ -240,7 +243,9 @@ impl Translator<'_> {
 
     pub(super) fn signed(&mut self, term: Term, negative: bool) -> Result<Term> {
         match term.kind {
-            Kind::Known(kind) if kind.is_number() && !negative => Ok(Term::new(term.sql, kind)),
+            Kind::Known(kind) if kind.is_number() && !negative => {
+                Ok(term.chosen_by(term.sql.clone()))
+            }
             Kind::Known(kind) if kind.is_number() => {
                 let minus_one = Term::constant((-1).into(), Type::Int2);
                 let minus_one = self.coerce(minus_one, kind)?;

@@ -165,6 +165,7 @@ impl Translator<'_> {
             one.term = self.coerce_to_kind(one.term.clone(), kind)?;
             other.term = self.coerce_to_kind(other.term.clone(), kind)?;
             one.term.not_null &= other.term.not_null;
+            one.term.is_whole &= other.term.is_whole;
             if word != "UNION ALL" {
                 check_comparable(&one.term)?;
             }
@@ -224,7 +225,7 @@ impl Translator<'_> {
             true => format!("({})", select.render()),
             false => format!("(SELECT pg_only(c0) FROM ({}))", select.render()),
         };
-        Ok(Term::new(sql, term.kind).padded(term.padding))
+        Ok(term.chosen_by(sql))
     }
 
     fn select(&mut self, select: &ast::Select, keys: &[OrderByExpr]) -> Result<Select> {
@@ -247,7 +248,7 @@ impl Translator<'_> {
         let columns = self.select_list(&select.projection)?;
         let is_aggregate = aggregates != self.counts.aggregates;
         let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
-        tail += &self.clause("WHERE", select.selection.as_ref())?;
+        tail += &self.filter("WHERE", select.selection.as_ref())?;
         let group = |key| self.group_key(key, &columns);
         let group_keys = groups.iter().map(group).collect::<Result<Vec<_>>>()?;
         if !groups.is_empty() {
@@ -401,7 +402,9 @@ impl Translator<'_> {
             {
                 let first = self.body(left)?;
                 let mut first = self.settled(first)?;
-                first.columns.iter_mut().for_each(|column| column.term.not_null = false);
+                for Column { term, .. } in &mut first.columns {
+                    (term.not_null, term.is_whole) = (false, false);
+                }
                 let own = self.with_queries.last_mut().expect("the caller put its name there");
                 own.columns = Some(renamed(first.columns.clone(), &cte.alias)?);
                 let kinds: Vec<_> = first.columns.iter().map(|column| column.term.kind).collect();

@@ -47,7 +47,7 @@ impl Translator<'_> {
                 let values = self.unify([value].into_iter().chain(default).cloned().collect())?;
                 let mut texts: Vec<_> = values.iter().map(plain).collect();
                 texts.insert(1, place);
-                Term::new(texts.join(", "), values[0].kind)
+                values[0].chosen_by(texts.join(", "))
             }
             _ => return Ok(None),
         }))

@@ -276,7 +276,7 @@ impl Translator<'_> {
                 JoinConstraint::On(condition) => {
                     scope.extend(right);
                     self.scopes.push(scope);
-                    let on = self.clause("ON", Some(condition));
+                    let on = self.filter("ON", Some(condition));
                     scope = self.scopes.pop().unwrap_or_default();
                     on?
                 }
@@ -320,7 +320,9 @@ impl Translator<'_> {
             else {
                 return rejected("42703", format!("no such column: {name}, on each side of USING"));
             };
-            tests.push(self.compare(one.term.clone(), "=", other.term.clone())?.sql);
+            tests.push(
+                self.as_filter(|it| it.compare(one.term.clone(), "=", other.term.clone()))?.sql,
+            );
             let mut sides = self.unify(vec![one.term.clone(), other.term.clone()])?;
             let term = match word {
                 "FULL JOIN" => self.call("coalesce", sides)?,

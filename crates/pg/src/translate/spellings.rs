@@ -12,6 +12,9 @@ use crate::types::Type;
 const BOOLEANS: &str = "0, 1, 't', 'f', 'T', 'F', 'true', 'false', 'True', 'False', 'TRUE', 'FALSE', \
     'y', 'n', 'Y', 'N', 'yes', 'no', 'Yes', 'No', 'YES', 'NO', 'on', 'off', 'On', 'Off', 'ON', 'OFF'";
 
+/// Any translated aggregate or window function has one of these in it.
+const AGGREGATES: &[&str] = &[" OVER ", "count(", "max(", "min(", "string_agg(", "sum("];
+
 /// The stored values of a column, in the order of an index.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Index {
@@ -66,17 +69,24 @@ impl Index {
 }
 
 /// A test on a column as it is stored, with ` AND ` after it. It follows from the comparison with
-/// one of `others`, and lets SQLite use an index.
-pub(super) fn index_hint(column: &Term, sign: &str, others: &[Term]) -> Option<String> {
+/// one of `others`, and lets SQLite use an index. A search for UUIDs is only right in a filter, since
+/// a row of `excluded` or `RETURNING` need not be in the index.
+pub(super) fn index_hint(
+    column: &Term,
+    sign: &str,
+    others: &[Term],
+    is_filter: bool,
+) -> Option<String> {
     let Origin::Irregular { stored, indexed: true, index } = &column.origin else { return None };
     let values: Vec<_> = others.iter().map(|other| other.sql.as_str()).collect();
     let has = |words: &[&str]| values.iter().any(|it| words.iter().any(|word| it.contains(word)));
     match (column.kind.known()?, sign, &values[..]) {
         _ if has(&["random"]) => None,
         // A subquery would take an aggregate for its own.
-        (Type::Uuid, "=", [_, ..]) if !has(&[" OVER ", "min(", "max(", "string_agg("]) => Some(
-            format!("{stored} IN ({}) AND ", index.as_ref()?.spellings(&values, Type::Uuid, "")),
-        ),
+        (Type::Uuid, "=", [_, ..]) if is_filter && !has(AGGREGATES) => Some(format!(
+            "{stored} IN ({}) AND ",
+            index.as_ref()?.spellings(&values, Type::Uuid, "")
+        )),
         (kind, "=", [value]) if kind.is_time() => Some(days_around(stored, value, true, true)),
         (kind, ">" | ">=", [value]) if kind.is_time() => {
             Some(days_around(stored, value, true, false))
@@ -132,6 +142,22 @@ impl OldKey {
 }
 
 impl Translator<'_> {
+    /// The same as [`keep_spellings`](Self::keep_spellings), with one search for all `rows` of a
+    /// `VALUES`. Their columns keep their names.
+    pub(super) fn keep_all_spellings(
+        &mut self,
+        key: &OldKey,
+        rows: &str,
+        width: usize,
+    ) -> Result<String> {
+        let alias = self.alias();
+        let mut values: Vec<_> = (1..=width).map(|at| format!("{alias}.column{at}")).collect();
+        self.keep_spellings(key, &mut values)?;
+        let list: Vec<_> =
+            values.iter().zip(1..).map(|(it, at)| format!("{it} AS column{at}")).collect();
+        Ok(format!("SELECT {} FROM ({rows}) AS {alias} WHERE 1", list.join(", ")))
+    }
+
     pub(super) fn keep_spellings(&mut self, key: &OldKey, values: &mut [String]) -> Result<()> {
         // A random key is new, and cannot be computed twice.
         if key.parts.iter().any(|part| values[part.1].contains("random")) {

@@ -282,7 +282,7 @@ fn has_fraction(term: &Term) -> bool {
 }
 
 /// Whether it is `numeric` to PostgreSQL and may be an integer to SQLite, as the sum of a `bigint` is.
-pub(super) fn is_sum(term: &Term) -> bool {
+fn is_sum(term: &Term) -> bool {
     term.is(Type::Numeric) && !has_fraction(term) && !term.sql.contains("'/'")
 }
 

@@ -46,6 +46,8 @@ pub(super) struct Term {
     pub origin: Origin,
     pub not_null: bool,
     pub padding: Padding,
+    /// As a `numeric` it has no fraction, since it comes from integers alone and from no division.
+    pub is_whole: bool,
 }
 
 pub(super) fn string(text: &str) -> String {
@@ -76,6 +78,7 @@ impl Term {
             origin: Origin::Computed,
             not_null: false,
             padding: Padding::None,
+            is_whole: false,
         }
     }
 
@@ -91,7 +94,12 @@ impl Term {
             other => other.to_string(),
         };
         let not_null = value != Value::Null;
-        Self { origin: Origin::Constant(value), not_null, ..Self::new(sql, kind) }
+        Self {
+            origin: Origin::Constant(value),
+            not_null,
+            is_whole: !not_null,
+            ..Self::new(sql, kind)
+        }
     }
 
     /// `at` counts from 0. A node refuses a bare blob parameter that might reach a JSON function.
@@ -105,6 +113,15 @@ impl Term {
 
     pub fn padded(self, padding: Padding) -> Self {
         Self { padding, ..self }
+    }
+
+    pub fn whole_if(self, is_whole: bool) -> Self {
+        Self { is_whole, ..self }
+    }
+
+    /// An expression that gives one of this term's values.
+    pub fn chosen_by(&self, sql: String) -> Self {
+        Self::new(sql, self.kind).padded(self.padding).whole_if(self.is_whole)
     }
 
     pub fn is(&self, kind: Type) -> bool {

@@ -13,7 +13,6 @@ use super::expressions::deeper;
 use super::queries::Select;
 use super::sources::{Column, column_type, columns_of, stored};
 use super::spellings::Index;
-use super::stored::is_sum;
 use super::term::{Origin, Term};
 use super::{Result, Stop, Translator, parser, unsupported};
 use crate::error::Error;
@@ -109,10 +108,10 @@ impl<'a> Translator<'a> {
         }
         let is_outermost = !self.is_stored;
         let mut columns = columns_of(alias, &select.columns);
-        for ((outer, inner), described) in columns.iter_mut().zip(&select.columns).zip(described) {
+        for (outer, described) in columns.iter_mut().zip(described) {
             outer.name.clone_from(&described.name);
             if is_outermost {
-                outer.term = self.as_in_any_view(outer.term.clone(), &inner.term, described)?;
+                outer.term = self.as_in_any_view(outer.term.clone())?;
             }
         }
         // A statement is run again when a view that it names has changed, so this one stays named.
@@ -121,16 +120,10 @@ impl<'a> Translator<'a> {
     }
 
     /// The numbers of a view are `bigint` and `double precision`, whoever computes them.
-    fn as_in_any_view(
-        &mut self,
-        term: Term,
-        computed: &Term,
-        described: &ViewColumn,
-    ) -> Result<Term> {
-        let is_whole = column_type(&described.declared_type).is_some_and(Type::is_integer);
+    fn as_in_any_view(&mut self, term: Term) -> Result<Term> {
         let to = match term.kind.known() {
             Some(Type::Int2 | Type::Int4) => Type::WideInt4,
-            Some(Type::Numeric) if is_whole && is_sum(computed) => Type::Int8,
+            Some(Type::Numeric) if term.is_whole => Type::Int8,
             Some(Type::Numeric) => Type::Float8,
             _ => return Ok(term),
         };

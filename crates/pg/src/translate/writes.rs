@@ -226,19 +226,21 @@ impl<'a> Translator<'a> {
         targets: &[Target],
     ) -> Result<String> {
         let (mut sql, key, width) = ("VALUES ".to_owned(), old_key(table, targets), rows[0].len());
+        let (for_one, for_all) = match rows.len() + self.more_rows.len() {
+            1 => (key, None),
+            _ => (None, key),
+        };
         for row in rows {
-            sql += &self.inserted_row(row, width, targets, key.as_ref())?;
+            sql += &self.inserted_row(row, width, targets, for_one.as_ref())?;
         }
         for tokens in std::mem::take(&mut self.more_rows) {
-            sql += &self.inserted_row(
-                &parser::row(self.source, tokens)?,
-                width,
-                targets,
-                key.as_ref(),
-            )?;
+            sql += &self.inserted_row(&parser::row(self.source, tokens)?, width, targets, None)?;
         }
         sql.pop();
-        Ok(sql)
+        match for_all {
+            Some(key) => self.keep_all_spellings(&key, &sql, stored_columns(targets).len()),
+            None => Ok(sql),
+        }
     }
 
     /// With a comma after it. The `targets` past its `width` get their defaults.
@@ -378,7 +380,7 @@ impl<'a> Translator<'a> {
             from = "(SELECT 1)".to_owned();
         }
         let from = if from.is_empty() { from } else { format!(" FROM {from}") };
-        let condition = self.clause("WHERE", update.selection.as_ref())?;
+        let condition = self.filter("WHERE", update.selection.as_ref())?;
         let sql = format!("UPDATE {} SET {set}{from}{condition}", quote(&table.name));
         self.returning(sql, update.returning.as_deref())
     }
@@ -392,7 +394,7 @@ impl<'a> Translator<'a> {
             _ => return unsupported("a write to anything but one table"),
         };
         let using = self.enter(scope, delete.using.as_deref().unwrap_or_default())?;
-        let mut condition = self.clause("WHERE", delete.selection.as_ref())?;
+        let mut condition = self.filter("WHERE", delete.selection.as_ref())?;
         if !using.is_empty() {
             // One join finds the keys, so it can use any index, and the others are read just once.
             let key = |part: &KeyPart| {

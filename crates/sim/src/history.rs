@@ -129,6 +129,8 @@ pub struct History {
     /// Schema changes whose clients were told that nothing changed.
     pub refused: Vec<Decree>,
     pub retired: BTreeSet<MemberId>,
+    /// Members that an operator has asked to retire.
+    pub dismissed: BTreeSet<MemberId>,
     /// Disks that were destroyed, rolled back, or replaced by a snapshot.
     pub lost: BTreeSet<u64>,
     /// For each admitted member, what each disk held then, by lineage.

@@ -273,6 +273,12 @@ impl World {
         self.history.decrees.insert(digest, passed);
         if let Decree::Retire { member, .. } = decree {
             self.history.retired.insert(*member);
+            if !self.history.dismissed.contains(member) {
+                self.count("decree: retirement after the grace period");
+                if self.settings.replaced_grace == Micros::MAX {
+                    self.violate(Check::Decrees, format!("{member} is retired, and nobody asked"));
+                }
+            }
         }
         if let Decree::Admit(batch) = decree {
             self.note_admissions(number, batch);

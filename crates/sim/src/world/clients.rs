@@ -232,6 +232,7 @@ impl World {
     }
 
     pub fn retire(&mut self, host: Host, member: MemberId) -> Option<u64> {
+        self.history.dismissed.insert(member);
         let disk = self.machines[host].disk.as_ref()?;
         self.propose(host, disk.ledger.retirement(member, disk.member)?, false)
     }
@@ -240,6 +241,7 @@ impl World {
     pub fn retire_with_care(&mut self, host: Host, member: MemberId) -> Option<u64> {
         let heir = self.answers(host).then(|| self.disk(host).member).filter(|it| *it != member)?;
         trace!(self, 1, host, "is asked to retire {member}, without force");
+        self.history.dismissed.insert(member);
         let request = self.next_serial();
         self.run_mut(host).proposals.insert(request, Decree::Retire { member, heir });
         self.notify(host, Event::Retire { request, member, timeout: DECREE_TIMEOUT });

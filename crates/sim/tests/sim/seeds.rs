@@ -4,12 +4,13 @@ use meshrow_sim::scenario;
 use meshrow_sim::sweep::Sweep;
 use meshrow_sim::verdict::{Bug, Check};
 
-const RARE_PATHS: [&str; 31] = [
+const RARE_PATHS: [&str; 32] = [
     "clock: corrected",
     "crash: between a sync and its news",
     "crash: dropped unsynced work",
     "crash: kept unacknowledged work",
     "decree: forced",
+    "decree: retirement after the grace period",
     "decree: seal that closes origins",
     "fault: a sole voter is rolled back",
     "frame: duplicated",

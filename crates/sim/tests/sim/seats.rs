@@ -132,9 +132,8 @@ fn a_donor_that_never_made_its_image_is_not_the_first_to_be_asked_again() {
     let settings = Settings { log_limit: 3, ..Settings::default() };
     play_with(4, &settings, |world| {
         world.until("joined", |world| world.divergence().is_none())?;
-        // Its reports still get out, or the other two could fall off these short logs as well.
-        let [cut, others] = [vec![1], vec![2, 3]]
-            .map(|from| world.network.cut(from.into_iter().collect(), [0].into(), false));
+        let (cut, others) =
+            (world.isolate(&[0]), world.network.cut([0].into(), [2, 3].into(), true));
         (0..20).try_for_each(|key| world.commit(1, Upsert(1, key)).map(drop))?;
         world.run(5 * SECOND)?;
         world.settings.transfer = 1_000_000 * SECOND;

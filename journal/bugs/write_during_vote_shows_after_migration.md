@@ -18,7 +18,8 @@ that write. So either the node takes no write, or the voters wait for the node.
 that overlap in time.
 
 **Cost.** While a transaction of DDL and rows commits, all writes on its node wait. A node that is cut off during that vote takes none until it reaches the voters. The checker's
-promise of local answers now allows that refusal. A schema change waits until most voters hold its node's earlier writes: 30 s in the case above, where it took 0.2 s.
+promise of local answers now allows that refusal, until the node has taken a write again. A schema change waits until most voters hold its node's earlier writes: 30 s in the case above, where it took 0.2 s.
+If they do not get those in time, or lack the room for them, it ends with `unknown_outcome`. Another node can still make the change.
 
 **Tests.** `no_peer_shows_a_schema_change_before_its_nodes_earlier_write` in the node's suite, and `a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows` in the
 PostgreSQL suite. `known_issue_that_a_write_during_a_vote_on_ddl_alone_may_show_after_it` in the disk's is expected to fail.

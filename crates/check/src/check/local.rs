@@ -18,7 +18,7 @@
 
 use super::Finding;
 use crate::{
-    history::{BLOCK_TRIES, Failure, NodeId, Route, SECOND, Time, Via},
+    history::{BLOCK_TRIES, Failure, FaultKind, Migration, NodeId, Route, SECOND, Time, Via},
     model::{Model, seconds},
 };
 
@@ -78,8 +78,26 @@ pub fn check(model: &Model, finding: &mut Finding) {
 /// Whether the node had a migration with rows under way, or one whose outcome its client never learnt.
 fn may_await_vote(model: &Model, node: NodeId, sent: Time, done: Time) -> bool {
     model.migrations.iter().any(|it| {
-        let is_open = it.done >= sent || it.reply.as_ref().is_err_and(Failure::may_have_committed);
-        it.node == node && it.with_row && it.sent <= done && is_open
+        let is_unknown = it.reply.as_ref().is_err_and(Failure::may_have_committed);
+        let is_open = || it.done >= sent || is_unknown && !has_learnt(model, it, sent, done);
+        it.node == node && it.with_row && it.sent <= done && is_open()
+    })
+}
+
+/// Whether the process that got a request at these times had taken a write since the migration.
+fn has_learnt(model: &Model, migration: &Migration, sent: Time, done: Time) -> bool {
+    let (node, timeline) = (migration.node, &model.timeline);
+    // A node that never answered may still have been about to begin its vote.
+    let was_over = |at: Time| {
+        let mut kills = timeline.faults_of(node).filter(|it| it.kind == FaultKind::Kill);
+        matches!(migration.reply, Err(Failure::Error { .. }))
+            || kills.any(|kill| migration.sent < kill.began && kill.done < at)
+    };
+    model.txns().map(|txn| &txn.attempts[0]).any(|write| {
+        (write.node == node && write.reply.is_ok())
+            && (migration.done < write.sent && write.done < sent)
+            && was_over(write.sent)
+            && timeline.undisturbed(node, write.sent, done)
     })
 }
 

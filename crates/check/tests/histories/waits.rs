@@ -1,6 +1,6 @@
 //! How `local` judges a transaction that ran more than once, or waited for a vote.
 
-use meshrow_check::history::{Event, Route};
+use meshrow_check::history::{Event, Failure, Route};
 
 use super::*;
 
@@ -50,5 +50,28 @@ fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration_with_rows()
         migration.with_row = with_row;
         script.write_with(0, |write| write.reply = Err(error(refusal)));
         assert_eq!(script.end(&[]), broken, "{node} {with_row} {outcome} {refusal}");
+    }
+}
+
+#[test]
+fn a_node_that_has_taken_a_write_since_its_vote_may_refuse_no_more() {
+    let silence = || Failure::NoReply(String::new());
+    let cases: [(_, _, &[Promise]); 3] = [
+        (error("unknown_outcome"), false, &[Local]),
+        (silence(), true, &[Local]),
+        (silence(), false, &NONE),
+    ];
+    for (outcome, is_killed, broken) in cases {
+        let mut script = Script::new();
+        script.migrate(0, 100, Err(outcome.clone()));
+        let Event::Migration(migration) = script.last() else { unreachable!() };
+        migration.with_row = true;
+        if is_killed {
+            script.restart(0, None);
+        }
+        let id = script.write(0);
+        script.read(0, &[id]);
+        script.write_with(0, |write| write.reply = Err(error("no_majority")));
+        assert_eq!(script.end(&[id]), broken, "{outcome:?} {is_killed}");
     }
 }

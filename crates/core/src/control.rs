@@ -163,7 +163,7 @@ pub struct MigrationKey {
 /// Row effects that every node applies in the same commit as a schema change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationRows {
-    /// Several nodes may publish one decree, so the rows have an origin that nothing else uses.
+    /// Several nodes may publish one decree, so the rows have an origin that no other row has.
     pub stamp: Stamp,
     /// Their author held all transactions up to this time. No seal may have passed it.
     pub settled: Micros,

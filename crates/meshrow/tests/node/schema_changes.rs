@@ -97,3 +97,18 @@ fn no_peer_shows_a_schema_change_before_its_nodes_earlier_write() {
         }
     });
 }
+
+/// No seal passes while a member is down, so a token names every origin that has written since.
+#[test]
+fn schema_changes_do_not_lengthen_tokens() {
+    let fleet = TestFleet::up(4, 1);
+    fleet.kill("n3").unwrap();
+    let node = fleet.n(0);
+    for step in 0..40 {
+        node.write(&format!("INSERT INTO items (id) VALUES ({step})")).ok();
+        node.migrate(&format!("ALTER TABLE items ADD COLUMN later_{step}")).ok();
+    }
+    let token = node.write("DELETE FROM items WHERE later_39 IS NOT NULL").token();
+    assert!(token.len() < 100, "{token}");
+    assert_eq!(fleet.n(1).rows_after(&token, "SELECT count(*) FROM items"), json!([[40]]));
+}

@@ -24,6 +24,10 @@ use super::write::is_too_small_for_strict;
 use super::{Node, WriteOptions, allowed, internal, unblock};
 use crate::gate::Gate;
 
+/// The origin of every empty set of rows. Tokens name each origin until a seal passes it, so a new
+/// one for each schema change would lengthen them for as long as a member is down.
+const OF_NO_ROWS: OriginId = OriginId(1);
+
 /// DDL, and the terms on which it is to be made.
 struct Order {
     ddl: Arc<[String]>,
@@ -222,7 +226,7 @@ impl Node {
     /// Only a decree's rows can follow other writes, so one that must follow some gets an empty set.
     fn no_rows(&self, deps: impl FnOnce(&Ledger) -> Vec<Stamp>) -> MigrationRows {
         self.0.disk.with_ledger(|ledger| MigrationRows {
-            stamp: Stamp { time: ledger.clock() + 1, origin: OriginId(fastrand::u64(1..)) },
+            stamp: Stamp { time: ledger.clock() + 1, origin: OF_NO_ROWS },
             settled: ledger.report().settled.max(ledger.prune_point()),
             deps: deps(ledger),
             effects: Default::default(),

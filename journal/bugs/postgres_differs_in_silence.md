@@ -28,3 +28,5 @@ Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known
 |---|---|
 | `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them would round values and refuse writes that are exact today, such as times in milliseconds |
 | Beside a word of SQLite's, NULL sorts first | The released manual promises that reading for what PostgreSQL would reject. A refusal would hit most sorted queries in that dialect |
+| `current_date` in a view is the date in UTC, whatever the session's zone | An independent attempt to break the fixes above, run by a model, found it. No fix has been tried |
+| `greatest(c, 'abc ')` keeps a space that a `CHAR(3)` ignores. One parameter that is compared with both a `CHAR` and a `VARCHAR` loses its trailing spaces for both | The same |

@@ -139,7 +139,7 @@ pub struct History {
     pub usurped: BTreeSet<MemberId>,
     /// Those starts.
     pub clones: Vec<(MemberId, Stamp)>,
-    /// Members that have started again after something other than a power cut.
+    /// Members with a run that was ended by something other than a power cut.
     pub restarted: BTreeSet<MemberId>,
     /// Each origin's member, and the time of its first transaction.
     pub starts: BTreeMap<OriginId, (MemberId, Micros)>,

@@ -85,7 +85,7 @@ impl World {
             }
             _ => {}
         }
-        if has_stopped || matches!(assurance, Assurance::Mark(_)) {
+        if matches!(assurance, Assurance::Mark(_)) {
             self.history.restarted.insert(member);
         }
     }

@@ -25,7 +25,8 @@ impl World {
             stopping.retain_mut(|(host, writes_until, owed)| {
                 let (host, now) = (*host, self.now());
                 let Some(run) = &self.machines[host].run else { return false };
-                let progress = run.engine.handed_over();
+                let (progress, is_synced) = (run.engine.handed_over(), run.jobs.count() == 0);
+                self.history.restarted.insert(self.disk(host).member);
                 if progress.is_over || now >= began + STOP_TIME {
                     trace!(self, 1, host, "stops, {progress:?}");
                     self.count(if progress.is_safe { "stop: spared" } else { "stop: not spared" });
@@ -33,7 +34,7 @@ impl World {
                         self.check_spared(host, &owed);
                         spared.push(host);
                     }
-                    self.disk_mut(host).past.has_stopped = true;
+                    self.disk_mut(host).past.has_stopped = progress.is_over && is_synced;
                     self.crash(host);
                     return false;
                 }

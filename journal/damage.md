@@ -82,10 +82,10 @@ That log was the only record of the ledger, so a sound file was set aside, and a
 |---|---|
 | Save the ledger with each commit | Tens of kilobytes a commit in a fleet of 900 |
 | Replay such stranded writes automatically | Reads lack them meanwhile, and the new stamp could beat a later edit by a node that has the original |
-| Put each commit's change to the ledger in `data.db` | A further page in the WAL and in the page journal for most commits |
-| **Put it in a file that is never synced** | One `pwrite` a commit, 1.5 µs in a probe. After a power cut it may fall short, and the file is then set aside as before |
+| **Put each commit's change to the ledger in `data.db`** | A further page in the WAL and in the page journal for most commits |
+| Put it in a file that is never synced | One `pwrite` a commit, 1.5 µs in a probe. We shipped this, but [after a power cut it could fall short](bugs/power_cut_and_damage_strand_unsent_writes.md) |
 
-Only live batches feed that file. A replay of over 4 MiB ended with a commit that wrote an empty frame, which claimed that the rest of the replay had changed nothing. It now saves the ledger instead.
+Only live batches feed that record. A replay of over 4 MiB ended with a commit that wrote an empty frame, which claimed that the rest of the replay had changed nothing. It now saves the ledger instead.
 
 ## A mapped page that cannot be read
 The fault comes in the middle of SQLite, so nothing in the process can go on. It used to exit and leave the rest to a service manager. It now runs itself again, which keeps its
@@ -149,5 +149,4 @@ Seeds 22,000 to 23,659 passed on commit 01ebac2, with the new write path. All 1,
 
 The sweep does not reach `stranded.db`, a staged snapshot, `incoming` or backups, which have tests of their own. Nor does it cut the power.
 
-Still open: damage to `data.db-shm` can pass in a read whose page is written again while that read is under way, since any older
-version is then allowed. And unsent writes that have left the log are not taken from a damaged `data.db`, though most of its pages are sound.
+It also missed [damage to `data.db-shm` during a read](bugs/index_damage_during_read_gives_older_page.md).

@@ -4,9 +4,6 @@ These come from reading the code, or were seen once. None has been staged on rea
 
 | Kind | What may happen | More |
 |---|---|---|
-| Loss | A power cut with damage to the last 2 s of the log strands unsent writes. | [damage](../damage.md) |
-| Wrong answer | Damage to `data.db-shm` during a read can give an older page. | [damage](../damage.md) |
-| Wrong answer | Another user's reader keeps a deleted `data.db`. | [file safety](../file-safety.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |

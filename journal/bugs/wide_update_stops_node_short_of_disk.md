@@ -11,10 +11,11 @@ undone. A peer's then waits, with the reason in health, until there is a quarter
 
 **A first version** watched only the frames. `CREATE INDEX` filled the disk with its sort before it wrote one, so SQLite's own "full" now counts too.
 
-**What remains.** An independent attempt to break the fix, run by a model, streamed transactions of 4.6 MB to disks of 120 to 160 MB. Four of five
-runs still filled the disk, and one node was still read-only 40 s later. Nothing was lost. The estimate may leave out the log record and the last
-batch's page journal. No test shows this yet.
+**A second version** still let a stream of 4.6 MB transactions fill disks of 120 to 160 MB, as an independent attempt to break it, run by a model, found. A node whose data
+no longer fitted then stayed read-only. The estimate left out the log's records, the journal of what the WAL already held, and pieces that arrive while a batch runs.
+It now counts the first two, and leaves 16 MiB for the third. A transaction of over 16 MiB is judged as before, since its staged file makes up for them. Counting them held back a transaction of 40 MB that had fitted before, and leaving out staged transactions' records filled the disk again. A transaction that waits has the WAL emptied for it. Storage failed in three of five such runs before, and in none after.
 
-**Cost.** Each transaction asks SQLite for the size of its cache, and takes one lock that nobody contends for.
+**Cost.** Each transaction asks SQLite for the size of its cache, and takes one lock that nobody contends for. On a nearly full disk a large transaction is refused sooner,
+and under such a stream health fails for a moment, about once a second.
 
-**Test.** `a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on`.
+**Tests.** `a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on` and `a_stream_of_large_transactions_waits_before_it_fills_the_disk`.

@@ -97,7 +97,7 @@ impl Storage for Batch<'_> {
         if self.is_full || txns.iter().any(is_apart) {
             return Ok(false);
         }
-        match self.room.fit(&mut self.replica.db, |db| db.apply_together(&rows)) {
+        match self.room.fit_peers(&mut self.replica.db, txns, |db| db.apply_together(&rows)) {
             Ok(Some(counts)) => self.together = counts,
             Ok(None) | Err(meshrow_store::Error::Unappliable(_)) => return Ok(false),
             Err(error) => return Err(error.into()),
@@ -244,7 +244,10 @@ impl<'a> Batch<'a> {
         }
         let Replica { db, ledger, .. } = &mut *self.replica;
         if !self.is_full && !self.room.postpones(txn.stamp()) {
-            if let Some(rows) = self.room.fit(db, |db| carry_out(db, ledger, txn))? {
+            if let Some(rows) = self
+                .room
+                .fit_peers(db, std::slice::from_ref(txn), |db| carry_out(db, ledger, txn))?
+            {
                 return Ok(rows);
             }
             self.room.postpone(txn.stamp(), db);
@@ -379,11 +382,11 @@ impl<'a> Batch<'a> {
 
 /// Refuses a client's write whose pages the disk has no room for.
 fn run_own(
-    room: &Room,
+    room: &mut Room,
     db: &mut Database,
     work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
 ) -> meshrow_store::Result<Local> {
-    room.fit(db, work)?.ok_or_else(|| {
+    room.fit(db, |local: &Local| local.rows.len(), work)?.ok_or_else(|| {
         let error = format!("the transaction was refused, since {}: split it up", room.shortage());
         meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))
     })

@@ -83,7 +83,7 @@ fn save_ledger_from_its_tail(dir: &Directory, options: &Options) -> Result<bool,
     let is_behind = |it: &Bookmarks| it.saved.log_id == log.id() && it.saved.position < it.applied;
     let Some(bookmarks) = Bookmarks::read(&db)?.filter(is_behind) else { return Ok(false) };
     let applied = bookmarks.applied;
-    let Some(ledger) = LedgerTail::beside(db.path()).read(bookmarks) else { return Ok(false) };
+    let Some(ledger) = LedgerTail::read(&db, bookmarks) else { return Ok(false) };
     db.begin()?;
     Bookmarks::write_at(&mut db, log.id(), applied, &ledger)?;
     db.commit()?;

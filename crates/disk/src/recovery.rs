@@ -206,7 +206,7 @@ mod tests {
         replay(&mut replica).unwrap();
         let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
         let saved = bookmarks.saved.ledger.clone();
-        let told = LedgerTail::beside(&dir.db_path()).read(bookmarks).unwrap_or(saved);
+        let told = LedgerTail::read(&replica.db, bookmarks).unwrap_or(saved);
         assert!(told.contains(second.id()));
     }
 }

@@ -55,6 +55,7 @@ impl Bookmarks {
         ledger: &Ledger,
     ) -> Result<(), Error> {
         let saved = SavedLedger { log_id, position, ledger };
+        LedgerTail::clear(db)?;
         db.put_meta(LEDGER, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)
     }
@@ -87,7 +88,7 @@ impl Replica {
     pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Self {
         let Bookmarks { applied, saved } = bookmarks;
         // The tail starts anew, and so must start at a saved ledger.
-        let (save, tail) = (saved.position != log.end(), LedgerTail::beside(db.path()));
+        let (save, tail) = (saved.position != log.end(), LedgerTail::default());
         Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save, tail }
     }
 
@@ -141,7 +142,7 @@ impl Replica {
         if self.save {
             Bookmarks::write_at(&mut self.db, id, end, &self.ledger)?;
         } else if end != self.applied {
-            self.tail.write(id, self.applied, end);
+            self.tail.write(&mut self.db, id, self.applied, end)?;
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
         }
         self.db.write_ahead()?;
@@ -172,9 +173,9 @@ impl Replica {
         assert!(position >= self.applied, "the tables never go back");
         self.db.commit()?;
         self.applied = position;
+        self.tail.end_batch();
         if std::mem::take(&mut self.save) {
             self.saved = position;
-            self.tail.clear();
         }
         Ok(())
     }
@@ -184,8 +185,11 @@ impl Replica {
         let position = self.log.end();
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
         let applied = postcard::to_stdvec(&position)?;
-        self.tail.write(self.log.id(), self.applied, position);
-        self.db.commit_prepared(prepared, |fork| fork.put_meta(APPLIED, &applied))?;
+        self.db.commit_prepared(prepared, |fork| {
+            self.tail.write(fork, self.log.id(), self.applied, position)?;
+            fork.put_meta(APPLIED, &applied)
+        })?;
+        self.tail.end_batch();
         self.applied = position;
         Ok(())
     }
@@ -238,7 +242,6 @@ impl Replica {
 
     fn carry_on(&mut self, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
         (self.ledger, self.applied, self.saved) = (ledger, self.log.end(), self.log.end());
-        self.tail.clear();
         for txn in recent.iter().filter(|txn| self.ledger.contains(txn.id())) {
             if self.log.reader().last_version(txn.id().origin) < Some(txn.id().version) {
                 self.log.append(txn.id(), &txn.encoded(), &[])?;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::Stamp;
+use meshrow_core::txn::Txn;
 use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 
@@ -27,12 +28,16 @@ const LEAST_SHARE: u64 = 2 << 20;
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A batch may always take this much. If it cannot, the disk is full for all work alike.
 const LEAST_BATCH: u64 = 8 << 20;
+/// What a batch leaves for the pieces of peers' next transactions.
+const FOR_PIECES: u64 = 16 << 20;
 /// A transaction that did not fit is tried again after this long, or once there is a quarter more room.
 const TRY_AGAIN: Duration = Duration::from_secs(30);
 
 pub struct Room {
     /// The most that a batch's pages may take.
     for_batch: u64,
+    /// What the log has taken of that since the last look.
+    logged: u64,
     /// That room at the last try of each transaction that waits for more, and the time.
     postponed: HashMap<Stamp, (u64, Instant)>,
     /// The most that the log may keep.
@@ -44,18 +49,48 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         let (share, for_batch, postponed) = (u64::MAX, u64::MAX, HashMap::new());
-        Self { for_batch, postponed, share, next_look: Instant::now(), waiting_since: None }
+        Self {
+            for_batch,
+            logged: 0,
+            postponed,
+            share,
+            next_look: Instant::now(),
+            waiting_since: None,
+        }
     }
 }
 
 impl Room {
     /// Does `work` in the open batch, or gives `None`, having done nothing, if the disk lacks the room.
+    /// `log_bytes` gives what it will add to the log.
     pub fn fit<T>(
-        &self,
+        &mut self,
         db: &mut Database,
+        log_bytes: impl Fn(&T) -> usize,
         work: impl FnOnce(&mut Database) -> meshrow_store::Result<T>,
     ) -> meshrow_store::Result<Option<T>> {
-        db.within_room(self.for_batch, work)
+        let logged = |done: &T| self.logged + log_bytes(done) as u64;
+        let done = db.within_room(self.for_batch, logged, work)?;
+        self.logged = done.as_ref().map_or(self.logged, logged);
+        Ok(done)
+    }
+
+    /// The same for peers' transactions. A very large one gives back the file that it was staged in
+    /// before its pages are journalled, which makes up for its record and for the next one's pieces.
+    pub fn fit_peers<T>(
+        &mut self,
+        db: &mut Database,
+        txns: &[Txn],
+        work: impl FnOnce(&mut Database) -> meshrow_store::Result<T>,
+    ) -> meshrow_store::Result<Option<T>> {
+        let bytes = txns.iter().map(Txn::encoded_len).sum();
+        if txns.len() > 1 || bytes as u64 <= FOR_PIECES {
+            return self.fit(db, |_| bytes, work);
+        }
+        let done =
+            db.within_room(self.for_batch.saturating_add(FOR_PIECES), |_| self.logged, work)?;
+        self.logged += done.as_ref().map_or(0, |_| bytes as u64);
+        Ok(done)
     }
 
     /// Whether the transaction is known not to fit.
@@ -73,7 +108,7 @@ impl Room {
 
     pub fn shortage(&self) -> String {
         format!(
-            "its pages need more of the disk than the {} MiB that is free",
+            "its pages need more of the disk than the {} MiB that they may take",
             self.for_batch >> 20
         )
     }
@@ -83,7 +118,8 @@ impl Writer<'_> {
     /// Gives back what is over its share. Says whether there is room to go on.
     pub(crate) fn keep_room(&mut self) -> Result<bool, Error> {
         let now = Instant::now();
-        if now < self.room.next_look && self.room.waiting_since.is_none() {
+        let is_due = now >= self.room.next_look || self.room.logged > LEAST_SHARE / 2;
+        if !is_due && self.room.waiting_since.is_none() {
             return Ok(true);
         }
         let (usage, log) = (self.replica.db.usage()?, &self.replica.log);
@@ -92,14 +128,18 @@ impl Writer<'_> {
         let share =
             (left.saturating_add(usage.wal_file + log_bytes) / SHARE_DIVISOR).max(LEAST_SHARE);
         self.room.share = share;
-        let for_batch = left.saturating_add(usage.wal_file.saturating_sub(usage.wal));
-        self.room.for_batch = for_batch.max(LEAST_BATCH);
+        // What the WAL holds has yet to be journalled, and peers' pieces arrive while a batch runs.
+        let owed = 2 * usage.wal + FOR_PIECES;
+        let for_batch = left.saturating_add(usage.wal_file).saturating_sub(owed);
+        (self.room.for_batch, self.room.logged) = (for_batch.max(LEAST_BATCH), 0);
         self.room
             .postponed
             .retain(|_, (room, at)| for_batch < *room / 4 * 5 && now < *at + TRY_AGAIN);
         self.room.next_look = now + LOOK_EVERY * if share < AMPLE_SHARE { 1 } else { 8 };
         self.replica.db.limit_files(share);
-        let is_held = usage.wal_file > 2 * share && !self.replica.db.cut_wal()?;
+        let is_in_the_way = !self.room.postponed.is_empty() && usage.wal > LEAST_SHARE;
+        let is_held =
+            (usage.wal_file > 2 * share || is_in_the_way) && !self.replica.db.cut_wal()?;
         if is_held {
             // Each try costs the writer a sync.
             self.room.next_look += 2 * LOOK_EVERY;

@@ -72,6 +72,11 @@ impl Table {
         self.0[part].get().inspect(|part| crate::mapped::prefetch(&part[at..=at]));
     }
 
+    fn clear(&self) {
+        let entries = self.0.iter().filter_map(OnceLock::get).flatten();
+        entries.for_each(|entry| entry.store(0, Release));
+    }
+
     fn set(&self, index: u32, value: u32) {
         let (part, at) = Self::place(index);
         let zeros = || (0..1u64 << Self::FIRST_BITS << part).map(|_| AtomicU32::new(0)).collect();
@@ -92,6 +97,12 @@ pub(crate) struct Checksums {
     latest: Table,
     /// By page number, the commit that last changed it in this process.
     changed_in: Table,
+    /// By page number, the commit that outdated its bytes in the file itself, or zero if unknown.
+    outdated_in_file: Table,
+    /// By page number, the frame that it was last committed in. That may have been overwritten since.
+    last_frame: Table,
+    /// By frame number, the commit that outdated it, or zero if unknown.
+    outdated_frames: Table,
     /// By frame number, from 0.
     frames: Table,
     /// By frame number, its page once it is committed, and zero before.
@@ -148,6 +159,7 @@ impl Checksums {
         ] {
             (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
         }
+        [&self.outdated_in_file, &self.outdated_frames].into_iter().for_each(Table::clear);
         let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
         *self.commits.lock() = Commits { total, len, frames, ..Commits::default() };
         self.count.store(commits, Release);
@@ -217,7 +229,8 @@ impl Checksums {
         let (found, began) = (bytes.map(checksum), began.filter(|_| self.page_size().is_some()));
         let is_older = || {
             let expected = self.in_file.get(page);
-            (expected == 0 || found == Some(expected)) && self.may_be_older(page, began)
+            (expected == 0 || found == Some(expected))
+                && self.may_be_older(page, self.outdated_in_file.get(page), began)
         };
         found == Some(self.latest.get(page)) || is_older()
     }
@@ -226,12 +239,14 @@ impl Checksums {
         let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
         let is_current = page == 0 || expected == self.latest.get(page);
         let is_intact = bytes.map(checksum) == Some(expected);
-        is_intact && (is_current || self.may_be_older(page, began))
+        is_intact && (is_current || self.may_be_older(page, self.outdated_frames.get(frame), began))
     }
 
-    /// Otherwise it is damage to the log's index that has led the read to an older version.
-    fn may_be_older(&self, page: u32, began: Option<u32>) -> bool {
-        began.is_none_or(|began| self.changed_in.get(page).wrapping_sub(began).cast_signed() > 0)
+    /// Whether a version was outdated only after the read began. Otherwise it is damage to the log's
+    /// index that has led the read to it.
+    fn may_be_older(&self, page: u32, outdated_in: u32, began: Option<u32>) -> bool {
+        let outdated_in = if outdated_in == 0 { self.changed_in.get(page) } else { outdated_in };
+        began.is_none_or(|began| outdated_in.wrapping_sub(began).cast_signed() > 0)
     }
 
     /// Whether a commit after the one with this number has written the page.
@@ -262,12 +277,14 @@ impl Checksums {
     }
 
     pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {
+        self.outdated_in_file.set(page, 0);
         self.in_file.set(page, checksum(bytes));
     }
 
     /// A page past the database's end has gone straight into the file.
     pub fn on_graft(&self, page: u32, bytes: &[u8]) {
         let checksum = checksum(bytes);
+        self.outdated_in_file.set(page, 0);
         [&self.in_file, &self.latest].into_iter().for_each(|table| table.set(page, checksum));
     }
 
@@ -282,6 +299,7 @@ impl Checksums {
     pub fn on_frame(&self, frame: u32, bytes: &[u8]) {
         self.frames.set(frame, checksum(bytes));
         self.page_in.set(frame, 0);
+        self.outdated_frames.set(frame, 0);
     }
 
     /// A frame gets its header, which says its page, and the database's length if it ends a commit.
@@ -329,6 +347,14 @@ impl Checksums {
         let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
         let commit = |frame, page| {
             // In this order, for the sake of reads that are under way.
+            if self.in_file.get(page) == self.latest.get(page) {
+                self.outdated_in_file.set(page, count);
+            }
+            let last = self.last_frame.get(page);
+            if last < frame && self.page_in.get(last) == page {
+                self.outdated_frames.set(last, count);
+            }
+            self.last_frame.set(page, frame);
             self.changed_in.set(page, count);
             self.latest.set(page, self.frames.get(frame));
             self.page_in.set(frame, page);

@@ -32,9 +32,12 @@ fn last_segment(dir: &Path) -> PathBuf {
     paths.filter(|path| path.extension().is_some_and(|it| it == "log")).max().unwrap()
 }
 
-/// Removes what would make up for the end of the log. [`flip_in`] has harmed its parity already.
-fn lose_ledger_tail(dir: &Path) {
-    fs::remove_file(dir.join("ledger-tail")).unwrap();
+/// Removes what would make up for the end of the log, and what an earlier release's file lacks.
+pub fn lose_ledger_tail(dir: &Path) {
+    let mut db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
+    db.begin().unwrap();
+    db.execute("DELETE FROM _meshrow_meta WHERE key GLOB 'tail/*'", Vec::new()).unwrap();
+    db.commit().and_then(|()| db.close()).unwrap();
 }
 
 /// Leaves the row with id 0, and a log that cannot rebuild the tables.
@@ -174,6 +177,23 @@ fn a_killed_node_whose_log_has_lost_its_end_keeps_its_file_and_spreads_its_unsen
     fleet.heal().unwrap();
     fleet.converge();
     assert_eq!(fleet.n(0).rows("SELECT * FROM items"), rows);
+}
+
+#[test]
+fn unsent_writes_in_the_tables_outlive_a_power_cut_that_damages_their_log_records() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 'the damaged record')").ok();
+    node.write("INSERT INTO items VALUES (2, 'the next')").ok();
+    fleet.kill("n2").unwrap();
+    flip_in(&last_segment(&dir), b"the damaged record", 3, 1);
+    // No file that is never synced may be counted on.
+    ["ledger-tail", "log/synced"].iter().for_each(|it| drop(fs::remove_file(dir.join(it))));
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    assert_eq!((node.count(), &node.status()["stranded"]), (2, &json!(0)));
+    fleet.converge();
 }
 
 #[test]

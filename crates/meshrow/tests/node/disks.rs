@@ -26,6 +26,8 @@ fn run_until(dir: &Path, signal: Signal) {
     node.http.await_health();
     node.http.migrate(ITEMS).ok();
     node.http.write(&fill()).ok();
+    // A report that waited behind that write must not be half committed at the signal.
+    node.http.write("DELETE FROM items WHERE id < 0").ok();
     kill_process(node.pid(), signal).unwrap();
     node.child.wait().unwrap();
 }

@@ -38,16 +38,20 @@ impl Database {
     }
 
     /// Does `work` in the open batch. Gives `None`, with all trace of it removed, if the batch would
-    /// then take more than `room` of the disk: in the write-ahead log, the page journal and the file.
+    /// then take more than `room` of the disk: in the write-ahead log, the page journal and the file,
+    /// and what the work's result takes `elsewhere`.
     pub fn within_room<T>(
         &mut self,
         room: u64,
+        elsewhere: impl FnOnce(&T) -> u64,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<Option<T>> {
         let (steps, checksums) = (self.batch.len(), self.live()?.checksums());
         let frames = room / 2 / checksums.page_size().unwrap_or(1) as u64;
         checksums.frame_limit.store(frames.clamp(1, u32::MAX.into()) as u32, Relaxed);
-        let outcome = work(self).and_then(|done| Ok(self.fits_in(room)?.then_some(done)));
+        let outcome = work(self).and_then(|done| {
+            Ok(self.fits_in(room.saturating_sub(elsewhere(&done)))?.then_some(done))
+        });
         let checksums = self.live()?.checksums();
         checksums.frame_limit.store(0, Relaxed);
         let is_short = outcome.as_ref().map_or_else(Error::is_full_disk, Option::is_none);

@@ -125,15 +125,7 @@ fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
         let root = "SELECT rootpage FROM sqlite_schema WHERE name = 't'";
         let root: u32 = node.db.connection().query_row(root, [], |row| row.get(0)).unwrap();
         let root = if is_schema { 1 } else { root };
-        // Other processes do this, since closing the index here would drop SQLite's locks.
-        let index = node.path().with_file_name("data.db-shm");
-        let bytes = Command::new("cat").arg(&index).output().unwrap().stdout;
-        let entries = bytes[..16 << 10].as_chunks().0;
-        let last = entries.iter().rposition(|page| *page == root.to_ne_bytes()).unwrap();
-        let mut erase = Command::new("dd");
-        erase.args(["if=/dev/zero", "bs=4", "count=1", "conv=notrunc", "status=none"]);
-        erase.args([format!("seek={last}"), format!("of={}", index.display())]);
-        assert!(erase.status().unwrap().success());
+        erase_index_entry(&node.path(), last_index_entry(&node.path(), root));
         let read = |conn: &Connection| Ok(conn.query_row("SELECT b FROM t", [], |row| row.get(0))?);
         let value: Result<String, _> = Readers::open(&node.path()).with(read);
         assert!(matches!(value, Err(Error::Damaged(_))), "{value:?}");
@@ -142,6 +134,41 @@ fn damage_to_the_logs_index_gives_an_error_and_no_older_row() {
         node.reopen();
         assert_eq!(node.rows("t"), ["1 1 'new'"]);
     }
+}
+
+#[test]
+fn damage_to_the_logs_index_gives_no_older_row_though_its_page_is_written_during_the_read() {
+    for in_file in [false, true] {
+        let [mut node] = fleet(T);
+        node.write(1, &["INSERT INTO t VALUES (1, 1, 'old')"]);
+        if in_file {
+            node.reopen();
+        }
+        node.write(2, &["UPDATE t SET b = 'new'"]);
+        let root = "SELECT rootpage FROM sqlite_schema WHERE name = 't'";
+        let root: u32 = node.db.connection().query_row(root, [], |row| row.get(0)).unwrap();
+        let reader = meshrow_store::open_to_read(&node.path()).unwrap();
+        reader.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema").unwrap();
+        let entry = last_index_entry(&node.path(), root);
+        node.write(3, &["UPDATE t SET b = 'newer'"]);
+        erase_index_entry(&node.path(), entry);
+        let value = reader.query_row("SELECT b FROM t", [], |row| row.get::<_, String>(0));
+        assert!(value.is_err(), "{value:?}");
+    }
+}
+
+/// Other processes read and write the index, since closing it here would drop SQLite's locks.
+fn last_index_entry(file: &std::path::Path, page: u32) -> usize {
+    let bytes = Command::new("cat").arg(file.with_extension("db-shm")).output().unwrap().stdout;
+    bytes[..16 << 10].as_chunks().0.iter().rposition(|it| *it == page.to_ne_bytes()).unwrap()
+}
+
+fn erase_index_entry(file: &std::path::Path, entry: usize) {
+    let mut erase = Command::new("dd");
+    erase.args(["if=/dev/zero", "bs=4", "count=1", "conv=notrunc", "status=none"]);
+    erase
+        .args([format!("seek={entry}"), format!("of={}", file.with_extension("db-shm").display())]);
+    assert!(erase.status().unwrap().success());
 }
 
 #[test]

@@ -105,3 +105,18 @@ fn a_file_with_many_unpruned_versions_opens_on_a_disk_with_little_room() {
     let node = disk.start(&["--name=small", SECRET]);
     node.http.write("INSERT INTO names VALUES ('one more')").ok();
 }
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_stream_of_large_transactions_waits_before_it_fills_the_disk() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(900));
+    let origin = found(dir.path());
+    let node = disk.start(&["--name=small", "--seed", &origin.peer, SECRET]);
+    disk.leave(100);
+    (0..30).for_each(|lot| drop(add_rows(&origin, lot)));
+    eventually("health says why", || node.http.get("/v1/health").body.contains("disk"));
+    node.http.write("INSERT INTO items VALUES (-1, 0, 0)").ok();
+    disk.clear();
+    eventually("it has all", || node.http.count() == 300_001);
+    assert_storage_never_failed(node);
+}

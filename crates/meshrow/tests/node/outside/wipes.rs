@@ -154,10 +154,23 @@ fn a_file_with_the_same_path_in_another_container_is_left_alone() {
     assert!(is_error(&program.ask(VALUE)));
 }
 
-/// No process of the node's user can reach such a connection once the node has stopped.
 #[test]
 #[ignore = "needs root, to run the node as another user"]
 fn another_users_program_notices_a_wipe_as_the_manual_says() {
+    let answer = answer_to_another_user_after_a_wipe();
+    assert!(answer.starts_with("1\n"), "{answer}");
+}
+
+/// No process of the node's user can reach such a connection once the node has stopped.
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+#[should_panic = "it still reads"]
+fn known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_node_was_down() {
+    assert!(is_error(&answer_to_another_user_after_a_wipe()), "it still reads the deleted file");
+}
+
+/// Whether the program finds that its file has moved, and then what it reads.
+fn answer_to_another_user_after_a_wipe() -> String {
     const NOBODY: u32 = 65534;
     let temp = tempdir().unwrap();
     fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o777)).unwrap();
@@ -181,6 +194,7 @@ fn another_users_program_notices_a_wipe_as_the_manual_says() {
     wipe(dir);
     let _node = start("new");
     let (answer, has_other_inode) = look();
-    assert!(answer.starts_with("1\n") && has_other_inode, "{answer}");
+    assert!(has_other_inode, "{answer}");
     assert_eq!(Program::open_in_mode(dir, "ro").ask(VALUE), "new");
+    answer
 }

@@ -8,3 +8,4 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB made a node drop its peers' frames. | |
+| Hang | An old image of a retired member, with one donor alive and many members dead, took 22 s to step down. It gives each dead member 2 s, and judges the donor's word only once a round. The simulator showed it once in 3,000 seeds. | |

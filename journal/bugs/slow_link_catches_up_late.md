@@ -17,7 +17,7 @@ again. After two silences in a row a pull asks for 16 KiB. The audit rests while
 **Failed attempts.** Small pulls after a single silence made a large migration a third slower at 20% loss. And one very late answer made the
 asker wait 12 s for the next, so that patience now ends at 4 s.
 
-**Cost.** A node that can send but not hear spreads only 16 KiB of writes a second to each other region. A stall of a link under heavy load leaves more to repair.
+**Cost.** At first this [stopped writes on links that work one way](one_way_link_loses_pushes.md). A stall of a link under heavy load leaves more to repair.
 
 **Tests.** `little_is_pushed_towards_a_region_that_has_fallen_silent` and `a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full` in
 `crates/sim/tests/sim/relays.rs`, and `a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only` in `crates/meshrow/tests/node/jams.rs`.

@@ -104,6 +104,25 @@ fn little_is_pushed_towards_a_region_that_has_fallen_silent() {
 }
 
 #[test]
+fn every_write_crosses_links_that_work_one_way() {
+    // The writer cannot hear, or one reader cannot send.
+    for (silent, deaf) in [(&[1, 2][..], &[0][..]), (&[2], &[0, 1])] {
+        for (lead, count, bytes) in [(1, 1, 300_000), (8, 1, 2 * MB), (0, 300, 4000)] {
+            play((3, 3), 30 * MB as u64, |world| {
+                world.commit(0, Upsert(1, 0))?;
+                world.run(SECOND)?;
+                let [from, to] = [silent, deaf].map(|hosts| hosts.iter().copied().collect());
+                world.network.cut(from, to, false);
+                write(world, 0, 1, 10, lead * SECOND)?;
+                write(world, 0, count, bytes, 10 * MILLI)?;
+                let last = write(world, 0, 1, 10, MILLI)?;
+                spreads(world, last, 10, usize::MAX)
+            });
+        }
+    }
+}
+
+#[test]
 fn a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full() {
     play((2, 2), 30 * MB as u64, |world| {
         let cut = world.isolate(&[1]);

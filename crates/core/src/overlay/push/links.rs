@@ -27,9 +27,11 @@ const QUEUED: Micros = 30 * MILLI;
 /// A link is jammed while answers take this much longer than the quickest, or do not come.
 const JAMMED: Micros = 250 * MILLI;
 /// What a jammed link to another region is still given: this many bytes, and as many again in this
-/// time. More would only wait in a queue, ahead of the pulls that bring each write just once. It is
-/// not nothing, since this node may be one that can send and not hear.
+/// time. More would only wait in a queue, ahead of the pulls that bring each write just once.
 const TRICKLE: (u64, Micros) = (64 << 10, 4 * SECOND);
+/// A cut breaks a connection sooner than this. So a link that has neither answered nor broken for so
+/// long works one way. No pull can cross it, and it is given everything.
+const ONE_WAY: Micros = 6 * SECOND;
 /// Such a link is asked to answer at least once in this many bytes, so that a jam shows early.
 const ASK_BYTES: usize = 32 << 10;
 /// Timers fall on this grid, so that many share one wake-up.
@@ -62,6 +64,8 @@ struct Link<T> {
     late_since: Option<Micros>,
     /// When the first ask since the last answer went.
     unanswered_since: Option<Micros>,
+    /// When it will be taken to work one way, unless it answers or breaks.
+    one_way_at: Option<Micros>,
     /// Until when a late answer counts.
     jammed_until: Micros,
     /// When what it was given while jammed will have trickled through.
@@ -87,6 +91,7 @@ impl<T> Default for Link<T> {
             quickest: Micros::MAX,
             late_since: None,
             unanswered_since: None,
+            one_way_at: None,
             jammed_until: 0,
             trickles_until: 0,
             sending: Sending::default(),
@@ -113,7 +118,8 @@ impl<T> Link<T> {
         let grace = if duty.is_spare(batch) { SLACK } else { JAMMED };
         let patience = self.round_trip.unwrap_or(FAR) + grace;
         let is_silent = self.unanswered_since.is_some_and(|since| now > since + patience);
-        if self.near || batch.is_empty() || !is_silent && now >= self.jammed_until {
+        let is_one_way = self.one_way_at.is_some_and(|at| now >= at);
+        if self.near || batch.is_empty() || is_one_way || !is_silent && now >= self.jammed_until {
             return true;
         }
         let (bytes, time) = TRICKLE;
@@ -134,6 +140,8 @@ impl<T> Link<T> {
 pub struct Links<T> {
     links: BTreeMap<SocketAddr, Link<T>>,
     timers: BinaryHeap<Reverse<(Micros, SocketAddr)>>,
+    /// What silent links have not taken, and when it goes after all.
+    withheld: BTreeMap<SocketAddr, (Micros, Vec<(Duty, Batch)>)>,
     me: SocketAddr,
     /// This node's own.
     pub offer: Offer,
@@ -144,8 +152,8 @@ pub struct Links<T> {
 
 impl<T> Links<T> {
     pub fn new(me: SocketAddr) -> Self {
-        let (links, timers, offer, out) = Default::default();
-        Self { links, timers, me, offer, tick_millis: 0, out }
+        let (links, timers, withheld, offer, out) = Default::default();
+        Self { links, timers, withheld, me, offer, tick_millis: 0, out }
     }
 
     /// The latest offer of a peer, or of this node.
@@ -189,7 +197,11 @@ impl<T> Links<T> {
         let link = self.links.entry(to.addr).or_default();
         link.near = to.near;
         if !link.takes(now, &duty, &batch) {
-            if link.is_ask_due(now, &duty) {
+            let asks = link.is_ask_due(now, &duty);
+            if let Some(at) = link.one_way_at {
+                self.withheld.entry(to.addr).or_insert((at, Vec::new())).1.push((duty, batch));
+            }
+            if asks {
                 self.probe(now, to);
             }
             return;
@@ -204,6 +216,7 @@ impl<T> Links<T> {
         if asks {
             (link.asked, link.bytes_since_ask) = (Some(now), 0);
             link.unanswered_since.get_or_insert(now);
+            link.one_way_at.get_or_insert(now + ONE_WAY);
         }
         if !link.doubted {
             link.unconfirmed.extend(fallback.map(|fallback| (now, fallback)));
@@ -253,6 +266,7 @@ impl<T> Links<T> {
         ask: u32,
         (offer, tick_millis): (Offer, u8),
     ) {
+        self.leave_to_repair(from);
         let sample = Micros::from((now as u32).wrapping_sub(ask));
         let Some(link) = self.links.get_mut(&from).filter(|_| sample <= MAX_ROUND_TRIP) else {
             return;
@@ -271,21 +285,35 @@ impl<T> Links<T> {
         self.drop_idle_timers();
     }
 
-    /// Doubts a peer at once, and returns what it has not confirmed.
+    /// The link has answered or broken, so it does not work one way.
+    fn leave_to_repair(&mut self, addr: SocketAddr) {
+        self.links.entry(addr).and_modify(|link| link.one_way_at = None);
+        self.withheld.remove(&addr);
+    }
+
+    /// Doubts a peer whose connection has broken, and returns what it has not confirmed.
     pub fn doubt(&mut self, addr: SocketAddr) -> Vec<T> {
+        self.leave_to_repair(addr);
         self.links.entry(addr).or_default().doubt().collect()
     }
 
     pub fn retain(&mut self, keep: impl Fn(SocketAddr) -> bool) {
         self.links.retain(|addr, _| keep(*addr));
+        self.withheld.retain(|addr, _| keep(*addr));
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.timers.peek().map(|next| next.0.0)
+        self.withheld.values().map(|it| it.0).chain(self.timers.peek().map(|next| next.0.0)).min()
     }
 
     /// Asks again those who are late, and returns what the silent ones were given.
     pub fn tick(&mut self, now: Micros) -> Vec<T> {
+        let due: Vec<_> = self.withheld.extract_if(.., |_, (at, _)| *at <= now).collect();
+        for (addr, (_, work)) in due {
+            for (duty, batch) in work {
+                self.send(now, Target { addr, near: false }, duty, batch, None);
+            }
+        }
         let mut lost = Vec::new();
         while let Some(&Reverse((due, addr))) = self.timers.peek().filter(|next| next.0.0 <= now) {
             self.timers.pop();

@@ -17,4 +17,5 @@ voter proposes no seal, and the turn passes to the next. While one lacks as much
 **Cost.** Pruning can come up to 30 s later. A seal whose vote has begun when the large write commits is still published behind it, and so
 is any other decree of that node. Small writes then wait as before, until the large one has spread.
 
-**Test.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` in `crates/sim/tests/sim/relays.rs`.
+**Test.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` in `crates/sim/tests/sim/relays.rs`. The open case is
+`known_issue_a_large_write_during_its_nodes_vote_on_a_seal_holds_up_other_nodes` there, in which a small write takes 26 s.

@@ -171,22 +171,28 @@ fn worst_lag(world: &mut World, (light, far): (usize, usize), large: Stamp) -> O
     Ok(worst)
 }
 
+/// Gives the voter that seals, a light writer in its region, and a node behind a thin link.
+fn seal_beside_thin_links(world: &mut World) -> Outcome<[usize; 3]> {
+    let first = world.disk(0).ledger.voters()[0];
+    let sealer = world.hosts().find(|host| world.disk(*host).member == first).unwrap();
+    let (light, far) = ((sealer + 2) % 6, (sealer + 1) % 6);
+    for _ in 0..3 {
+        let point = world.disk(light).ledger.prune_point();
+        while world.disk(light).ledger.prune_point() == point {
+            world.commit(light, Upsert(1, 1))?;
+            world.run(200 * MILLI)?;
+        }
+    }
+    world.hosts().for_each(|host| world.network.narrow(host, MB as u64));
+    (0..3).for_each(|at| world.network.widen((sealer + 2 * at) % 6));
+    Ok([sealer, light, far])
+}
+
 #[test]
 fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
     for restarts in [false, true] {
         play((6, 2), MB as u64, |world| {
-            let first = world.disk(0).ledger.voters()[0];
-            let sealer = world.hosts().find(|host| world.disk(*host).member == first).unwrap();
-            let (light, far) = ((sealer + 2) % 6, (sealer + 1) % 6);
-            for _ in 0..3 {
-                let point = world.disk(light).ledger.prune_point();
-                while world.disk(light).ledger.prune_point() == point {
-                    world.commit(light, Upsert(1, 1))?;
-                    world.run(200 * MILLI)?;
-                }
-            }
-            world.hosts().for_each(|host| world.network.narrow(host, MB as u64));
-            (0..3).for_each(|at| world.network.widen((sealer + 2 * at) % 6));
+            let [sealer, light, far] = seal_beside_thin_links(world)?;
             let large = write(world, sealer, 1, 16 * MB, MILLI)?;
             if restarts {
                 world.until("nearby", |world| world.disk(light).ledger.holds(large))?;
@@ -198,6 +204,28 @@ fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
             Ok(())
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "a small write took")]
+fn known_issue_a_large_write_during_its_nodes_vote_on_a_seal_holds_up_other_nodes() {
+    play((6, 2), MB as u64, |world| {
+        let [sealer, light, far] = seal_beside_thin_links(world)?;
+        world.commit(light, Upsert(1, 1))?;
+        world.run(SECOND)?;
+        world.tap = Some(Vec::new());
+        let is_vote = |frame: &[u8]| {
+            matches!(Envelope::decode(frame).unwrap().message, Message::Council { .. })
+        };
+        world.just_until(|world| {
+            world.tap.iter().flatten().any(|it| it.0 == sealer && is_vote(&it.1))
+        })?;
+        world.tap = None;
+        let large = write(world, sealer, 1, 16 * MB, MILLI)?;
+        let worst = worst_lag(world, (light, far), large)?;
+        assert!(worst < 3 * SECOND, "a small write took {worst} µs");
+        Ok(())
+    });
 }
 
 #[test]

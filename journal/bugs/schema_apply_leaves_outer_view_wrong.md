@@ -8,6 +8,6 @@
 
 **Fix.** Planning converts a view again whenever anything that it reads has changed. A conversion cannot be undone, so it refuses a change that takes the type from a column beside a view's constant, unless the change makes that view again. `schema apply` does so by itself, from the file.
 
-**Cost.** The refusal also meets a constant that its author wrote in the stored form, since nothing tells the two apart. When plain DDL changes one type of time into another, the constant is converted from its stored form.
+**Cost.** The refusal also meets a constant that its author wrote in the stored form, since nothing tells the two apart.
 
 **Tests.** `files::a_view_follows_the_types_of_an_inner_view_that_a_file_replaces` and `files::ddl_that_replaces_an_inner_view_converts_the_outer_one_or_is_refused`, in the schema suite.

@@ -80,7 +80,7 @@ pub struct Draft {
     old: Catalog,
     /// The views that this change creates under the rules, each with its
     /// [typed constants](ddl::typed_constants) at that time.
-    new_views: BTreeMap<String, BTreeSet<usize>>,
+    new_views: BTreeMap<String, ddl::TypedConstants>,
 }
 
 impl Draft {

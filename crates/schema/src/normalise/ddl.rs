@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use meshrow_api::Params;
+use meshrow_values::Type;
 
 use super::reader::{Read, Reader};
 use super::relations::{Columns, Relations, defined};
@@ -23,18 +24,22 @@ pub(crate) fn view(catalog: &Catalog, sql: &str) -> Result<String, Error> {
     finish(&reader, read, sql)
 }
 
+/// The places of tokens, each with the type that it meets. They are counted from the end, since
+/// SQLite stores a statement without `IF NOT EXISTS`.
+pub(crate) type TypedConstants = BTreeSet<(usize, Type)>;
+
 /// Which tokens of a view are constants that meet a typed column, and so may have been converted.
-/// They are counted from the end, since SQLite stores the statement without `IF NOT EXISTS`.
-pub(crate) fn typed_constants(catalog: &Catalog, sql: &str) -> BTreeSet<usize> {
+pub(crate) fn typed_constants(catalog: &Catalog, sql: &str) -> TypedConstants {
     let tokens = tokenize(sql);
     let relations = Relations::behind(catalog, &tokens);
     let mut reader = Reader::new(&relations, &tokens);
     if reader.view().is_err() {
         return BTreeSet::new();
     }
-    let values = reader.flow.values.iter().filter(|it| it.compared.is_some() && it.site.len() == 1);
-    let places = values.map(|it| it.site.start as usize);
-    places.filter(|&at| constant(&tokens[at]).is_some()).map(|at| tokens.len() - at).collect()
+    let values = reader.flow.values.iter().filter(|it| it.site.len() == 1);
+    let places = values.filter_map(|it| Some((it.site.start as usize, it.compared?.kind)));
+    let constants = places.filter(|&(at, _)| constant(&tokens[at]).is_some());
+    constants.map(|(at, kind)| (tokens.len() - at, kind)).collect()
 }
 
 /// A `CREATE INDEX` statement for `table`, converted.

@@ -157,3 +157,26 @@ fn ddl_that_replaces_an_inner_view_converts_the_outer_one_or_is_refused() {
         assert_eq!(node.rows("SELECT id FROM top"), ["7"]);
     }
 }
+
+#[test]
+fn a_view_never_keeps_a_constant_that_was_cut_to_fit_another_type_of_time() {
+    for (from, to, constant, stored) in [
+        ("DATE", "TIMESTAMP", "2027-01-01T05:00:00", "2027-01-01 05:00:00"),
+        ("TIMESTAMP", "TIMESTAMPTZ", "2027-01-01T05:00:00+02:00", "2027-01-01 03:00:00"),
+    ] {
+        let bottom = |column| format!("CREATE VIEW bottom AS SELECT id, {column} AS v FROM t");
+        let file = |column| {
+            format!(
+                "CREATE TABLE t (id PRIMARY KEY, old {from}, new {to});
+                 CREATE VIEW top AS SELECT id FROM bottom WHERE v = '{constant}'; {}",
+                bottom(column)
+            )
+        };
+        let node = Node::with(&file("old"));
+        node.conn.execute("INSERT INTO t VALUES (7, NULL, ?)", [stored]).unwrap();
+        let error = node.migrate(&format!("DROP VIEW bottom; {}", bottom("new"))).unwrap_err();
+        assert!(error.to_string().contains("create it again"), "{error}");
+        converge(&node, &file("new"));
+        assert_eq!(node.rows("SELECT id FROM top"), ["7"], "{from}");
+    }
+}

@@ -29,3 +29,4 @@ Each clean stop, each boot and the start after either write the `vote` file once
 **Tests.** In the simulator, `doubles::images::a_rolled_back_sole_voter_that_is_cut_off_with_a_peer_as_old_decides_nothing` and `voters_that_were_shut_down_in_any_order_need_no_operator`.
 On real processes, `images::a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_outlived_its_peer`.
 `known_issue_that_sole_voter_forks_the_fleet_if_both_look_as_after_a_power_cut` is expected to fail, and shows what is open.
+`known_issue_a_pair_stops_deciding_if_its_voter_loses_power_and_the_other_node_restarts` shows the cost.

@@ -84,7 +84,12 @@ impl<'a> Writer<'a> {
             *self.shared.busy_since.lock() = Some(Instant::now());
             if has_jobs {
                 let Self { shared, member, origin, replica, author, room, .. } = self;
+                let format = replica.ledger.format();
                 Batch::new(shared, (*member, *origin), replica, author, room).run()?;
+                if replica.ledger.format() != format {
+                    // An earlier release must refuse the directory now, or it would drop what it cannot read.
+                    Identity::save(self.dir, *member, replica)?;
+                }
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
             }
             let task = self.shared.queue.lock().tasks.pop_front();

@@ -28,6 +28,9 @@ impl Engine {
         let Ok(Envelope { fleet, member, message }) = Envelope::decode(frame) else {
             return self.out.act(Action::Rejected { from, reason: "it sent a malformed frame" });
         };
+        if fleet != self.out.fleet {
+            self.handover.forget(from, &self.durable);
+        }
         if !self.is_for_this_fleet(now, (from, fleet), &message) {
             return;
         }

@@ -30,6 +30,8 @@ const LINGER: Micros = 250 * MILLI;
 const SPARE_COPY: Micros = 2 * SECOND;
 /// How long it waits for proof while no peer in reach has anything left to take.
 const HOPE: Micros = 3 * SECOND;
+/// How long voters that are cut off may still seem to be in reach.
+const UNNOTICED: Micros = 10 * SECOND;
 /// How many peers' latest summaries are kept.
 const REMEMBERED: usize = 16;
 
@@ -52,7 +54,9 @@ pub struct Handover {
     seen: VecDeque<(MemberId, Summary)>,
     /// The time of the newest rows that it held while most voters were in reach.
     in_touch_until: Micros,
-    /// Whether newer rows have come since.
+    /// What that becomes if they stay in reach, and when.
+    nearly_in_touch: Option<(Micros, Micros)>,
+    /// Whether they are out of reach, and it holds newer rows.
     is_apart: bool,
     stop: Option<Stop>,
 }
@@ -121,6 +125,11 @@ impl Handover {
     fn copies_needed(&self, others: usize) -> usize {
         let most = if self.is_apart { usize::MAX } else { MANY_COPIES };
         others.div_ceil(2).min(most).max(STRICT_COPIES.min(others))
+    }
+
+    /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
+    pub fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
+        self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
     }
 
     pub fn on_summary(&mut self, member: MemberId, summary: &Summary) {
@@ -195,16 +204,24 @@ impl Engine {
     }
 
     /// Notes whether most voters are in reach. Once it stops, they may be stopping with it.
-    pub(super) fn note_reach_of_writes(&mut self) {
+    pub(super) fn note_reach_of_writes(&mut self, now: Micros) {
         if self.handover.stop.is_some() {
             return;
         }
         let voters = self.durable.voters();
         let newest = self.durable.origins().values().map(|it| it.wrote.time).max().unwrap_or(0);
-        if voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len()) {
-            self.handover.in_touch_until = newest;
+        let in_reach =
+            voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len());
+        let Handover { in_touch_until, nearly_in_touch, is_apart, .. } = &mut self.handover;
+        if in_reach {
+            if let Some((time, _)) = nearly_in_touch.take_if(|(_, due)| *due <= now) {
+                *in_touch_until = time;
+            }
+            nearly_in_touch.get_or_insert((newest, now + UNNOTICED));
+        } else {
+            *nearly_in_touch = None;
         }
-        self.handover.is_apart = newest > self.handover.in_touch_until;
+        *is_apart = !in_reach && newest > *in_touch_until;
     }
 
     pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
@@ -217,12 +234,19 @@ impl Engine {
         if !takes_writes && stop.owed.is_none() {
             stop.owed = Some(self.handover.owed(&self.durable));
             (stop.ticket, stop.ask_at, stop.hope_until) = (self.rng.u64(..), now, now + HOPE);
+            // An empty directory answers too, if one has taken the place of a copy.
+            let copies = self.handover.seen.iter().filter_map(|it| self.durable.member(it.0));
+            for peer in Vec::from_iter(copies.map(|it| it.card.address)) {
+                stop.stay_until = stop.stay_until.max(now + LINGER);
+                self.send_summary(peer, Some(Purpose::Exchange), None);
+            }
         }
         if stop.owed.is_some() {
             self.tell_holdings(now, &mut stop);
         }
         let is_done = self.review_handover(now, &mut stop);
-        stop.progress.is_over = is_done && (self.circle.is_empty() || now >= stop.stay_until);
+        let is_alone = self.circle.is_empty() && self.handover.seen.is_empty();
+        stop.progress.is_over = is_done && (is_alone || now >= stop.stay_until);
         if !is_done && now >= stop.ask_at {
             stop.ask_at = now + ROUND;
             let found = stop.owed.as_ref().map(|owed| owed.position.clone());

@@ -55,8 +55,9 @@ impl Engine {
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return self.pull_from_retired(now.steady, (from, sender), summary);
         }
+        self.handover.forget(from, &self.durable);
         self.handover.on_summary(sender, &summary);
-        self.note_reach_of_writes();
+        self.note_reach_of_writes(now.steady);
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
         if reply.is_some() && summary.standing != Standing::Outsider {

@@ -1,7 +1,9 @@
 use std::fs;
 use std::path::Path;
 
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::ids::MemberId;
+use meshrow_core::ledger::FORMAT;
 use meshrow_disk::{Directory, Disk, Error, Options};
 use tempfile::{TempDir, tempdir};
 
@@ -188,6 +190,17 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
 
     fs::write(dir.path().join("identity"), r#"{"format": 4}"#).unwrap();
     assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(4))));
+}
+
+#[test]
+fn a_directory_takes_its_fleets_new_format_before_the_next_write() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let number = host.disk.with_ledger(|it| it.decree_number() + 1);
+    host.author(Control::Decree { number, decree: Decree::Format(FORMAT + 1) });
+    host.write("INSERT INTO t VALUES (1, 1)").unwrap();
+    let identity = fs::read_to_string(dir.path().join("identity")).unwrap();
+    assert!(identity.starts_with(&format!(r#"{{"format":{},"#, FORMAT + 1)), "{identity}");
 }
 
 #[test]

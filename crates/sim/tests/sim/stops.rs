@@ -1,7 +1,7 @@
 //! What a clean stop says of its disk.
 
 use meshrow_core::control::Seal;
-use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Mode, World};
@@ -53,6 +53,56 @@ fn a_minority_that_is_cut_off_does_not_vouch_for_itself() {
                 Ok(())
             });
         }
+    }
+}
+
+/// Seven nodes take a write as they are cut off, and stop after `pause`.
+fn stop_after_a_cut(pause: Micros) {
+    play(16, |world| {
+        world.run(10 * SECOND)?;
+        let is_voter = |it: &Host| world.disk(0).ledger.voters().contains(&world.disk(*it).member);
+        let hosts = Vec::from_iter(world.hosts().filter(|it| !is_voter(it)).take(7));
+        world.isolate(&hosts);
+        world.commit(hosts[0], Upsert(1, 7))?;
+        world.run(pause)?;
+        assert_eq!(stop(world, &hosts)?, [], "only they hold the write");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch() {
+    stop_after_a_cut(15 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "only they hold the write")]
+fn known_issue_seven_nodes_that_stop_before_they_notice_a_cut_vouch_for_each_other() {
+    stop_after_a_cut(200 * MILLI);
+}
+
+#[test]
+fn a_peer_that_has_come_back_empty_is_no_longer_a_copy() {
+    // Without a pause, the last node has heard nothing from the empty ones when it begins to stop.
+    for pause in [4 * SECOND, 0] {
+        play(9, |world| {
+            world.run(10 * SECOND)?;
+            let mut hosts = Vec::from_iter(world.hosts());
+            let is_voter =
+                |it: &Host| world.disk(0).ledger.voters().contains(&world.disk(*it).member);
+            hosts.sort_by_key(|it| (is_voter(it), usize::MAX - it));
+            world.isolate(&hosts[..5]);
+            assert!(world.commit_strict(hosts[0], Upsert(1, 7))?);
+            for &host in &hosts[..4] {
+                assert_eq!(stop(world, &[host])?, [host]);
+                world.wipe(host);
+            }
+            world.run(10 * SECOND)?;
+            hosts[..4].iter().for_each(|host| world.boot(*host));
+            world.run(pause)?;
+            assert_eq!(stop(world, &[hosts[4]])?, []);
+            Ok(())
+        });
     }
 }
 

@@ -286,6 +286,21 @@ fn voters_that_were_shut_down_in_any_order_need_no_operator() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn known_issue_a_pair_stops_deciding_if_its_voter_loses_power_and_the_other_node_restarts() {
+    play_with(2, &settings(true), |world| {
+        world.run(20 * SECOND)?;
+        world.crash(0);
+        world.reboot(0);
+        world.stop(&[(1, 0)], |_, _| {})?;
+        world.heal();
+        world.run(20 * SECOND)?;
+        assert!(passes_a_schema_change(world, 0)?, "it waits for an operator");
+        Ok(())
+    });
+}
+
 /// n0 and n1 agree on a decree, and then n0 is rolled back and n1 wiped.
 fn forget_a_decree(boots: bool, how: Absence) {
     play_with(3, &settings(boots), |world| {

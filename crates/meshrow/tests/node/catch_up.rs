@@ -51,6 +51,9 @@ fn an_empty_node_joins_a_fleet_that_has_sealed_its_history() {
 #[test]
 fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
     let fleet = TestFleet::up(2, 1);
+    // For a minute the donor would offer again any image that it made for the first join.
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    fleet.n(0).await_health();
     write_much(&fleet.n(0), 0, 28);
     fleet.converge();
     await_seal(&fleet.n(0));

@@ -18,3 +18,24 @@ Every median lies within the earlier range. The CPU for a row change was higher 
 
 Three changed paths were not timed: statements on typed columns, which are now parsed; subscriptions; and the second sync of a fleet of one on a real disk.
 Each bug's own account gives what its fix costs in availability.
+
+## The later fixes
+
+f7a35ee and 4700991 ran in the same way, on an otherwise idle virtual machine with 32 cores. The last two rows are from
+`NODES=60 REGIONS=30 experiments/broadcast/processes target/release/meshrow 40k "--duration 6 --warmup 2"`. Every run passed its checks.
+
+| | f7a35ee | 4700991 |
+|---|---|---|
+| CPU for a row change, µs | 97 (94 to 98) | 103 (95 to 107) |
+| Acknowledgement at p50, ms | 1.41 (1.31 to 1.50) | 1.50 (1.37 to 1.62) |
+| Read at p50, ms | 0.39 (0.38 to 0.43) | 0.42 (0.39 to 0.42) |
+| Lag at p99, ms | 118 (118 to 119) | 119 (118 to 119) |
+| Prepared point reads a second | 84,000 (82,000 to 92,000) | 90,000 (88,000 to 90,000) |
+| Prepared one-row writes a second | 30,400 (29,300 to 32,800) | 28,900 (28,900 to 30,200) |
+| Simple one-row writes a second | 29,300 (28,100 to 34,400) | 29,600 (27,300 to 30,000) |
+| Excess lag of 60 nodes at p50, ms | 4.6 (4.6 to 4.8) | 4.7 (4.6 to 4.8) |
+| Excess lag of 60 nodes at p99, ms | 10.2 (9.7 to 10.3) | 11.8 (10.4 to 13.5) |
+
+Three figures were worse in all three pairs: the CPU for a row change by 1 to 10%, prepared writes by 1 to 8%, and the excess lag at p99 by 0.7 to 3.2 ms.
+Their medians lie outside the earlier range. The acknowledgement was also slower in each pair, by 0.01 to 0.21 ms, and its median is at the edge of that range.
+A strict write took 100 ms at p50 in five runs, and 152 ms in one run of 4700991. The cause of that was not sought.

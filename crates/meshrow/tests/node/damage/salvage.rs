@@ -227,6 +227,29 @@ fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
 }
 
 #[test]
+#[should_panic = "the discarded write is back"]
+fn known_issue_that_a_backup_which_holds_a_discarded_write_brings_it_back_before_any_seal() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
+    node.write("INSERT INTO items VALUES (1, 'wanted')").ok();
+    fleet.converge();
+    fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
+    node.write("DELETE FROM items").ok();
+    back_up(&node, &backup);
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    node.post("/v1/stranded/discard", "").ok();
+    fleet.stop("n2").unwrap();
+
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    assert!(meshrow("restore", &dir, &[]).arg(&backup).status().unwrap().success());
+    come_back(&fleet);
+    assert_eq!(node.rows("SELECT id FROM items"), json!([[1]]), "the discarded write is back");
+}
+
+#[test]
 fn a_log_on_its_own_disk_is_set_aside_there_and_removed_after_the_rebuild() {
     let fleet = fleet_with_rows();
     let (dir, elsewhere) = (dir_of(&fleet, "n2"), fleet.dir().join("other-disk"));

@@ -39,3 +39,19 @@ f7a35ee and 4700991 ran in the same way, on an otherwise idle virtual machine wi
 Three figures were worse in all three pairs: the CPU for a row change by 1 to 10%, prepared writes by 1 to 8%, and the excess lag at p99 by 0.7 to 3.2 ms.
 Their medians lie outside the earlier range. The acknowledgement was also slower in each pair, by 0.01 to 0.21 ms, and its median is at the edge of that range.
 A strict write took 100 ms at p50 in five runs, and 152 ms in one run of 4700991. The cause of that was not sought.
+
+## Time to converge after the fixes
+
+438fa81 ran the script that first showed each of these bugs three times, on an otherwise idle virtual machine with 32 cores. The promise is 30 s, and
+all 18 runs kept it. The old code was not run beside them: each bug's account has its earlier figures.
+
+| Case | Nodes | Until the last node had it, s | Sent by the busiest node, MB |
+|---|---|---|---|
+| A region returns with a backlog of 27 MB | 60 | 9.6, 9.2, 8.2 | 137, 150, 109 |
+| One transaction of 24 MB | 60 | 9.0, 7.7, 7.8 | 100, 100, 100 (the origin; no other was measured) |
+| 36 regions merge, after each wrote 20 MB | 36 | 19.3, 16.7, 20.1 | 346, 311, 345 |
+| 28 MB in transactions of 200 KB | 60 | 12.7, 9.6, 9.6 | 80, 75, 68 |
+| 4 MB over links of 40 Mbit/s | 60 | 11.7, 11.6, 12.1 | 55, 55, 59 |
+| A node catches up on 3 MB over links of 2 Mbit/s | 3 | 8.8, 8.8, 20.5 | 1.4, 1.4, 1.8 |
+
+In the merge a node still installs 4 to 12 snapshots. The cause of the slow link's one run of 20.5 s was not sought.

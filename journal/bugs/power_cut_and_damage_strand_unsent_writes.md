@@ -6,7 +6,7 @@
 
 **Cause.** Only the log and the file `ledger-tail` said which transactions the last 2 s of commits held. That file was never synced, so it could be older than the tables.
 
-**Fix.** Each commit puts that record in `data.db` itself, so it is there exactly when the commit is. The file `ledger-tail` is gone, with its checksums.
+**Fix.** Each commit puts that record in `data.db` itself, so it is there exactly when the commit is. The file `ledger-tail` is no longer written.
 
 **Cost.** One more row in each commit, and often one more page in the WAL, in place of one `pwrite`.
 

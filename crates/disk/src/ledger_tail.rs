@@ -4,6 +4,8 @@
 //! tables would be of no use, since nothing would say which transactions they hold.
 //! `journal/damage.md` has the costs.
 
+use std::fs;
+
 use bytes::{Buf, BufMut, Bytes};
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
@@ -13,6 +15,8 @@ use meshrow_store::{Database, Result};
 use crate::replica::Bookmarks;
 
 const CLEAR: &str = "DELETE FROM _meshrow_meta WHERE key > 'tail/' AND key < 'tail0'";
+/// Where the previous release kept the tail, beside the SQLite file.
+const OLD_FILE: &str = "ledger-tail";
 
 /// The open batch's transactions.
 #[derive(Default)]
@@ -53,11 +57,19 @@ impl LedgerTail {
         db.execute(CLEAR, Vec::new()).map(drop)
     }
 
-    /// The ledger of all that the tables hold, unless an earlier release wrote them.
+    /// The ledger of all that the tables hold, if the tail reaches that far.
     pub fn read(db: &Database, Bookmarks { applied, saved }: Bookmarks) -> Option<Ledger> {
         let (mut ledger, mut position) = (saved.ledger, saved.position);
+        let entry = |from| db.meta(&key(saved.log_id, from)).ok();
+        let mut file = match entry(position)? {
+            Some(_) => None,
+            None => Some(Bytes::from(fs::read(db.path().with_file_name(OLD_FILE)).ok()?)),
+        };
         while position < applied {
-            let mut txns = Bytes::from(db.meta(&key(saved.log_id, position)).ok()??);
+            let mut txns = match &mut file {
+                Some(rest) => take_frame(rest, saved.log_id, position)?,
+                None => Bytes::from(entry(position)??),
+            };
             position = txns.try_get_u64_le().ok().filter(|to| *to > position)?;
             while let Ok(len) = txns.try_get_u32_le() {
                 let txn = Txn::decode(txns.split_to(txns.len().min(len as usize))).ok()?;
@@ -66,4 +78,12 @@ impl LedgerTail {
         }
         (position == applied).then_some(ledger)
     }
+}
+
+/// Takes the next frame of [`OLD_FILE`] as an entry, if it is sound and its batch begins at `from`.
+fn take_frame(rest: &mut Bytes, log_id: u64, from: Position) -> Option<Bytes> {
+    let crc = rest.try_get_u32_le().ok()?;
+    let len = 4 + 8 + rest.get(..4)?.get_u32_le() as usize;
+    let covered = [&log_id.to_le_bytes()[..], &from.to_le_bytes(), rest.get(..len)?].concat();
+    (crc == crc32fast::hash(&covered)).then(|| rest.split_to(len).split_off(4))
 }

@@ -86,6 +86,35 @@ fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
     });
 }
 
+#[test]
+#[ignore = "needs the previous release's program"]
+fn a_killed_node_of_the_previous_release_keeps_unsent_writes_whose_log_record_is_damaged() {
+    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, previous.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    let token = nodes[0].migrate(ITEMS).token();
+    nodes[2].rows_after(&token, "SELECT * FROM items");
+    fleet.partition("n2").unwrap();
+    for id in 0..3 {
+        nodes[2].write(&format!("INSERT INTO items VALUES ({id}, 'record {id}')")).ok();
+    }
+    fleet.kill("n2").unwrap();
+    let segment = fleet.node("n2").unwrap().dir.join("log/0000000000000000.log");
+    let mut log = std::fs::read(&segment).unwrap();
+    let at = log.windows(8).position(|it| it == b"record 0").unwrap();
+    log[at] ^= 1;
+    std::fs::write(segment, log).unwrap();
+
+    point(&program, BINARY.as_ref());
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    nodes[2].await_health();
+    assert_eq!((nodes[2].count(), &nodes[2].status()["stranded"]), (3, &json!(0)));
+    eventually("the writes spread", || nodes.iter().all(|node| node.count() == 3));
+}
+
 /// Upgrades from the program that `variable` names, and calls `check` after each node.
 fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
     let released = std::env::var_os(variable).unwrap_or_else(|| panic!("{variable} is not set"));

@@ -16,3 +16,8 @@ happened after 6 s, the link works one way, and gets what was kept and all that 
 **Cost.** Writes over 64 KiB can be 6 s late when such a fault begins. A peer that is paused for over 6 s looks the same, so it is pushed everything until its connection breaks.
 
 **Test.** `every_write_crosses_links_that_work_one_way` in `crates/sim/tests/sim/relays.rs`.
+
+**A bug in the fix.** Another independent test, run by a model, wrote 3 MB in the first seconds of such a fault, and then a small row, which never arrived.
+All that was kept went at once, the peer's queue dropped some of it, and the gap stayed. Now it goes at 30 Mbit/s on each link, and more slowly if over eight links
+share the uplink. That costs a further second for each 3.75 MB. The pace is blind, since nothing answers: a link too slow for it and the new writes can still overflow, and then
+the rest waits until the fault ends. The test is `what_was_withheld_from_a_one_way_link_does_not_go_in_one_burst`, in the same file.

@@ -123,6 +123,25 @@ fn every_write_crosses_links_that_work_one_way() {
 }
 
 #[test]
+fn what_was_withheld_from_a_one_way_link_does_not_go_in_one_burst() {
+    play((3, 3), 30 * MB as u64, |world| {
+        world.commit(0, Upsert(1, 0))?;
+        world.run(SECOND)?;
+        world.network.cut([1, 2].into(), [0].into(), false);
+        write(world, 0, 2, 10, 700 * MILLI)?;
+        write(world, 0, 12, 500_000, 20 * MILLI)?;
+        let last = write(world, 0, 1, 10, MILLI)?;
+        for _ in 0..100 {
+            world.tap = Some(Vec::new());
+            world.run(100 * MILLI)?;
+            let sent: usize = world.tap.take().unwrap().iter().map(|(_, frame)| frame.len()).sum();
+            assert!(sent < 2 * MB, "{sent} bytes at once could overflow a peer's queue");
+        }
+        spreads(world, last, 1, usize::MAX)
+    });
+}
+
+#[test]
 fn a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full() {
     play((2, 2), 30 * MB as u64, |world| {
         let cut = world.isolate(&[1]);

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
+use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
 use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk, size};
 use crate::ids::{MILLI, Micros, SECOND};
@@ -32,6 +33,9 @@ const TRICKLE: (u64, Micros) = (64 << 10, 4 * SECOND);
 /// A cut breaks a connection sooner than this. So a link that has neither answered nor broken for so
 /// long works one way. No pull can cross it, and it is given everything.
 const ONE_WAY: Micros = 6 * SECOND;
+/// What was withheld from it goes at this fraction of the uplink, or less if more links share that.
+/// The network would drop part of a burst, and no pull could fill the gap.
+const RELEASE_SHARES: usize = 8;
 /// Such a link is asked to answer at least once in this many bytes, so that a jam shows early.
 const ASK_BYTES: usize = 32 << 10;
 /// Timers fall on this grid, so that many share one wake-up.
@@ -140,8 +144,8 @@ impl<T> Link<T> {
 pub struct Links<T> {
     links: BTreeMap<SocketAddr, Link<T>>,
     timers: BinaryHeap<Reverse<(Micros, SocketAddr)>>,
-    /// What silent links have not taken, and when it goes after all.
-    withheld: BTreeMap<SocketAddr, (Micros, Vec<(Duty, Batch)>)>,
+    /// What silent links have not taken, and when the next of it goes after all.
+    withheld: BTreeMap<SocketAddr, (Micros, VecDeque<(Duty, Batch)>)>,
     me: SocketAddr,
     /// This node's own.
     pub offer: Offer,
@@ -199,7 +203,8 @@ impl<T> Links<T> {
         if !link.takes(now, &duty, &batch) {
             let asks = link.is_ask_due(now, &duty);
             if let Some(at) = link.one_way_at {
-                self.withheld.entry(to.addr).or_insert((at, Vec::new())).1.push((duty, batch));
+                let (_, work) = self.withheld.entry(to.addr).or_insert((at, VecDeque::new()));
+                work.push_back((duty, batch));
             }
             if asks {
                 self.probe(now, to);
@@ -306,14 +311,25 @@ impl<T> Links<T> {
         self.withheld.values().map(|it| it.0).chain(self.timers.peek().map(|next| next.0.0)).min()
     }
 
-    /// Asks again those who are late, and returns what the silent ones were given.
-    pub fn tick(&mut self, now: Micros) -> Vec<T> {
+    /// Gives each link that works one way the next of what was withheld from it.
+    fn release(&mut self, now: Micros) {
+        let shares = self.withheld.len().max(RELEASE_SHARES) as u64;
         let due: Vec<_> = self.withheld.extract_if(.., |_, (at, _)| *at <= now).collect();
-        for (addr, (_, work)) in due {
-            for (duty, batch) in work {
+        for (addr, (_, mut work)) in due {
+            let mut next = now;
+            while next < now + GRID
+                && let Some((duty, batch)) = work.pop_front()
+            {
+                next += size(&batch) as u64 * shares / UPLINK;
                 self.send(now, Target { addr, near: false }, duty, batch, None);
             }
+            self.withheld.extend((!work.is_empty()).then_some((addr, (next, work))));
         }
+    }
+
+    /// Asks again those who are late, and returns what the silent ones were given.
+    pub fn tick(&mut self, now: Micros) -> Vec<T> {
+        self.release(now);
         let mut lost = Vec::new();
         while let Some(&Reverse((due, addr))) = self.timers.peek().filter(|next| next.0.0 <= now) {
             self.timers.pop();

@@ -179,7 +179,9 @@ fn a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full() {
 /// The longest that a small write of `light` takes to reach `far`, until that has `large`.
 fn worst_lag(world: &mut World, (light, far): (usize, usize), large: Stamp) -> Outcome<Micros> {
     let (mut unseen, mut worst) = (Vec::new(), 0);
+    let limit = world.now() + 300 * SECOND;
     while !world.disk(far).ledger.holds(large) {
+        assert!(world.now() < limit, "the large write never came");
         // Otherwise some of them would be made after the large write's token.
         world.history.tokens.forget_issued();
         unseen.push((world.now(), world.commit(light, Upsert(1, 1))?));
@@ -196,8 +198,9 @@ fn seal_beside_thin_links(world: &mut World) -> Outcome<[usize; 3]> {
     let sealer = world.hosts().find(|host| world.disk(*host).member == first).unwrap();
     let (light, far) = ((sealer + 2) % 6, (sealer + 1) % 6);
     for _ in 0..3 {
-        let point = world.disk(light).ledger.prune_point();
+        let (point, limit) = (world.disk(light).ledger.prune_point(), world.now() + 120 * SECOND);
         while world.disk(light).ledger.prune_point() == point {
+            assert!(world.now() < limit, "no seal passed");
             world.commit(light, Upsert(1, 1))?;
             world.run(200 * MILLI)?;
         }

@@ -6,8 +6,12 @@
 
 **Cause.** The budget counts what is allocated. The allocator kept freed memory, in the heaps of over 150 threads, and nothing returned it on an idle node.
 
-**Fix.** A thread watches the process's real memory. From half of the budget until it is under 40% again, freed memory goes back to the system at once. The same crowd now peaks under 400 MiB.
+**Fix.** A thread watches the process's real memory. From half of the budget until it is under 40% again, freed memory goes back to the system at once.
+
+**That was not enough.** The thread looks ten times a second on an idle node, and on 32 cores a crowd frees more than the budget between two looks. On a quieter machine 11 runs of 12 peaked at 540
+to 793 MiB. We first blamed a larger type in the translator, and shrinking it changed nothing. Now the request that reserves room while 15% of the budget is in use switches the allocator over itself.
+All 12 runs then peaked at 254 to 379 MiB.
 
 **Cost.** The thread wakes 10 to 50 times a second. Above that line, new blocks fault their pages in again.
 
-**Test.** `what_a_crowd_has_freed_goes_back_before_the_budget_is_passed` in `crates/meshrow/tests/node/crowds.rs`.
+**Tests.** `what_a_crowd_has_freed_goes_back_before_the_budget_is_passed` and `a_crowd_that_meets_an_idle_node_keeps_to_the_budget_from_its_first_moment` in `crates/meshrow/tests/node/crowds.rs`.

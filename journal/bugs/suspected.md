@@ -13,3 +13,4 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | With one voter down, an abandoned schema change that waits for a large write blocks other schema changes. | [ordering](write_during_vote_shows_after_migration.md) |
 | Hang | A write of 20 MB took 32 s over a chain of six hops at 40 Mbit/s. | |
 | Hang | SQLAlchemy's `create_all()` and reflection fail on their catalog query. | |
+| Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |

@@ -139,6 +139,20 @@ async fn what_a_crowd_has_freed_goes_back_before_the_budget_is_passed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_that_meets_an_idle_node_keeps_to_the_budget_from_its_first_moment() {
+    let ids: Vec<_> = (10_000..15_000).map(|id| id.to_string()).collect();
+    let sql = format!("SELECT id FROM items WHERE id IN ({})", ids.join(","));
+    // The node looks at its memory only now and then, so it matters when the crowd comes.
+    for _ in 0..5 {
+        let node = Confined::start();
+        let clients = try_join_all((0..400).map(|_| node.connect())).await.unwrap();
+        join_all(clients.iter().map(|client| client.batch_execute(&sql))).await;
+        drop(clients);
+        node.assert_unharmed();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_connections_that_a_pool_of_clients_left_idle_are_closed_when_memory_is_short() {
     let node = Confined::start();
     // Each connection parses this schema for itself, which takes several megabytes.

@@ -107,6 +107,7 @@ pub fn reserve(bytes: usize) -> Result<Reservation, ApiError> {
     check(bytes)?;
     let reservation = Reservation(bytes.cast_signed());
     count(reservation.0);
+    super::tidy::before_large_work();
     if fits(bytes, 0) { Ok(reservation) } else { Err(shortage(bytes)) }
 }
 

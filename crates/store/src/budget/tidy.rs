@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,6 +23,11 @@ const SHED_FROM: usize = 25;
 /// Freed memory goes back at once from the second percentage, until the process is under the first.
 const THRIFT: (usize, usize) = (40, 50);
 
+/// So it does from this percentage in use, when large work reserves more.
+const BUSY_FROM: usize = 15;
+
+/// Whether that has happened since the last look.
+static IS_BUSY: AtomicBool = AtomicBool::new(false);
 static POOLS: Mutex<Vec<Weak<dyn Shed>>> = Mutex::new(Vec::new());
 
 trait Shed: Send + Sync {
@@ -76,6 +82,13 @@ impl<T: Send> Shed for Idle<T> {
     }
 }
 
+/// Large work begins. A crowd of it can free more than the whole budget between two looks.
+pub(super) fn before_large_work() {
+    if heap::used() > heap::memory() / 100 * BUSY_FROM && !IS_BUSY.swap(true, Relaxed) {
+        crate::memory::purge_at_once(true);
+    }
+}
+
 /// Starts the thread that does this, for as long as the process runs.
 pub fn keep_tidy() -> io::Result<()> {
     let pages = File::open("/proc/self/statm").ok();
@@ -87,7 +100,8 @@ pub fn keep_tidy() -> io::Result<()> {
                 pools.iter().for_each(|pool| pool.shed(heap::used() > SHED_FROM * percent));
             }
             let held = pages.as_ref().and_then(resident).unwrap_or_else(heap::used);
-            is_thrifty = held > percent * if is_thrifty { THRIFT.0 } else { THRIFT.1 };
+            is_thrifty = IS_BUSY.swap(false, Relaxed)
+                || held > percent * if is_thrifty { THRIFT.0 } else { THRIFT.1 };
             crate::memory::purge_at_once(is_thrifty);
             std::thread::sleep(if held < 25 * percent { PERIOD.0 } else { PERIOD.1 });
         }

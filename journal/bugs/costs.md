@@ -55,3 +55,6 @@ all 18 runs kept it. The old code was not run beside them: each bug's account ha
 | A node catches up on 3 MB over links of 2 Mbit/s | 3 | 8.8, 8.8, 20.5 | 1.4, 1.4, 1.8 |
 
 In the merge a node still installs 4 to 12 snapshots. The cause of the slow link's one run of 20.5 s was not sought.
+
+The six-node benchmark ran again in the same way on 1d981cc, which also keeps the ledger's tail in `data.db`. The CPU for a row change was 103 µs (98 to 106), against 94 (91 to 96) on f7a35ee.
+An acknowledgement took 1.52 ms at p50 against 1.42, and a read 0.41 ms against 0.37. The lag at p99 was 119 ms on both.

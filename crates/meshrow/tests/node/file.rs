@@ -82,6 +82,7 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
     assert_eq!(file.ask("SELECT * FROM items"), "0|2|new");
 
     // A node refuses an image that a seal has overtaken, and may then catch up by pulls alone.
+    // Only that refusal gets another round.
     let mut seen = 0;
     let took_a_snapshot = (0..3).any(|round| {
         fleet.partition("n2").unwrap();
@@ -96,7 +97,13 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
         });
         // The writer has counted an install before it applies this.
         spread(peer.write("UPDATE items SET value = 0 WHERE id = 1").token());
-        node.status()["counters"]["snapshots_installed"] != 0
+        let is_installed = node.status()["counters"]["snapshots_installed"] != 0;
+        let refusals = || {
+            let log = std::fs::read_to_string(fleet.node("n2").unwrap().log).unwrap();
+            log.matches("cannot install a snapshot: the donor may lack deletes").count()
+        };
+        eventually("it was a snapshot", || is_installed || refusals() > round as usize);
+        is_installed
     });
     assert!(took_a_snapshot);
     spread(peer.write("UPDATE items SET note = 'last' WHERE id = 0").token());

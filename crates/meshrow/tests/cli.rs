@@ -1,9 +1,11 @@
 //! The commands that talk to a node, through the real binary, against a running fleet.
 
+mod convergence;
+
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
 
+use convergence::{CONVERGE_SECONDS, converges};
 use meshrow_fleet::{Fleet, Options};
 use serde_json::{Value, json};
 
@@ -57,6 +59,12 @@ fn meshrow(url: &str, args: &[&str], input: &str) -> Outcome {
 }
 
 impl Shell {
+    /// What `verify` prints once the copies match.
+    #[track_caller]
+    fn converge(&self) -> String {
+        self.run(&["verify", "--wait", &CONVERGE_SECONDS.to_string()]).ok()
+    }
+
     fn with_nodes(nodes: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut options = Options::new(BINARY, dir.path()).size(nodes, nodes);
@@ -228,7 +236,7 @@ fn a_schema_file_is_planned_and_applied_once() {
 fn writes_that_cross_a_schema_change_end_alike_everywhere() {
     let shell = Shell::with_nodes(3);
     shell.run(&["exec", NOTES, "CREATE TABLE old (id PRIMARY KEY)"]).ok();
-    shell.run(&["verify", "--wait", "60"]).ok();
+    shell.converge();
     shell.fleet.partition("n2").unwrap();
     shell
         .on("n2", &["exec", "INSERT INTO notes VALUES ('a', '{', 3); INSERT INTO old VALUES (1)"])
@@ -239,10 +247,7 @@ fn writes_that_cross_a_schema_change_end_alike_everywhere() {
         DROP TABLE old; CREATE TABLE old (id PRIMARY KEY)";
     shell.run(&["exec", change]).ok();
     shell.fleet.heal().unwrap();
-    assert_eq!(
-        shell.run(&["verify", "--wait", "60"]).ok(),
-        "identical on 3 nodes: 2 tables, 1 row\n"
-    );
+    assert_eq!(shell.converge(), "identical on 3 nodes: 2 tables, 1 row\n");
     let rows = shell.on("n1", &["query", "-f", "json", "SELECT * FROM memos"]).json();
     assert_eq!(rows, json!([{"id": "a", "text": "{", "stars": 9}]));
 }
@@ -251,7 +256,7 @@ fn writes_that_cross_a_schema_change_end_alike_everywhere() {
 fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
     let shell = Shell::with_nodes(3);
     shell.run(&["exec", NOTES]).ok();
-    shell.run(&["verify", "--wait", "60"]).ok();
+    shell.converge();
 
     let status = shell.on("n1", &["status", "--json"]).json();
     let path = status["db_path"].as_str().unwrap();
@@ -273,14 +278,14 @@ fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
         shell.run(&["member", "list", "--json"]).json()["members"].as_array().unwrap().len(),
         2
     );
-    shell.run(&["verify", "--wait", "60"]).ok();
+    shell.converge();
 }
 
 #[test]
 fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
     let shell = Shell::with_nodes(3);
     shell.run(&["exec", NOTES]).ok();
-    shell.run(&["verify", "--wait", "60"]).ok();
+    shell.converge();
     assert_eq!(shell.on("n2", &["stranded", "list"]).ok(), "no stranded transactions\n");
     shell.fleet.partition("n2").unwrap();
     let write = shell
@@ -292,15 +297,11 @@ fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
     shell.fleet.heal().unwrap();
 
     let after = ["query", "--after", retired["token"].as_str().unwrap(), "SELECT 1"];
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while shell.on("n2", &after).code != 0 {
-        assert!(Instant::now() < deadline, "n2 did not come back");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+    converges("n2 is back", || shell.on("n2", &after).code == 0);
     assert!(shell.on("n2", &["stranded", "list"]).ok().contains(write["token"].as_str().unwrap()));
     assert_eq!(shell.on("n2", &["stranded", "replay"]).ok(), "replayed 1 transaction\n");
     assert_eq!(shell.on("n2", &["stranded", "discard"]).ok(), "discarded 0 transactions\n");
-    assert!(shell.run(&["verify", "--wait", "60"]).ok().ends_with("2 rows\n"));
+    assert!(shell.converge().ends_with("2 rows\n"));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! `meshrow fleet`, driven as a user drives it: through the command line, against real nodes.
 
+mod convergence;
+
 use std::{
     fs,
     net::TcpListener,
@@ -9,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use convergence::converges;
 use meshrow_fleet::{Manifest, Node, NodeState};
 use tempfile::TempDir;
 
@@ -81,7 +84,7 @@ impl Up {
     }
 
     fn wait_for(&self, node: usize, ids: &str) {
-        wait_until(&format!("n{node} holds {ids}"), || self.ids(node).as_deref() == Some(ids));
+        converges(&format!("n{node} holds {ids}"), || self.ids(node).as_deref() == Some(ids));
     }
 
     fn wait_for_all(&self, ids: &str) {
@@ -176,7 +179,7 @@ fn the_commands_that_up_prints_work() {
     for command in commands.iter().filter(|line| line.starts_with("  ")) {
         let run = || Command::new("sh").args(["-c", command]).output().unwrap();
         if command.contains("SELECT") {
-            wait_until("the write is read", || {
+            converges("the write is read", || {
                 String::from_utf8_lossy(&run().stdout).contains("hello")
             });
         }

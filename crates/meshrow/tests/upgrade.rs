@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use harness::{BINARY, Http, ITEMS, StopOnDrop, eventually};
+use harness::{BINARY, CONVERGE_SECONDS, Http, ITEMS, StopOnDrop, converges, eventually};
 use meshrow_fleet::{Fleet, Options, Verb};
 use serde_json::json;
 
@@ -112,7 +112,7 @@ fn a_killed_node_of_the_previous_release_keeps_unsent_writes_whose_log_record_is
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     nodes[2].await_health();
     assert_eq!((nodes[2].count(), &nodes[2].status()["stranded"]), (3, &json!(0)));
-    eventually("the writes spread", || nodes.iter().all(|node| node.count() == 3));
+    converges("the writes spread", || nodes.iter().all(|node| node.count() == 3));
 }
 
 /// Upgrades from the program that `variable` names, and calls `check` after each node.
@@ -153,12 +153,10 @@ fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
         clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
     });
 
-    eventually("all nodes are identical", || {
-        nodes[0].get("/v1/verify").json()["identical"] == true
-    });
+    nodes[0].await_identical();
     let took = last_restart.elapsed();
     println!("{} keys; identical {took:.1?} after the last restart", expected.len());
-    assert!(took < Duration::from_secs(30));
+    assert!(took.as_secs() < CONVERGE_SECONDS);
     for node in &nodes {
         assert_holds(node, &expected);
         assert_eq!(node.members().len(), NODES);
@@ -253,9 +251,7 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
         clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
     });
 
-    eventually("all nodes are identical", || {
-        nodes[0].get("/v1/verify").json()["identical"] == true
-    });
+    nodes[0].await_identical();
     for node in &nodes[..8] {
         assert_eq!(node.rows("SELECT id FROM items WHERE id < 0"), json!([[-2], [-1]]));
         assert_holds(node, &expected);

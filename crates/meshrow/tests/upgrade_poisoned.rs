@@ -19,10 +19,6 @@ const SCHEMA: &str = "
     CREATE TABLE u (id UUID PRIMARY KEY, n DEFAULT 10_000, r DEFAULT (last_insert_rowid()));
     CREATE VIEW v AS SELECT group_concat(n ORDER BY n) FROM u";
 
-fn identical(node: &Http) {
-    eventually("all nodes are identical", || node.get("/v1/verify").json()["identical"] == true);
-}
-
 /// Two nodes write what merges into bad rows and out of them again, while the third is killed and
 /// wiped. No acknowledged write may be lost, and the index may never give a wrong answer.
 fn flap_under_faults(fleet: &Fleet, nodes: &[Http]) {
@@ -65,7 +61,7 @@ fn flap_under_faults(fleet: &Fleet, nodes: &[Http]) {
     });
     let retire = ["member", "retire", wiped["id"].as_str().unwrap(), "--url", &nodes[0].url];
     assert!(Command::new(BINARY).args(retire).status().unwrap().success());
-    identical(&nodes[0]);
+    nodes[0].await_identical();
     let log = std::fs::read_to_string(fleet.node("n0").unwrap().log).unwrap();
     let returns = log.matches("index i has been built again").count();
     assert!(returns > 1, "the index never flapped");
@@ -90,7 +86,7 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     nodes[0].write("INSERT INTO wide (v) VALUES (1)").ok();
     nodes[0].migrate("CREATE INDEX i ON t (meta ->> 'a') WHERE flag").ok();
     nodes[0].migrate("ALTER TABLE t DROP COLUMN note").ok();
-    identical(&nodes[0]);
+    nodes[0].await_identical();
     eventually("all three vote", || nodes[0].members().iter().all(|it| it["voter"] == true));
 
     fleet.partition("n2").unwrap();
@@ -111,7 +107,7 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     fleet.start("n0,n1,n2").unwrap();
     nodes[1].await_health();
     nodes[1].migrate("ALTER TABLE t ADD later").ok();
-    identical(&nodes[0]);
+    nodes[0].await_identical();
     for node in &nodes {
         node.await_health();
         assert_eq!(node.rows("SELECT meta, flag, v FROM t, wide"), json!([["oops", 1, 2]]));
@@ -135,7 +131,7 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     flap_under_faults(&fleet, &nodes);
     nodes[2].write("UPDATE t SET meta = '{}'").ok();
     nodes[1].migrate("DROP INDEX b").ok();
-    identical(&nodes[0]);
+    nodes[0].await_identical();
     for node in &nodes {
         eventually("no warning is left", || node.status()["warnings"] == json!([]));
     }

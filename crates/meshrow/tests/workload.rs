@@ -1,7 +1,10 @@
 //! The main job from end to end: `meshrow bench` on real processes, with its checks as the oracle.
 
+mod convergence;
+
 use std::process::Command;
 
+use convergence::CONVERGE_SECONDS;
 use serde_json::{Value, json};
 
 /// Runs the benchmark on a fleet of its own, and returns the figures if every check passed.
@@ -9,7 +12,7 @@ fn checked_run(flags: &str) -> Value {
     let dir = tempfile::tempdir().unwrap();
     let mut bench = Command::new(env!("CARGO_BIN_EXE_meshrow"));
     bench.args(["bench", "--json", "--dir"]).arg(dir.path()).args(flags.split_whitespace());
-    let output = bench.output().unwrap();
+    let output = bench.arg(format!("--settle={CONVERGE_SECONDS}")).output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     if !output.status.success() {
         let (errors, logs) = (String::from_utf8_lossy(&output.stderr), dir.keep());
@@ -28,7 +31,7 @@ fn thirty_nodes_end_identical_with_every_write_after_a_partition_and_kills() {
     // the cut and comes back there, and n7 dies outside it and comes back after it has healed.
     let figures = checked_run(
         "--nodes 30 --regions 10 --rows 8k --rate 600 --read-rate 50 --sample-every 1 \
-         --warmup 0 --duration 14 --settle 120 --bulk-at 5 \
+         --warmup 0 --duration 14 --bulk-at 5 \
          --fault 2:partition:iad,fra,sin --fault 4:kill:n1,n7 --fault 6:start:n1 \
          --fault 9:heal --fault 11:start",
     );
@@ -51,7 +54,7 @@ fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
     for (scenario, nodes, away) in scenarios {
         let figures = checked_run(&format!(
             "{scenario} --nodes {nodes} --regions 3 --rows 8k --gap 12k --rate 300 --read-rate 50 \
-             --sample-every 1 --warmup 0 --back-at 1 --duration 3 --settle 120"
+             --sample-every 1 --warmup 0 --back-at 1 --duration 3"
         ));
         let catch_up = &figures["catch_up"];
         assert_eq!(catch_up["away"], away, "{scenario}");
@@ -63,7 +66,7 @@ fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
 fn one_run_can_kill_relays_cut_a_region_and_change_the_schema() {
     let figures = checked_run(
         "--nodes 12 --regions 4 --rows 8k --rate 300 --read-rate 50 --sample-every 1 --warmup 0 \
-         --duration 14 --settle 120 --observe n0,n1 --fault 2:kill:15% --fault 3:start \
+         --duration 14 --observe n0,n1 --fault 2:kill:15% --fault 3:start \
          --fault 6:partition:sjc --fault 8:heal --ddl 13:CREATE/**/INDEX/**/w/**/ON/**/routes(priority)",
     );
     assert!(figures["lag"]["faults"][0]["relays"].as_u64().unwrap() >= 1, "{figures:#}");
@@ -78,7 +81,7 @@ fn a_bulk_edit_drawn_on_a_dead_node_is_made_on_a_live_one() {
     let bulk_edits = "--bulk-at 2 ".repeat(8);
     let figures = checked_run(&format!(
         "--nodes 3 --seed 1 --rows 400 --rate 0 --read-rate 0 --no-strict --warmup 0 --duration 3 \
-         --settle 120 --fault 0:kill:n0,n1 {bulk_edits}"
+         --fault 0:kill:n0,n1 {bulk_edits}"
     ));
     assert_eq!(
         (&figures["writes"]["bulk_edits"], &figures["writes"]["skipped"]),

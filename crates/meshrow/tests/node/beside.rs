@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::budgets::{deep, exponential, socket, subscribe, table_of_a_megabyte_and_a_half};
 use crate::confined::Confined;
-use crate::harness::{BINARY, Http, eventually};
+use crate::harness::{BINARY, CONVERGE_SECONDS, Http, eventually};
 
 /// The benchmark's data, its rate, and its seconds.
 fn size() -> [String; 3] {
@@ -87,7 +87,11 @@ fn the_benchmark_passes_beside_every_kind_of_greedy_client() {
     let [rows, rate, seconds] = size();
     let bench = |args: &[&str]| {
         let mut bench = Command::new(BINARY);
-        bench.arg("bench").args(args).args(["--json", "--seed=1", "--settle=120"]);
+        bench.arg("bench").args(args).args([
+            "--json",
+            "--seed=1",
+            &format!("--settle={CONVERGE_SECONDS}"),
+        ]);
         bench.args(["--url", &urls.join(",")]).stdout(Stdio::piped()).spawn().unwrap()
     };
     assert!(bench(&["load", "--rows", &rows]).wait_with_output().unwrap().status.success());

@@ -9,7 +9,7 @@ use meshrow_fleet::Verb;
 use rusqlite::{Connection, ErrorCode};
 use serde_json::json;
 
-use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::harness::{Http, TestFleet, converges, eventually, numbers};
 
 /// Inserts rows after `first`, in `parts` transactions of 100 rows and 1.1 MB. A peer takes a
 /// snapshot rather than replay 28 of them.
@@ -180,7 +180,7 @@ fn two_regions_that_both_wrote_swap_their_changes_and_outlive_a_donor() {
         west.write(&format!("{insert} {first} + i, randomblob(30000) FROM n")).ok();
         east.write(&format!("{insert} {first} + 10 + i, randomblob(30000) FROM n")).ok();
     }
-    eventually("each side is whole", || fleet.all().iter().all(|node| node.count() == 1502));
+    converges("each side is whole", || fleet.all().iter().all(|node| node.count() == 1502));
     // Pushes wait in their senders' queues until the connection times out, after 4 s, and a fast
     // machine gets here sooner. Healed then, the links would deliver most of them.
     std::thread::sleep(Duration::from_secs(10));
@@ -207,7 +207,7 @@ fn a_transfer_outlives_its_donor_and_its_receiver_and_shows_its_progress() {
     let fleet = TestFleet::up_with(3, 1, &["--snapshot-mbit", "60"]);
     fleet.kill("n2").unwrap();
     write_much(&fleet.n(0), 0, 28);
-    eventually("n1 has it all", || fleet.n(1).count() == 2800);
+    converges("n1 has it all", || fleet.n(1).count() == 2800);
     let receiver = fleet.n(2);
     let start_and_await_chunks = || {
         fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();

@@ -11,7 +11,7 @@ use std::thread;
 
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
+use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, converges, eventually, numbers};
 use crate::process::{Process, meshrow};
 
 fn dir_of(fleet: &TestFleet, name: &str) -> PathBuf {
@@ -83,7 +83,7 @@ fn unsent_writes_outlive_a_ruined_file_and_are_there_in_the_first_answer() {
 
     fleet.heal().unwrap();
     let (sql, mut reply) = ("SELECT value FROM items WHERE id = 1", None);
-    eventually("it answers", || reply.insert(node.query("", sql)).status == 200);
+    converges("it answers", || reply.insert(node.query("", sql)).status == 200);
     assert_eq!(reply.unwrap().rows(), json!([["value-1.+"]]));
     node.await_health();
     node.write_keyed("once", "", bump).ok();

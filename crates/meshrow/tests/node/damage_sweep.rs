@@ -11,7 +11,7 @@ use fastrand::Rng;
 use meshrow_fleet::{Cut, NodeState, Verb};
 use serde_json::{Value, json};
 
-use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::harness::{Http, TestFleet, converges, eventually, numbers};
 
 const SEEDS_PER_FLEET: u64 = 10;
 const ROWS: u64 = 1500;
@@ -226,7 +226,7 @@ impl Sweep {
             2 * self.written,
             self.unsent
         ]]);
-        eventually("every node has every write", || {
+        converges("every node has every write", || {
             let has_all = |node: &Http| {
                 let reply = node.query("", READ);
                 reply.status == 200 && reply.rows() == whole && node.get("/v1/health").status == 200

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use crate::catch_up::write_much;
-use crate::harness::{TestFleet, eventually};
+use crate::harness::{TestFleet, converges, eventually};
 
 /// One read-only connection, which is never opened again.
 struct Shell {
@@ -50,7 +50,7 @@ impl Drop for Shell {
 fn leave_only_a_snapshot(fleet: &TestFleet) {
     let write = |value| fleet.n(0).write(&format!("UPDATE items SET value = {value} WHERE id = 1"));
     (0..100).for_each(|value| _ = write(value).ok());
-    eventually("n1 has the last", || {
+    converges("n1 has the last", || {
         fleet.n(1).rows("SELECT value = 99 FROM items WHERE id = 1")[0][0] == 1
     });
     for (index, name) in ["n0", "n1"].into_iter().enumerate() {
@@ -89,7 +89,7 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
         write_much(&peer, round * 7500, 75);
         leave_only_a_snapshot(&fleet);
         fleet.heal().unwrap();
-        eventually("the file has every row", || {
+        converges("the file has every row", || {
             let rows = file.ask("SELECT count(*) - 1 FROM items").parse().unwrap();
             assert!(rows >= seen && rows % 100 == 0, "{rows} after {seen}");
             seen = rows;

@@ -1,5 +1,8 @@
 //! Starts fleets and talks to their nodes.
 
+#[path = "../convergence/mod.rs"]
+mod convergence;
+
 use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -8,8 +11,11 @@ use meshrow_fleet::{Fleet, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+pub use convergence::{CONVERGE_SECONDS, converges};
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_meshrow");
 pub const ITEMS: &str = "CREATE TABLE items (id INTEGER PRIMARY KEY, value)";
+/// For the steps that stage a case. No promise covers those.
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// A fleet with the table [`ITEMS`] on every node.
@@ -57,11 +63,9 @@ impl TestFleet {
         self.start(name).unwrap();
     }
 
+    #[track_caller]
     pub fn converge(&self) {
-        let node = self.n(0);
-        eventually("all nodes are identical", || {
-            node.get("/v1/verify").json()["identical"] == true
-        });
+        self.n(0).await_identical();
     }
 }
 
@@ -159,7 +163,7 @@ impl Http {
 
     #[track_caller]
     pub fn rows_after(&self, token: &str, sql: &str) -> Value {
-        self.query(&format!("after={token}&timeout=90"), sql).rows()
+        self.query(&format!("after={token}&timeout={CONVERGE_SECONDS}"), sql).rows()
     }
 
     #[track_caller]
@@ -173,6 +177,11 @@ impl Http {
 
     pub fn members(&self) -> Vec<Value> {
         self.get("/v1/members").ok()["members"].as_array().unwrap().clone()
+    }
+
+    #[track_caller]
+    pub fn await_identical(&self) {
+        converges("all nodes are identical", || self.get("/v1/verify").json()["identical"] == true);
     }
 
     pub fn await_health(&self) {

@@ -284,7 +284,7 @@ fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks
     retire_by_force(&kept, &member);
     eventually("it is back", || forced.query("", "SELECT * FROM kept").status == 200);
     assert_eq!(forced.status()["stranded"], 1);
-    eventually("all agree", || kept.get("/v1/verify").json()["identical"] == true);
+    kept.await_identical();
 }
 
 #[test]

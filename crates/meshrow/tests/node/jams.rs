@@ -2,7 +2,7 @@
 
 use meshrow_fleet::LinkSettings;
 
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{Http, TestFleet, converges, eventually};
 
 fn received(node: &Http) -> u64 {
     node.status()["counters"]["peer_bytes_in"].as_u64().unwrap()
@@ -29,7 +29,7 @@ fn a_burst_of_large_and_small_transactions_that_outruns_the_links_reaches_every_
         }
     });
     for node in fleet.all() {
-        eventually("the burst has arrived", || node.count() == 2 * PAIRS);
+        converges("the burst has arrived", || node.count() == 2 * PAIRS);
     }
     fleet.converge();
 }
@@ -41,13 +41,13 @@ fn a_node_that_returns_on_a_thin_link_fetches_what_it_missed_once() {
     let (writer, away) = (fleet.n(0), fleet.n(2));
     fleet.stop("n2").unwrap();
     (0..300).for_each(|id| insert(&writer, id, MISSED / 300));
-    eventually("the other peer has it", || fleet.n(1).count() == 300);
+    converges("the other peer has it", || fleet.n(1).count() == 300);
     fleet.set_links(LinkSettings { wan_mbit: Some(2.0), ..LinkSettings::default() }).unwrap();
     // So that no push that was kept for it comes on top of what it pulls.
     fleet.stop("n0,n1").unwrap();
     fleet.start("n0,n1").unwrap();
     fleet.start("n2").unwrap();
-    eventually("it has caught up", || {
+    converges("it has caught up", || {
         let reply = away.query("", "SELECT count(*) FROM items");
         reply.status == 200 && reply.rows()[0][0] == 300
     });
@@ -67,7 +67,7 @@ fn a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only() {
     fleet.set_links(LinkSettings { wan_mbit: Some(1.5), ..LinkSettings::default() }).unwrap();
     let before = received(&away);
     fleet.heal().unwrap();
-    eventually("it has caught up", || away.count() == 500);
+    converges("it has caught up", || away.count() == 500);
     // Neither pushes that were queued for it nor its audit may bring the same rows again.
     let received = received(&away) - before;
     assert!(received < MISSED * 3 / 2, "{received} bytes");

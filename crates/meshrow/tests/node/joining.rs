@@ -9,7 +9,7 @@ use std::time::Duration;
 use meshrow_fleet::Verb;
 use serde_json::json;
 
-use crate::harness::{Http, ITEMS, StopOnDrop, TestFleet, eventually};
+use crate::harness::{Http, ITEMS, StopOnDrop, TestFleet, converges, eventually};
 use crate::members::await_voters;
 use crate::process::Process;
 
@@ -129,7 +129,7 @@ fn a_clone_of_a_busy_member_joins_as_another_and_the_original_refuses_no_write()
         assert_ne!(clone.http.status()["member"], member);
         drop(stopper);
         let written = writer.join().unwrap() as u64;
-        eventually("the clone has every write", || clone.http.count() == written);
+        converges("the clone has every write", || clone.http.count() == written);
     });
     assert_eq!((&original.status()["member"], fleet.n(0).members().len()), (&member, 4));
 }
@@ -164,11 +164,11 @@ fn a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists
             node.write("INSERT INTO items VALUES (2, 'apart')").ok();
         }
         fleet.heal().unwrap();
-        eventually("it is level with its peers", || {
+        converges("it is level with its peers", || {
             node.get("/v1/health").status == 200 && node.status()["stranded"] == u64::from(!waits)
         });
         assert_eq!(node.rows("SELECT value FROM items"), json!([["kept"]]));
-        eventually("its file can be read", || read_file() == Ok(1));
+        converges("its file can be read", || read_file() == Ok(1));
     }
 }
 

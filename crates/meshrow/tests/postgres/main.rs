@@ -3,6 +3,8 @@
 //! The ignored tests need programs that `.ci/postgres-clients` installs.
 
 mod commits;
+#[path = "../convergence/mod.rs"]
+mod convergence;
 mod copy;
 mod dialect;
 mod differential;
@@ -18,6 +20,7 @@ mod shortcuts;
 mod transactions;
 mod typed;
 
+use convergence::CONVERGE_SECONDS;
 use meshrow_fleet::{Fleet, Options};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -86,7 +89,8 @@ async fn send(client: &Client, statements: &str) {
 /// Waits until `reader`'s node has `writer`'s last write.
 async fn catch_up(reader: &Client, writer: &Client) {
     let token = text(writer, "SHOW meshrow.token").await;
-    let wait = format!("SET statement_timeout = '2min'; SET meshrow.after = '{token}'");
+    let wait =
+        format!("SET statement_timeout = '{CONVERGE_SECONDS}s'; SET meshrow.after = '{token}'");
     reader.batch_execute(&wait).await.unwrap();
 }
 

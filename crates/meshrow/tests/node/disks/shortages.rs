@@ -6,7 +6,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use crate::confined::SmallDisk;
-use crate::harness::{ITEMS, eventually, numbers};
+use crate::harness::{ITEMS, converges, eventually, numbers};
 use crate::process::{Process, meshrow};
 
 const SECRET: &str = "--secret=0123456789abcdef";
@@ -117,6 +117,6 @@ fn a_stream_of_large_transactions_waits_before_it_fills_the_disk() {
     eventually("health says why", || node.http.get("/v1/health").body.contains("disk"));
     node.http.write("INSERT INTO items VALUES (-1, 0, 0)").ok();
     disk.clear();
-    eventually("it has all", || node.http.count() == 300_001);
+    converges("it has all", || node.http.count() == 300_001);
     assert_storage_never_failed(node);
 }

@@ -10,7 +10,7 @@ use rustix::fs::{XattrFlags, setxattr};
 use serde_json::{Value, json};
 
 use super::volume::{Volume, run};
-use crate::harness::{BINARY, ITEMS, eventually};
+use crate::harness::{BINARY, ITEMS, converges, eventually};
 use crate::process::{Process, meshrow};
 
 const SECRET: &str = "--secret=a secret of three voters on one disk";
@@ -104,7 +104,7 @@ fn all_voters_stay_members_through_power_cuts_under_load_and_new_labels() {
             "SELECT count(*) FROM items WHERE id IN (SELECT value FROM json_each('{ids}'))"
         );
         for node in &nodes {
-            eventually("it has every write", || {
+            converges("it has every write", || {
                 node.http.rows(&kept) == json!([[acknowledged.len()]])
             });
         }

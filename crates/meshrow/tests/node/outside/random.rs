@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::Program;
 use super::volume::{Volume, write_back_some};
-use crate::harness::{Http, StopOnDrop, eventually, numbers};
+use crate::harness::{Http, StopOnDrop, converges, eventually, numbers};
 use crate::process::Process;
 
 const SCHEMA: &str = "CREATE TABLE writes (id INTEGER PRIMARY KEY, pad);
@@ -209,7 +209,7 @@ impl Stage {
         self.record.while_on(&self.dir, rng, |_| {
             let node = node.insert(self.start());
             node.http.await_health();
-            eventually("it has the donor's rows", || {
+            converges("it has the donor's rows", || {
                 node.http.rows("SELECT count(*) FROM bulk") == json!([[self.bulk_rows]])
             });
         });

@@ -8,7 +8,7 @@ use tempfile::tempdir;
 
 use super::Program;
 use super::wipes::{VALUE, is_error, start_with};
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{Http, TestFleet, converges, eventually};
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).collect()
@@ -45,7 +45,7 @@ fn the_unsent_writes_of_a_node_whose_log_is_removed_reach_the_fleet() {
     eventually("it has a new log", || !files_in(&log).is_empty());
     set_value(&node, "still cut off");
     fleet.heal().unwrap();
-    eventually("a peer has both", || {
+    converges("a peer has both", || {
         fleet.n(0).rows(VALUE) == json!([["still cut off"], ["unsent"]])
     });
 }

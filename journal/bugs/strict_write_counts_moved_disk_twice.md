@@ -1,9 +1,13 @@
-# A moved disk counts as both copies of a strict write
+# A moved disk counted as both copies of a strict write
 
-**Open.** Found by an independent test of recorded histories, run by a model. No fix has been tried.
+**Found by** an independent test of recorded histories, run by a model.
 
-**How it shows.** A strict write waits for its second copy. The peer that has the first boots at another address, joins as a new member, and confirms it again. The second release did not do this.
+**How it showed.** A strict write waited for its second copy. The peer that had the first booted at another address, joined as a new member, and confirmed it again. The second release did not do this.
 
-**Cause, by reading.** `Engine::on_holding` drops an earlier holder only if it has the same id or address, or has left. A disk that joins anew has a new id and address, and its old member stays. Dropping every answer from before the new holder was admitted should mend it.
+**Cause.** An earlier holder was dropped only if it had the same id or address, or had left. A disk that joins anew has a new id and address, and its old member stays.
 
-**Test.** `known-issues/strict_write_counts_moved_disk_twice.py` is expected to fail.
+**Fix.** When a member answers that was admitted after the question was first sent, the count starts again under a new ticket. Only dropping the earlier answers would still let a delayed one count.
+
+**Cost.** One more round trip for a strict write that a newcomer answers, if it was already waiting when that joined. A holder that has answered and then gone down no longer counts for such a write.
+
+**Test.** `strict::a_peer_that_boots_at_a_new_address_while_a_strict_write_waits_is_one_copy`, on real processes. The simulator's strict writes time out before a disk can move.

@@ -65,7 +65,7 @@ impl Directory {
 
     fn save_founder(&self, member: MemberId, replica: &mut Replica) -> Result<(), Error> {
         Identity::save(self, member, replica)?;
-        mark::note_founding(member, &replica.ledger);
+        mark::note_founding(self, member, &replica.ledger);
         Ok(())
     }
 

@@ -116,7 +116,7 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     if saved.ledger.members().nth(1).is_some() {
         return Err(refuse("this node must first catch up with its peers"));
     }
-    if matches!(mark::peek(identity.member), Assurance::Mark(it) if !it.has_members_of(&saved.ledger))
+    if matches!(mark::peek(dir, identity.member, &saved.ledger), Assurance::Mark(it) if !it.has_members_of(&saved.ledger))
     {
         return Err(refuse("this disk is from before other members joined"));
     }

@@ -71,7 +71,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     let member = kept.unwrap_or(MemberId(random_id()?));
     let is_member = replica.ledger.member(member).is_some();
     let rebuilding = set_aside.filter(|_| !is_member);
-    let is_latest = is_member && mark::peek(member).covers(&replica.ledger);
+    let is_latest = is_member && mark::peek(dir, member, &replica.ledger).covers(&replica.ledger);
     replica.db.set_hidden(!is_latest)?;
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;

@@ -110,7 +110,7 @@ fn serve(
     let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
-    let assurance = shared.shown.mark.lock().begin(member, origin);
+    let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.ledger);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
     let (is_over, direct) = Default::default();

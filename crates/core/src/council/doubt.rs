@@ -44,11 +44,11 @@ impl Doubt {
     }
 
     /// Whether the last run is known to have ended otherwise than by a power cut.
-    pub(super) fn was_stopped(self, assurance: Assurance) -> bool {
+    pub(super) fn was_stopped(self, assurance: &Assurance) -> bool {
         self.has_stopped || matches!(assurance, Assurance::Mark(_))
     }
 
-    pub(super) fn after_start(self, assurance: Assurance, ledger: &Ledger) -> Self {
+    pub(super) fn after_start(self, assurance: &Assurance, ledger: &Ledger) -> Self {
         let level = match assurance {
             Assurance::Operator => Level::Nothing,
             Assurance::Mark(_) => self.level,

@@ -147,7 +147,7 @@ impl Council {
     }
 
     /// Says what is known of the disk from which the run `origin` begins, and which holds `ledger`.
-    pub fn judge_disk(&mut self, origin: OriginId, assurance: Assurance, ledger: &Ledger) {
+    pub fn judge_disk(&mut self, origin: OriginId, assurance: &Assurance, ledger: &Ledger) {
         let is_member = ledger.has_started(self.out.me);
         self.out.run = Run::new(origin, is_member && self.voter.vote.doubt.was_stopped(assurance));
         if is_member {

@@ -54,7 +54,7 @@ impl Voter {
         }
     }
 
-    pub fn judge_disk(&mut self, assurance: Assurance, ledger: &Ledger, out: &mut Outbox) {
+    pub fn judge_disk(&mut self, assurance: &Assurance, ledger: &Ledger, out: &mut Outbox) {
         self.change_doubt(|it| it.after_start(assurance, ledger), out);
         self.may_be_old |= self.vote.doubt.has_booted();
         self.known_runs = ledger.origins().keys().copied().collect();

@@ -155,7 +155,7 @@ impl Engine {
         }
         let Some(gate) = &mut self.gate else { return self.state };
         if let Some(assurance) = gate.take_assurance() {
-            self.council.judge_disk(self.origin, assurance, &self.durable);
+            self.council.judge_disk(self.origin, &assurance, &self.durable);
         }
         if self.double.is_doubted() {
             gate.on_rolled_back();

@@ -156,8 +156,13 @@ impl Engine {
         let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
         let mut rng = fastrand::Rng::with_seed(seed);
         let has_seeds = seeds.iter().any(|seed| *seed != card.address);
-        let doubt =
-            Doubt::new(now.steady, (member, card.address), &ledger, assurance, waits_for_voters);
+        let doubt = Doubt::new(
+            now.steady,
+            (member, card.address),
+            &ledger,
+            assurance.clone(),
+            waits_for_voters,
+        );
         let mut engine = Self {
             member,
             origin,
@@ -298,7 +303,7 @@ impl Engine {
             Event::VoteSaved => self.council.on_vote_saved(),
             Event::Confirm { request, txn, found, other_region, timeout } => {
                 let ticket = self.origin.0.wrapping_add(request);
-                self.strict.confirm(
+                self.confirm(
                     request,
                     Hold { ticket, txn, found },
                     other_region,

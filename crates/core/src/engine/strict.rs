@@ -46,6 +46,8 @@ pub struct Strict {
 struct Confirmation {
     request: u64,
     hold: Hold,
+    /// The latest decree when this ticket was first sent.
+    decree: u64,
     holders: Vec<Holder>,
     needs_other_region: bool,
     rounds: u32,
@@ -76,6 +78,26 @@ impl Watch {
 }
 
 impl Engine {
+    pub(super) fn confirm(
+        &mut self,
+        request: u64,
+        hold: Hold,
+        other_region: bool,
+        expires: Micros,
+    ) {
+        let confirmation = Confirmation {
+            request,
+            hold,
+            decree: self.durable.decree_number(),
+            holders: Vec::new(),
+            needs_other_region: other_region,
+            rounds: 0,
+            ask_at: 0,
+            expires,
+        };
+        self.strict.confirming.insert(confirmation.hold.ticket, confirmation);
+    }
+
     /// Stops asking peers about the strict writes whose requests nobody waits for any more.
     pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
         self.strict.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
@@ -117,6 +139,16 @@ impl Engine {
         self.handover.on_holding(member, ticket);
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
         waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
+        if self.durable.is_admitted_after(member, waiting.decree) {
+            // Its disk may also have answered as the member that it was. So all are asked again,
+            // under a ticket that no answer from before its admission can have.
+            let mut waiting = self.strict.confirming.remove(&ticket).expect("it was just found");
+            (waiting.hold.ticket, waiting.decree) =
+                (self.rng.u64(..), self.durable.decree_number());
+            (waiting.holders, waiting.ask_at) = (Vec::new(), 0);
+            self.strict.confirming.insert(waiting.hold.ticket, waiting);
+            return;
+        }
         // A member that has moved, or a machine that has come back as a new member, is one copy.
         // A member that has been retired or replaced since it answered is none.
         waiting.holders.retain(|earlier| {
@@ -137,19 +169,6 @@ impl Engine {
 }
 
 impl Strict {
-    pub fn confirm(&mut self, request: u64, hold: Hold, other_region: bool, expires: Micros) {
-        let confirmation = Confirmation {
-            request,
-            hold,
-            holders: Vec::new(),
-            needs_other_region: other_region,
-            rounds: 0,
-            ask_at: 0,
-            expires,
-        };
-        self.confirming.insert(confirmation.hold.ticket, confirmation);
-    }
-
     pub fn deadline(&self) -> Option<Micros> {
         self.confirming.values().map(|waiting| waiting.ask_at.min(waiting.expires)).min()
     }

@@ -32,6 +32,17 @@ impl Ledger {
         latest.or_else(seal).unwrap_or(0)
     }
 
+    /// Whether a member may have been admitted after that decree. Once every member knows of its
+    /// admission, it counts as not.
+    pub fn is_admitted_after(&self, member: MemberId, decree: u64) -> bool {
+        let is_recent =
+            || self.member(member).is_some_and(|it| it.joined.time > self.prune_point());
+        match self.admitted(member) {
+            Some(admitted) => admitted.number > decree,
+            None => self.decreed.seal_number > decree && is_recent(),
+        }
+    }
+
     /// Whether a member has written its first transaction, and is not retired.
     pub fn has_started(&self, member: MemberId) -> bool {
         self.member(member).is_some_and(|member| member.started.is_some())

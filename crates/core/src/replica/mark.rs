@@ -5,11 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{OriginId, TxnId};
+use crate::ids::{OriginId, Stamp, TxnId};
 use crate::ledger::Ledger;
 
 /// How far a member had got. It is moved after each sync, before anyone is shown or told anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// The last transaction of its run.
     last: TxnId,
@@ -17,20 +17,37 @@ pub struct Mark {
     extent: (u64, u64),
     /// Names the fleet's members.
     members: u64,
+    /// Each open origin's last write that is not sealed. Others' can make up the extent.
+    writes: Vec<Stamp>,
 }
 
 impl Mark {
     /// The mark of the run `origin`, given the one `before`. A run that has not started has none,
     /// since its disk may still be in doubt.
-    pub fn of(ledger: &Ledger, origin: OriginId, before: Option<Self>) -> Option<Self> {
+    pub fn of(ledger: &Ledger, origin: OriginId, before: Option<&Self>) -> Option<Self> {
         let last = TxnId { origin, version: ledger.origins().get(&origin)?.version };
         let extent = ledger.extent();
         let same = before.filter(|it| it.last.origin == origin && it.decree() == extent.0);
-        Some(Self { last, extent, members: same.map_or_else(|| members(ledger), |it| it.members) })
+        let members = same.map_or_else(|| members(ledger), |it| it.members);
+        let writes =
+            ledger.origins().iter().map(|(&origin, it)| Stamp { time: it.wrote.time, origin });
+        let writes = writes.filter(|write| write.time > ledger.prune_point()).collect();
+        Some(Self { last, extent, members, writes })
+    }
+
+    /// Adds what the member's node has shown while it ran on another directory, as another member.
+    pub fn and(mut self, other: &Self) -> Self {
+        if other.extent > self.extent {
+            (self.extent, self.members) = (other.extent, other.members);
+        }
+        self.writes.extend(&other.writes);
+        self
     }
 
     pub fn is_reached_by(&self, ledger: &Ledger) -> bool {
-        ledger.contains(self.last) && ledger.extent() >= self.extent
+        ledger.contains(self.last)
+            && ledger.extent() >= self.extent
+            && self.writes.iter().all(|write| ledger.satisfies(*write))
     }
 
     /// The number of the latest decree that the member knew.
@@ -49,7 +66,7 @@ fn members(ledger: &Ledger) -> u64 {
 }
 
 /// What is known of a disk, apart from what it says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Assurance {
     /// Its machine has booted since the member last ran there, or another process has the mark.
     None,
@@ -59,7 +76,7 @@ pub enum Assurance {
 }
 
 impl Assurance {
-    /// Whether a disk with this ledger holds all that its member ever showed.
+    /// Whether a disk with this ledger holds all that its node ever showed.
     pub fn covers(&self, ledger: &Ledger) -> bool {
         match self {
             Self::None => false,

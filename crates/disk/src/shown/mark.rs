@@ -2,89 +2,133 @@
 //!
 //! The process that runs the member holds a lock on the file, so a clone on the same machine gets no
 //! assurance from its original's mark. Without the file a start only has to wait for peers.
+//!
+//! A node can run as one member after another, as on an empty mount point or a copy. So the file has
+//! further names, which stand for the node and pass to whichever member starts there.
 
-use std::fs::{File, OpenOptions};
-use std::io;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::mark::{Assurance, Mark};
 use rustix::process::geteuid;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// No mark is longer.
-const BYTES: usize = 64;
+use crate::Directory;
 
 /// Where this user's processes keep a member's mark. Removing it has the effect of a boot.
 fn mark_path(member: MemberId) -> PathBuf {
     format!("/dev/shm/meshrow-{}-{member}", geteuid().as_raw()).into()
 }
 
+/// A node is known by its fleet and name, with either its peer address or its directory's path.
+fn node_paths(dir: &Path, member: MemberId, ledger: &Ledger) -> Vec<PathBuf> {
+    let Some(card) = ledger.member(member).map(|me| &me.card) else { return Vec::new() };
+    let (user, fleet) = (geteuid().as_raw(), ledger.fleet());
+    let path = |place: &str| {
+        let node = xxh3_64(format!("{}\0{place}", card.name).as_bytes());
+        format!("/dev/shm/meshrow-{user}-{fleet}-{node:016x}").into()
+    };
+    vec![path(&card.address.to_string()), path(&dir.to_string_lossy())]
+}
+
 #[derive(Default)]
 pub struct MarkFile {
+    dir: PathBuf,
     member: MemberId,
     origin: OriginId,
     file: Option<File>,
     is_locked: bool,
     mark: Option<Mark>,
+    /// Whether this run has started, and given the file its node's names.
+    is_named: bool,
 }
 
 impl MarkFile {
     /// Says what is known of the member's disk, and follows the run `origin` from now on.
-    pub fn begin(&mut self, member: MemberId, origin: OriginId) -> Assurance {
+    pub fn begin(
+        &mut self,
+        dir: &Directory,
+        member: MemberId,
+        origin: OriginId,
+        ledger: &Ledger,
+    ) -> Assurance {
         if self.member != member {
-            let file = open(member, true).inspect_err(|error| {
-                let path = mark_path(member);
+            let path = mark_path(member);
+            let file = open(&path, true).inspect_err(|error| {
                 tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
             });
             let file = file.ok();
             let is_locked = file.as_ref().is_some_and(|file| file.try_lock().is_ok());
             let mark = file.as_ref().filter(|_| is_locked).and_then(read);
-            *self = Self { member, origin, file, is_locked, mark };
+            let dir = dir.path().to_owned();
+            *self = Self { dir, member, file, is_locked, mark, ..Self::default() };
         }
-        self.origin = origin;
-        self.mark.map_or(Assurance::None, Assurance::Mark)
+        (self.origin, self.is_named) = (origin, false);
+        assure(self.mark.clone(), dir, member, ledger)
     }
 
     /// The disk has synced all of `ledger`.
     pub fn advance(&mut self, ledger: &Ledger) {
-        let Some(mark) = Mark::of(ledger, self.origin, self.mark) else { return };
+        let Some(mark) = Mark::of(ledger, self.origin, self.mark.as_ref()) else { return };
         self.mark = Some(mark);
         let Some(file) = &self.file else { return };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
-        let mut bytes = [0; BYTES];
-        postcard::to_slice(&Some(mark), &mut bytes).expect("a mark fits");
-        // Only the first write needs room, so a failure leaves no older mark behind.
-        let _ = file.write_all_at(&bytes, 0);
+        let bytes = postcard::to_stdvec(&self.mark).expect("a mark always encodes");
+        if file.write_all_at(&bytes, 0).is_err() {
+            // No mark is safe, and an older one is not.
+            let _ = file.set_len(0);
+        }
+        if !std::mem::replace(&mut self.is_named, true) {
+            for name in node_paths(&self.dir, self.member, ledger) {
+                let _ = fs::remove_file(&name);
+                let _ = fs::hard_link(mark_path(self.member), name);
+            }
+        }
     }
 }
 
 /// What the mark says, whoever holds it.
-pub fn peek(member: MemberId) -> Assurance {
-    open(member, false).ok().as_ref().and_then(read).map_or(Assurance::None, Assurance::Mark)
+pub fn peek(dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
+    assure(read_path(&mark_path(member)), dir, member, ledger)
+}
+
+/// The member's own mark, with those of the members that last ran as its node.
+fn assure(own: Option<Mark>, dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
+    let Some(own) = own else { return Assurance::None };
+    let paths = node_paths(dir.path(), member, ledger);
+    let latest = paths.iter().filter_map(|path| read_path(path));
+    Assurance::Mark(latest.fold(own, |all, it| all.and(&it)))
 }
 
 /// Marks the disk of a fleet's founder, so that its first start need not listen for other members.
-pub fn note_founding(member: MemberId, ledger: &Ledger) {
+pub fn note_founding(dir: &Directory, member: MemberId, ledger: &Ledger) {
     for origin in ledger.origins().keys() {
         let mut file = MarkFile::default();
-        file.begin(member, *origin);
+        file.begin(dir, member, *origin, ledger);
         file.advance(ledger);
     }
 }
 
 /// Every user can make files there, so one that is not this user's own is refused.
-fn open(member: MemberId, create: bool) -> io::Result<File> {
+fn open(path: &Path, create: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
-    let file = options.open(mark_path(member))?;
+    let file = options.open(path)?;
     let is_own = file.metadata()?.uid() == geteuid().as_raw();
     if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-fn read(file: &File) -> Option<Mark> {
-    let mut bytes = [0; BYTES];
-    file.read_exact_at(&mut bytes, 0).ok()?;
+fn read_path(path: &Path) -> Option<Mark> {
+    read(&open(path, false).ok()?)
+}
+
+/// What follows a mark is left from a longer one.
+fn read(mut file: &File) -> Option<Mark> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).ok()?;
     postcard::from_bytes(&bytes).ok()?
 }

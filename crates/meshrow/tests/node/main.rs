@@ -24,6 +24,7 @@ mod large;
 mod limits;
 mod live;
 mod liveness;
+mod marks;
 mod members;
 mod monitoring;
 mod moving_data;

@@ -1,8 +1,14 @@
 //! Strict writes, tokens and retries.
 
+use std::{fs, thread};
+
+use meshrow_fleet::Cut;
 use serde_json::json;
 
-use crate::harness::TestFleet;
+use crate::harness::{TestFleet, eventually};
+use crate::joining::{dir, mark_of, secret};
+use crate::members::await_voters;
+use crate::process::Process;
 
 const STRICT: &str = "strict=true&timeout=90";
 
@@ -37,6 +43,33 @@ fn an_unconfirmed_write_is_committed_and_spreads_later() {
     fleet.heal().unwrap();
     assert_eq!(cut_off.rows_after(token, "SELECT id FROM items"), json!([[1], [2]]));
     writer.write_with("timeout=90", insert).ok();
+}
+
+#[test]
+fn a_peer_that_boots_at_a_new_address_while_a_strict_write_waits_is_one_copy() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (author, holder) = (fleet.n(0), fleet.n(1));
+    // The others cannot answer the author, so only n1's disk can confirm its write.
+    let (from, to) = (vec!["n0".into()], vec!["n2".into(), "n3".into(), "n4".into()]);
+    fleet.cut(Cut { from, to, ..Cut::default() }).unwrap();
+    thread::scope(|scope| {
+        let insert = "INSERT INTO items VALUES (1, 0)";
+        let write = scope.spawn(|| author.write_with("strict=true&timeout=25", insert));
+        eventually("n1 holds it", || holder.count() == 1);
+        // By the time that this has failed, n1 has confirmed the first.
+        author.write_with("strict=true&timeout=1", "DELETE FROM items").refused(
+            504,
+            "unconfirmed",
+            "",
+        );
+        let mark = mark_of(&holder);
+        fleet.kill("n1").unwrap();
+        fs::remove_file(mark).unwrap();
+        let moved = Process::start(&dir(&fleet, "n1"), &["--name=n1", &secret(&fleet)]);
+        moved.http.await_health();
+        write.join().unwrap().refused(504, "unconfirmed", "committed here");
+    });
 }
 
 #[test]

@@ -322,7 +322,7 @@ impl Host {
             assurance: if self.node.config().trust_disk {
                 Assurance::Operator
             } else {
-                run.assurance
+                run.assurance.clone()
             },
             former_member: self.former_member,
             seed: fastrand::u64(..),

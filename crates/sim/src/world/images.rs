@@ -46,9 +46,10 @@ impl World {
     pub(super) fn move_mark(&mut self, host: Host, origin: OriginId) {
         let machine = &mut self.machines[host];
         let Some(Disk { member, ledger, tables, .. }) = &machine.disk else { return };
-        if let Some(mark) = Mark::of(ledger, origin, machine.marks.get(member).map(|it| it.mark)) {
+        if let Some(mark) = Mark::of(ledger, origin, machine.marks.get(member).map(|it| &it.mark)) {
             let (held, decree) = (holdings(tables, End::First), ledger.decree_number());
             machine.marks.insert(*member, Marked { mark, held, decree });
+            machine.ran_last = *member;
         }
     }
 
@@ -58,7 +59,7 @@ impl World {
         let Some(Marked { mark, held, decree }) = self.machines[host].marks.get(member) else {
             return;
         };
-        if !Assurance::Mark(*mark).covers(ledger) {
+        if !mark.is_reached_by(ledger) {
             if !past.tampered {
                 self.violate(Check::Saved, format!("n{host} is intact, and behind its mark"));
             }
@@ -94,7 +95,10 @@ impl World {
         let machine = &self.machines[host];
         match machine.marks.get(&self.disk(host).member) {
             _ if machine.is_trusted => Assurance::Operator,
-            Some(it) => Assurance::Mark(it.mark),
+            Some(own) => {
+                let latest = machine.marks.get(&machine.ran_last).unwrap_or(own);
+                Assurance::Mark(own.mark.clone().and(&latest.mark))
+            }
             None => Assurance::None,
         }
     }

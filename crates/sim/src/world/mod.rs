@@ -100,6 +100,8 @@ pub struct Machine {
     run: Option<Run>,
     /// What its memory says of each member that has run on it since it booted.
     marks: BTreeMap<MemberId, Marked>,
+    /// The one of those that ran last.
+    ran_last: MemberId,
     /// The operator vouches for its disk, until the node has started.
     pub is_trusted: bool,
     /// The member that its disk was, until the next run begins.
@@ -213,6 +215,7 @@ impl World {
             unmounted: None,
             run: None,
             marks: BTreeMap::new(),
+            ran_last: MemberId::default(),
             is_trusted: false,
             former_member: None,
             skew: 0,

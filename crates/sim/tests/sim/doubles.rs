@@ -1,6 +1,7 @@
 //! Disks that are rolled back or cloned beneath the file system.
 
 mod images;
+mod marks;
 
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Boot, Engine, Event, Now, State};

@@ -52,10 +52,10 @@ impl Doubt {
     ) -> Self {
         let may_be_old = held.has_started(member) && !assurance.covers(held);
         Self {
-            assurance: Some(assurance),
             may_be_old,
-            lost: if let Assurance::Mark(mark) = assurance { Some(mark) } else { None },
+            lost: if let Assurance::Mark(mark) = &assurance { Some(mark.clone()) } else { None },
             waits_for_voters: waits_for_voters && assurance != Assurance::Operator,
+            assurance: Some(assurance),
             may_be_clone: may_be_old
                 && held.member(member).is_some_and(|me| me.card.address != address),
             since: now,
@@ -89,8 +89,8 @@ impl Gate {
 
     /// What keeps a member from relying on its disk and on the peers that it has caught up with.
     pub(super) fn obstacle_of_doubt(&self, now: Micros, held: &Ledger) -> Option<Obstacle> {
-        let Doubt { may_be_old, lost, waits_for_voters, since, .. } = self.doubt;
-        let lost = lost.filter(|mark| !mark.is_reached_by(held));
+        let Doubt { may_be_old, ref lost, waits_for_voters, since, .. } = self.doubt;
+        let lost = lost.as_ref().filter(|mark| !mark.is_reached_by(held));
         // Then no disk has more, and what this one has lost is lost for good.
         let has_heard_all = |mark: &Mark| {
             mark.has_members_of(held) && self.fellows(held).all(|(id, _)| self.has_answered(id))

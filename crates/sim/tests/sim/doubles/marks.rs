@@ -1,0 +1,59 @@
+//! Disks that hold less than their machines have shown.
+
+use meshrow_core::ids::SECOND;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play_with};
+
+fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    play_with(size, &Settings { trusts_images: false, reboots: 0, ..Settings::default() }, history);
+}
+
+/// Starts n4 twice in reach of only these hosts, since a start must prove nothing to the next.
+fn assert_waits_among(world: &mut World, hosts: &[usize]) -> Outcome {
+    let cut = world.isolate(hosts);
+    for _ in 0..2 {
+        world.kill(4);
+        world.boot(4);
+        world.run(15 * SECOND)?;
+        assert!(!world.answers(4), "it shows a deleted row");
+    }
+    world.network.heal(cut);
+    world.start(4)?;
+    assert!(!world.holders(7).contains(&4));
+    Ok(())
+}
+
+#[test]
+fn a_rolled_back_disk_cannot_make_up_for_a_lost_delete_with_other_writes() {
+    play(5, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world.run(30 * SECOND)?;
+        let (image, cut) = (world.disk(4).clone(), world.isolate(&[2, 3]));
+        world.commit(0, Delete(1, 7))?;
+        world.just_until(|world| !world.holders(7).contains(&4))?;
+        world.restore(4, image, Restore::Undetected);
+        (10..30).try_for_each(|key| world.commit(2, Upsert(1, key)).map(drop))?;
+        world.network.heal(cut);
+        assert_waits_among(world, &[2, 3, 4])
+    });
+}
+
+#[test]
+fn a_directory_that_is_put_back_waits_for_what_its_node_showed_on_another() {
+    for reach in [&[4][..], &[2, 3, 4]] {
+        play(5, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.run(30 * SECOND)?;
+            world.unmount(4);
+            world.start(4)?;
+            world.run(5 * SECOND)?;
+            let cut = world.isolate(&[2, 3]);
+            assert!(world.commit_strict(4, Delete(1, 7))?);
+            world.remount(4);
+            world.network.heal(cut);
+            assert_waits_among(world, reach)
+        });
+    }
+}

@@ -8,10 +8,15 @@ use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone};
 use rusqlite::Connection;
 
 use super::Replica;
-use crate::Result;
+use crate::{Result, budget};
 
-/// About how much memory the changes that are sorted together may take.
-const WINDOW_BYTES: usize = 1 << 20;
+/// About how much memory the changes that are sorted together may take. Scattered keys have most
+/// pages of their table written once for each window, so a large transaction needs few windows.
+const WINDOW_BYTES: usize = 32 << 20;
+/// What a window may take while memory is short.
+const NARROW_BYTES: usize = 1 << 20;
+/// Changed pages would in the end push every other out of the cache. They are written out after this many changes.
+const FLUSH_CHANGES: usize = 8192;
 /// A larger change is merged where it stands, and not copied.
 const CHANGE_BYTES: usize = 64 << 10;
 
@@ -47,7 +52,8 @@ impl Window {
     }
 
     fn is_full(&self) -> bool {
-        self.bytes.len() + size_of_val(&self.changes[..]) > WINDOW_BYTES
+        let size = self.bytes.len() + size_of_val(&self.changes[..]);
+        size > WINDOW_BYTES || size > NARROW_BYTES && budget::check(size).is_err()
     }
 }
 
@@ -104,7 +110,6 @@ impl Replica {
         }
         if window.is_full() {
             self.drain(conn, window)?;
-            // Changed pages would in the end push every other out of the cache.
             conn.cache_flush()?;
         }
         Ok(())
@@ -119,6 +124,9 @@ impl Replica {
         });
         let mut reader = EffectReader::new(&[]);
         for (at, change) in changes.iter().enumerate() {
+            if at > 0 && at % FLUSH_CHANGES == 0 {
+                conn.cache_flush()?;
+            }
             if changes.get(at + 1).is_some_and(|next| change.is_like(next, &bytes)) {
                 continue;
             }

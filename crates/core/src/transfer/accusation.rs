@@ -22,6 +22,8 @@ pub struct Accusation {
     at: Micros,
     /// This node's, at the time. Once it has moved, the node has outlived the seal in question.
     prune_point: Micros,
+    /// Whether its donor has been asked again since the wait ended.
+    is_recalled: bool,
 }
 
 impl Accusation {
@@ -36,7 +38,8 @@ impl Accusation {
         let (prune_point, image) = (held.prune_point(), offer.id);
         first.take_if(|first| first.prune_point != prune_point);
         let witnesses = Vec::new();
-        let first = first.get_or_insert(Self { by, image, witnesses, at: now, prune_point });
+        let fresh = Self { by, image, witnesses, at: now, prune_point, is_recalled: false };
+        let first = first.get_or_insert(fresh);
         let members = offer.ledger.members().filter(|it| it.1.started.is_some()).map(|(id, _)| id);
         first.witnesses = members.filter(|id| *id != offer.owner).collect();
         // One image may come through several relays.
@@ -47,8 +50,14 @@ impl Accusation {
     /// `member` has offered an image by which this node keeps its state.
     pub fn on_dissent(&mut self, now: Micros, member: MemberId) {
         if self.witnesses.contains(&member) {
-            self.at = now;
+            (self.at, self.is_recalled) = (now, false);
         }
+    }
+
+    /// Gives its donor once, as soon as that one's word may count alone.
+    pub fn recall(&mut self, now: Micros) -> Option<SocketAddr> {
+        let is_due = now >= self.at + PATIENCE && !std::mem::replace(&mut self.is_recalled, true);
+        is_due.then_some(self.by)
     }
 }
 

@@ -442,6 +442,11 @@ impl Transfer {
     }
 
     pub fn tick(&mut self, now: Micros) {
+        if let Some(fetch) = &mut self.fetch
+            && let Some(donor) = self.accusation.as_mut().and_then(|it| it.recall(now))
+        {
+            fetch.ask_first(donor);
+        }
         let (avoid, out) = (self.avoid, &mut self.out);
         if let Some(failed) = self.fetch.take_if(|fetch| !fetch.tick(now, avoid, out)) {
             self.stuck = failed.stuck;

@@ -90,6 +90,11 @@ fn a_seed_replays_exactly() {
     }
 }
 
+#[test]
+fn the_seed_in_which_a_retired_image_asked_dead_members_for_22_seconds_passes() {
+    scenario::run(73_000_324, None, 0).result.unwrap();
+}
+
 fn assert_caught(bug: Bug, check: Check) {
     let caught =
         |seed| scenario::run(seed, Some(bug), 0).result.is_err_and(|found| found.check == check);

@@ -114,6 +114,14 @@ impl Fetch {
         }
     }
 
+    /// Asks `address` before the others that are left, though it has been asked before.
+    pub fn ask_first(&mut self, address: SocketAddr) {
+        let far = !self.site.neighbours.contains(&address);
+        let candidate = Candidate { address, far, relay: false, insist: true };
+        self.tried.remove(&candidate);
+        self.candidates.push_front(candidate);
+    }
+
     /// The offer is of no use. Its donor is asked once more, since it may make a fresh image.
     pub fn decline(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
         if let Stage::Asking(Contact { to, .. }) = self.stage {

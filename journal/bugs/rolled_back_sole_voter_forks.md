@@ -26,7 +26,14 @@ and all that reaches them are then those of a pair after a power cut of both mac
 **Cost.** A pair needs `--trust-disk` once before it decides again, if its voter is restored from an image, or loses power while the other node is stopped or restarted. Rows are served meanwhile, and status says what to do.
 Each clean stop, each boot and the start after either write the `vote` file once.
 
+**Why that cost stays.** The voter and its peer cannot tell these two histories apart, and only the first is safe:
+
+1. The voter loses power. The peer finds it silent, and is restarted. The voter boots.
+2. The voter is imaged and cut off. The peer finds it silent, and is restarted. The voter admits three members and changes the schema. Its image boots, out of their reach.
+
+The peer could note that the voter fell silent first, and that would end the wait in both. Nothing else would do as proof: a machine without power and one that is cut off are equally silent.
+
 **Tests.** In the simulator, `doubles::images::a_rolled_back_sole_voter_that_is_cut_off_with_a_peer_as_old_decides_nothing` and `voters_that_were_shut_down_in_any_order_need_no_operator`.
 On real processes, `images::a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_outlived_its_peer`.
 `known_issue_that_sole_voter_forks_the_fleet_if_both_look_as_after_a_power_cut` is expected to fail, and shows what is open.
-`known_issue_a_pair_stops_deciding_if_its_voter_loses_power_and_the_other_node_restarts` shows the cost.
+`known_issue_a_pair_stops_deciding_if_its_voter_loses_power_and_the_other_node_restarts` shows the cost, and the first test has the second history as `StoppedApart`.

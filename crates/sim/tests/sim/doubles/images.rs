@@ -188,13 +188,16 @@ fn a_founders_early_image_catches_up_with_the_members_that_it_does_not_know() {
 enum Absence {
     Stopped,
     Killed,
+    /// It was stopped while cut off, so to it the other seemed to have lost power first.
+    StoppedApart,
     /// It lost power, but had a write that the image lacks.
     CrashedLater,
     /// It lost power before anything more reached it.
     Crashed,
 }
 
-const TELLING: [Absence; 3] = [Absence::Stopped, Absence::Killed, Absence::CrashedLater];
+const TELLING: [Absence; 4] =
+    [Absence::Stopped, Absence::Killed, Absence::StoppedApart, Absence::CrashedLater];
 
 /// Takes an image of n0, and then ends the run of `absent`.
 fn image_before(world: &mut World, absent: Host, how: Absence) -> Outcome<Disk> {
@@ -203,6 +206,12 @@ fn image_before(world: &mut World, absent: Host, how: Absence) -> Outcome<Disk> 
     match how {
         Absence::Stopped => drop(world.stop(&[(absent, 0)], |_, _| {})?),
         Absence::Killed => world.kill(absent),
+        Absence::StoppedApart => {
+            let cut = world.isolate(&[absent]);
+            world.run(10 * SECOND)?;
+            world.stop(&[(absent, 0)], |_, _| {})?;
+            world.network.heal(cut);
+        }
         Absence::CrashedLater => {
             world.commit(0, Upsert(1, 7))?;
             world.run(SECOND)?;

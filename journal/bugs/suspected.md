@@ -8,8 +8,6 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB made a node drop its peers' frames. | |
-| Hang | An old image of a retired member, with one donor alive and many members dead, took 22 s to step down. It gives each dead member 2 s, and judges the donor's word only once a round. The simulator showed it once in 3,000 seeds. | |
-| Hang | A replaced disk that nobody retires keeps an upgraded fleet from switching to format 3. Until that switch, `member retire --force` cannot mend a fork whose sides have retired each other, and does not say so. | |
 | Hang | With one voter down, an abandoned schema change that waits for a large write blocks other schema changes. | [ordering](write_during_vote_shows_after_migration.md) |
 | Hang | A write of 20 MB took 32 s over a chain of six hops at 40 Mbit/s. | |
 | Hang | SQLAlchemy's `create_all()` and reflection fail on their catalog query. | |

@@ -276,3 +276,36 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
     }
     try_table(&nodes[6], "upgraded").unwrap();
 }
+
+#[test]
+#[ignore = "needs the previous release's program"]
+fn an_order_to_give_way_is_refused_until_the_fleet_is_upgraded() {
+    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, previous.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    eventually("all vote", || {
+        nodes[2].members().iter().filter(|it| it["voter"] == true).count() == 3
+    });
+    let loser = nodes[2].status()["member"].as_str().unwrap().to_owned();
+    let retire =
+        |node: &Http, who: &str| node.post(&format!("/v1/members/{who}/retire?force=true"), "");
+    fleet.partition("n2").unwrap();
+    for (node, who) in [(2, "n0"), (2, "n1"), (0, "n2")] {
+        retire(&nodes[node], who).ok();
+    }
+    let upgrade = |names| fleet.stop(names).and_then(|_| fleet.start(names)).unwrap();
+    point(&program, BINARY.as_ref());
+    fleet.heal().unwrap();
+    upgrade("n0");
+    upgrade("n2");
+    eventually("it knows of the fork", || ![404, 503].contains(&retire(&nodes[0], &loser).status));
+    retire(&nodes[0], &loser).refused(409, "conflict", "format 3");
+    upgrade("n1");
+    eventually("the other side has given way", || {
+        retire(&nodes[0], &loser);
+        nodes[0].members().len() == 3
+    });
+}

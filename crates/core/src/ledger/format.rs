@@ -32,12 +32,13 @@ impl Ledger {
     }
 
     /// The newest format that every member understands, if the fleet does not write it yet.
+    /// A replaced disk is most likely gone. If it returns with an older program, it must be upgraded.
     pub fn next_format(&self) -> Option<u32> {
         let understood = |member: &Member| {
             let latest = member.started.and_then(|start| self.origins.get(&start.origin));
             latest.map_or(0, |origin| origin.understands)
         };
-        let common = self.unretired().map(|(_, member)| understood(member)).min()?;
+        let common = self.answerable().map(|(_, member)| understood(member)).min()?;
         (common > self.format()).then_some(common)
     }
 }

@@ -56,6 +56,22 @@ fn one_decree_admits_a_successor_and_seats_it_and_the_predecessor_still_holds_pr
 }
 
 #[test]
+fn a_replaced_disk_keeps_no_fleet_from_a_newer_format() {
+    let [mut a, old] = fleet();
+    a.ledger.decreed.format = 2;
+    let mut new = Node::empty(9);
+    let candidate = Candidate { card: card(old.id), ..new.candidate() };
+    a.decree(Decree::Admit(vec![a.ledger.admission(&candidate).unwrap()]));
+    a.control(Control::Understands(FORMAT));
+    assert_eq!(a.ledger.next_format(), None, "the newcomer may run an older program");
+    new.learn(&[a.log.clone(), old.log.clone(), a.log.clone()].concat());
+    new.control(Control::Start { member: new.id, card: card(old.id) });
+    new.control(Control::Understands(FORMAT));
+    a.learn(&new.log);
+    assert_eq!(a.ledger.next_format(), Some(FORMAT));
+}
+
+#[test]
 fn a_newcomer_that_moved_replaces_its_unstarted_self_but_no_namesake_that_runs() {
     let [mut a, b] = fleet();
     let first = Node::empty(8).candidate();

@@ -1,6 +1,6 @@
-//! Finds what depends on the order in which SQLite meets rows: `group_concat`, a bare column beside an
-//! aggregate, `LIMIT`, or which of two equal values stands for both. A rewritten statement gives the
-//! same for those only if SQLite takes the same route through it.
+//! Finds what depends on the order in which SQLite meets rows: `group_concat`, a sum, a bare column
+//! beside an aggregate, `LIMIT`, or which of two equal values stands for both. A rewritten statement
+//! gives the same for those only if SQLite takes the same route through it.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -56,10 +56,10 @@ pub fn matters(
         for call in aggregate_calls(&tokens, aggregates) {
             let argument = &tokens[call.start + 2..call.end - 1];
             let chooses = match Function::named(&tokens[call.start].unquoted()) {
-                None => return true,
+                // Any column may hold reals, and a sum of those is rounded on its way.
+                None | Some(Function::Sum | Function::Total | Function::Avg) => return true,
                 Some(Function::Count) => false,
                 Some(Function::Min | Function::Max) => true,
-                Some(_) => argument.first().is_some_and(|word| word.is("DISTINCT")),
             };
             if chooses && !is_exact(&render(argument)) {
                 return true;

@@ -39,6 +39,10 @@ pub struct Total {
     reals: i64,
     integer_sum: i128,
     real_sum: ExactSum,
+    /// The sum of the arguments without their signs.
+    magnitude: ExactSum,
+    /// Every argument so far has been a multiple of this power of two.
+    grain: f64,
     /// The least or the greatest arguments, with how often each occurs.
     candidates: BTreeMap<Ordered, i64>,
     /// Arguments beyond the candidates have been left out.
@@ -47,8 +51,10 @@ pub struct Total {
 
 impl Total {
     pub fn new(function: Function) -> Self {
-        let (real_sum, candidates) = Default::default();
-        Self { function, count: 0, reals: 0, integer_sum: 0, real_sum, candidates, is_cut: false }
+        let (count, reals, integer_sum, real_sum, magnitude, candidates, is_cut) =
+            Default::default();
+        let grain = f64::INFINITY;
+        Self { function, count, reals, integer_sum, real_sum, magnitude, grain, candidates, is_cut }
     }
 
     /// Adds an argument, or with a `sign` of -1 takes it away. It keeps at most `most` candidates.
@@ -58,10 +64,14 @@ impl Total {
             (Function::Count, _) => {}
             (Function::Min | Function::Max, value) => self.rank(value, sign, most),
             (_, Value::Integer(number)) => {
-                self.integer_sum += i128::from(number) * i128::from(sign)
+                self.integer_sum += i128::from(number) * i128::from(sign);
+                self.magnitude.add((number as f64).abs() * sign as f64);
+                self.grain = self.grain.min(1.0);
             }
             (_, Value::Real(number)) if number.abs() < LARGEST_REAL => {
                 self.real_sum.add(number * sign as f64);
+                self.magnitude.add(number.abs() * sign as f64);
+                self.grain = self.grain.min(lowest_digit(number.abs()));
                 self.reals += sign;
             }
             _ => return Err("it sums text, a blob or an enormous real"),
@@ -95,17 +105,34 @@ impl Total {
         self.is_cut && self.candidates.is_empty()
     }
 
+    /// The sum as a real, if SQLite gets the same in whatever order it meets the arguments. It keeps
+    /// what each addition loses in a second real, and only the rounding of that one can differ.
+    fn real(&self) -> Result<f64, &'static str> {
+        let sum = self.real_sum.rounded_with(self.integer_sum);
+        // SQLite adds a large integer in two parts.
+        let rounding = (2 * self.count + 2) as f64 * f64::EPSILON;
+        let lost = rounding * self.magnitude.0.iter().sum::<f64>();
+        let rounds_alike = |error: f64| {
+            let mut moved = self.real_sum.clone();
+            moved.add(error);
+            moved.rounded_with(self.integer_sum) == sum
+        };
+        let is_sure = self.count == self.reals && self.count <= 2
+            || lost * f64::EPSILON <= self.grain
+            || rounds_alike(rounding * lost) && rounds_alike(-rounding * lost);
+        if is_sure { Ok(sum) } else { Err("a sum of reals may depend on the order of its rows") }
+    }
+
     pub fn value(&self) -> Result<Value, &'static str> {
-        let real = || self.real_sum.rounded_with(self.integer_sum);
         Ok(match self.function {
             Function::Count => Value::Integer(self.count),
-            Function::Total => Value::Real(real()),
+            Function::Total => Value::Real(self.real()?),
             _ if self.count == 0 => Value::Null,
-            Function::Sum if self.reals > 0 => Value::Real(real()),
+            Function::Sum if self.reals > 0 => Value::Real(self.real()?),
             Function::Sum => {
                 Value::Integer(self.integer_sum.try_into().map_err(|_| "a sum overflows")?)
             }
-            Function::Avg => Value::Real(real() / self.count as f64),
+            Function::Avg => Value::Real(self.real()? / self.count as f64),
             Function::Min | Function::Max => {
                 let mut best = self.candidates.keys();
                 let (first, second) = (best.next(), best.next());
@@ -115,6 +142,16 @@ impl Total {
                 first.map_or(Value::Null, |first| first.value.clone())
             }
         })
+    }
+}
+
+/// The value of the last binary digit of a real that is not negative. Zero sets no bound.
+fn lowest_digit(number: f64) -> f64 {
+    let bits = number.to_bits();
+    match bits.trailing_zeros() {
+        64 => f64::INFINITY,
+        52.. => number,
+        _ => number - f64::from_bits(bits & (bits - 1)),
     }
 }
 

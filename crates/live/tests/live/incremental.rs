@@ -83,6 +83,32 @@ async fn joins_anti_joins_views_unions_and_totals_are_incremental_and_right_on_d
     }
 }
 
+/// SQLite's own sum of these is not the nearest real, and depends on their order.
+#[tokio::test]
+async fn a_sum_of_reals_equals_a_fresh_querys_in_every_digit() {
+    for weights in [&[1.0, 2f64.powi(-53), 1e-40][..], &[1e100, -1e100, 1e50, -1e50, 1.0]] {
+        for sql in [
+            "SELECT sum(weight), total(weight), avg(weight) FROM services",
+            "SELECT app, sum(weight) FROM services GROUP BY app",
+            "SELECT app, sum(weight) FROM services WHERE id BETWEEN 1 AND 999 GROUP BY app",
+            "SELECT id, (SELECT sum(weight) FROM services WHERE app = s.app AND id < 99) FROM services s",
+            "SELECT host, (SELECT sum(weight) FROM services WHERE app = note) FROM routes",
+        ] {
+            let mut node = node(1);
+            node.migrate("CREATE INDEX by_app ON services (app, weight)");
+            node.write("UPDATE services SET weight = 0; UPDATE routes SET note = 'app1'");
+            let mut client = node.listen(sql, BOUNDARIES).await.unwrap();
+            client.step().await.unwrap();
+            for weight in weights {
+                node.write(&format!(
+                    "INSERT INTO services SELECT max(id) + 1, 'app1', {weight:e} FROM services"
+                ));
+                settle(&node, &mut client, sql).await;
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_client_that_requires_it_is_told_why_a_subscription_is_not_incremental() {
     let mut node = node(300);

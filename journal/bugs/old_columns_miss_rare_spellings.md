@@ -21,7 +21,11 @@ insert, would have been simpler, and hundreds of times slower.
 | `COPY` of 5,000 rows, keyed by a UUID | 0.14 s | 0.56 s |
 | The same, keyed by a `TIMESTAMPTZ` | 0.19 s | 2.6 s |
 
-**Still open.** An insert does not recognize a stored key with a leap second, with a fraction that rounds up to the next second, with an offset that no
-time zone has, or with a boolean such as `tRue`. `spellings::tests::known_issue_…` in the values crate shows it.
+**Rarer spellings.** At first an insert still missed a leap second, a fraction that rounds up to the next second, a boolean such as `tRue`, and an offset that a zone
+once had, such as `-00:44:30`. The first two now have ranges of their own, which about doubles their number for a whole second. A search for a boolean visits each
+distinct value. For a time before 2007, the offsets come from the list of zones.
+
+**Still open.** An insert does not recognize a stored key with an offset that no time zone had at that time, such as `+00:07`. There are 115,199 offsets, so only reading
+32 hours of rows for each insert would find them all. `spellings::tests::known_issue_…` in the values crate shows it.
 
 **Tests.** `typed::an_index_finds_every_spelling_…` in the PostgreSQL suite, `upgrade_typed`, and those of `spellings` in the values crate.

@@ -4,9 +4,11 @@
 //! range, and then always the next one after the stored value that it found, so it skips empty ones.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use jiff::SignedDuration;
-use jiff::civil::{Date, DateTime, Time};
+use jiff::civil::{Date, DateTime};
+use jiff::tz::{self, Offset};
 
 use crate::{Result, Type, time};
 
@@ -15,6 +17,8 @@ const LAST: char = '\x7f';
 /// The offsets from UTC that are not whole hours, in minutes.
 const ODD_OFFSETS: [i64; 15] =
     [-570, -270, -210, -150, 210, 270, 330, 345, 390, 510, 525, 570, 630, 765, 825];
+/// Before this year, zones had others too.
+const LISTED_SINCE: i16 = 2007;
 
 /// Each from its first text up to, but not including, its second.
 #[derive(Default)]
@@ -42,6 +46,20 @@ fn just_before(text: &str) -> String {
     format!("{head}{}{LAST}", char::from(last.as_bytes()[0] - 1))
 }
 
+/// The offsets from UTC, in seconds, that a zone may have had at `time`.
+fn offsets_at(time: DateTime) -> BTreeSet<i64> {
+    let minutes = (-12..=14).map(|hours| 60 * hours).chain(ODD_OFFSETS);
+    let mut offsets: BTreeSet<_> = minutes.map(|minutes| 60 * minutes).collect();
+    if let Some(at) = Offset::UTC.to_timestamp(time).ok().filter(|_| time.year() < LISTED_SINCE) {
+        let zones = tz::db().available().filter_map(|name| tz::db().get(name.as_str()).ok());
+        // A local time that was skipped is read with the offset from before.
+        let eve = at.saturating_sub(SignedDuration::from_hours(24)).unwrap_or(at);
+        let both = zones.flat_map(|zone| [zone.to_offset(at), zone.to_offset(eve)]);
+        offsets.extend(both.map(|offset| i64::from(offset.seconds())));
+    }
+    offsets
+}
+
 /// A number with two digits, and with one if it needs no more.
 fn paddings(number: i8) -> impl Iterator<Item = String> {
     [format!("{number:02}")].into_iter().chain((number < 10).then(|| number.to_string()))
@@ -52,6 +70,8 @@ impl Ranges {
         let mut ranges = Self::default();
         match kind {
             Type::Uuid => ranges.uuid(crate::parse(value, kind, &Default::default())?.to_string()),
+            // A column has few spellings of its two values, so the search visits them all.
+            Type::Bool => ranges.add("", "\t", LAST),
             _ => ranges.time(time::stored_time(value)?, kind),
         }
         for (start, end) in ranges.0.iter_mut().filter(|_| folds) {
@@ -106,12 +126,18 @@ impl Ranges {
             let usual = self.day(time.date());
             return self.add_number(&usual);
         }
-        let offsets = (-12..=14).map(|hours| 60 * hours).chain(ODD_OFFSETS);
-        let offsets = offsets.filter(|&minutes| minutes == 0 || kind == Type::Timestamptz);
-        for local in offsets.filter_map(|it| time.checked_add(SignedDuration::from_mins(it)).ok()) {
-            self.clock(local.date(), [local.hour(), local.minute(), local.second()]);
-            if let Some(eve) = local.date().yesterday().ok().filter(|_| local.time() == Time::MIN) {
-                self.clock(eve, [24, 0, 0]);
+        let offsets = if kind == Type::Timestamptz { offsets_at(time) } else { [0].into() };
+        let shifted = |time: DateTime, by| time.checked_add(SignedDuration::from_secs(by)).ok();
+        for local in offsets.into_iter().filter_map(|offset| shifted(time, offset)) {
+            // A long fraction rounds up to the next second.
+            let earlier = shifted(local, -1).filter(|_| time.subsec_nanosecond() == 0);
+            for (at, fraction) in [(local, "")].into_iter().chain(earlier.zip(Some(".999999"))) {
+                self.clock(at.date(), [at.hour(), at.minute(), at.second()], fraction);
+                let Some(last) = shifted(at, -1).filter(|_| at.second() == 0) else { continue };
+                self.clock(last.date(), [last.hour(), last.minute(), 60], fraction);
+                if last.date() != at.date() {
+                    self.clock(last.date(), [24, 0, 0], fraction);
+                }
             }
         }
     }
@@ -126,7 +152,7 @@ impl Ranges {
         usual
     }
 
-    fn clock(&mut self, date: Date, [hour, minute, second]: [i8; 3]) {
+    fn clock(&mut self, date: Date, [hour, minute, second]: [i8; 3], fraction: &str) {
         let day = date.to_string();
         if !self.0.iter().any(|(start, _)| *start == day) {
             self.day(date);
@@ -137,11 +163,16 @@ impl Ranges {
         }
         let hours = paddings(hour).flat_map(|it| [format!("{day} {it}"), format!("{day}T{it}")]);
         for head in hours.flat_map(|head| paddings(minute).map(move |it| format!("{head}:{it}"))) {
-            if second == 0 {
+            if second == 0 && fraction.is_empty() {
                 self.add(&head, "", '0');
                 self.add(&head, ";", LAST);
             }
-            paddings(second).for_each(|it| self.add_number(&format!("{head}:{it}")));
+            for head in paddings(second).map(|it| format!("{head}:{it}")) {
+                match fraction {
+                    "" => self.add_number(&head),
+                    _ => self.add(&(head + fraction), "5", ':'),
+                }
+            }
         }
     }
 }
@@ -208,6 +239,29 @@ mod tests {
         }
         for kind in [Type::Date, Type::Timestamp, Type::Timestamptz] {
             check(&texts, kind);
+        }
+    }
+
+    #[test]
+    fn a_leap_second_a_fraction_that_rounds_up_and_an_old_zones_offset_are_found() {
+        for text in [
+            "2026-12-31 23:59:60",
+            "2027-01-05 09:04:60.25+09",
+            "2027-01-05 09:04:07.9999996",
+            "2027-01-05T23:59:59.99999999Z",
+            "2027-01-05 09:04:60.9999999",
+            "1971-06-01 09:00:00-00:44:30",
+            "1975-06-01 09:00:00 Pacific/Kiritimati",
+        ] {
+            // A search also lands on whatever follows a range, so other values must lie between.
+            let minute = |it| format!("{} {:02}:{:02}:03", &text[..10], it / 60, it % 60);
+            let mut texts: Vec<_> = (0..1440).map(minute).collect();
+            texts.extend([format!("{}:07.5", &text[..16]), format!("{}:59.5", &text[..16])]);
+            texts.push(text.into());
+            for kind in [Type::Timestamp, Type::Timestamptz] {
+                let value = crate::normalise(&text.into(), kind).unwrap().to_string();
+                assert!(search(&texts, &value, kind, false).contains(&&text.into()), "{text}");
+            }
         }
     }
 

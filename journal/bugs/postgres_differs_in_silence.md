@@ -19,6 +19,9 @@ The tests are in `crates/meshrow/tests/postgres/exact.rs`. An ignored one checks
 | `synchronous_commit` and `lock_timeout` took any value | They do nothing | Their values are checked. That `lock_timeout` never fires is right, since no statement waits for a row |
 | A comparison or a `datetime()` had no type in a view that only SQLite can read | Only the translator gave those types | The form of the expression gives them too |
 | `COPY` read two characters of KOI8-U otherwise, and some of Big5 | The decoder has the web's tables | We compared the codes of one and two bytes with PostgreSQL 15. KOI8-U is corrected. Big5 differs in 267 and GB18030 in 20, which are refused |
+| `current_date` in a view was the date in UTC. A `timestamp` beside a `timestamptz` there ignored the session's zone too | Only a view with arithmetic was translated, and that in UTC | A new view is also marked if its translation uses the time, the zone or a `char`. Its constants are read in UTC, and its values computed in the reader's zone. One with `current_date` that cannot be translated is refused |
+| `greatest(c, 'abc ') \|\| '\|'` kept a space, as did `coalesce`, `CASE` and `UNION`. A parameter that was compared with a `CHAR` kept its spaces beside a `VARCHAR` | Every `char` was taken to have its column's length and no space at its end | Such a value is a `char` of no fixed length. It shows its spaces, and loses them when it is compared or becomes text. `CASE` takes its type from `ELSE` first. `v = $1` with a parameter of type `char` uses no index, as in PostgreSQL |
+| NULL sorted first because of an `ifnull` or a `flag = 1` elsewhere | One such word gives the whole statement SQLite's meaning | Each term of an `ORDER BY` gets `NULLS LAST` or `NULLS FIRST`, unless it is a column that holds no NULL. A refusal would have hit most sorted queries. Programs that meant SQLite's order must say so, and a later term that may be NULL is sorted without its index |
 
 ## Open
 
@@ -26,7 +29,5 @@ Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known
 
 | How it shows | Why it stays |
 |---|---|
-| `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them would round values and refuse writes that are exact today, such as times in milliseconds |
-| Beside a word of SQLite's, NULL sorts first | The released manual promises that reading for what PostgreSQL would reject. A refusal would hit most sorted queries in that dialect |
-| `current_date` in a view is the date in UTC, whatever the session's zone | An independent attempt to break the fixes above, run by a model, found it. No fix has been tried |
-| `greatest(c, 'abc ')` keeps a space that a `CHAR(3)` ignores. One parameter that is compared with both a `CHAR` and a `VARCHAR` loses its trailing spaces for both | The same |
+| `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them, even in new tables alone, would round values and refuse writes that are exact today, such as times in milliseconds. HTTP and earlier releases would go on storing the wide values |
+| Beside a word of SQLite's, operators and functions are SQLite's, so a division by zero gives NULL and `lower` changes only ASCII | PostgreSQL would reject the statement, and the released manual promises this reading. It is also the only way to use an index on an expression |

@@ -10,8 +10,10 @@
 
 **Rejected.** A lower limit on all values would refuse a query that returns a large column and has a `LIKE` on a small one. Taking the snapshot from a running statement would change pages under it.
 
-**Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick. That hit `instr` and `replace` on two ordinary texts of 400 KB, so those two now count how much would really be compared before they refuse (`a_long_text_is_found_in_another_if_that_is_quick`). `@>` is still judged by lengths alone.
+**Cost.** Each call of a replaced function copies its arguments and runs a small statement. The bound is on the worst case, so it also refuses some calls that would have been quick. That hit `instr` and `replace` on two ordinary texts of 400 KB, so those two now count how much would really be compared before they refuse (`a_long_text_is_found_in_another_if_that_is_quick`). It also hit `@>` on two documents of 100 KB. That now counts its comparisons as it goes, and gives up only when they pass the allowance (`long_documents_are_compared_if_that_is_quick`).
 
-**What remains.** SQLite looks at the clock only at jumps. A statement with thousands of ordinary calls or JSON paths on one value of many megabytes can still keep its own thread and its snapshot for minutes or longer. `known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_limit` shows that, and is expected to fail. A limit on calls times length would refuse ordinary long statements and still allow minutes.
+**Many calls in a row.** SQLite looks at the clock only at jumps, so thousands of ordinary calls on one value of many megabytes kept their thread and snapshot for minutes. Once a query or a write has met a long value, the allocator now asks twice a second whether it must stop, and if so refuses an allocation. That costs each of SQLite's allocations one read of a thread-local value. `thousands_of_calls_on_one_long_value_stop_at_the_time_limit` shows it.
+
+**What remains.** `length` and `LIKE` allocate nothing, so thousands of those alone still run on. `known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit` shows that, and is expected to fail. A subscription's own thread is not stopped between calls either. A limit on calls times length would refuse ordinary long statements and still allow minutes.
 
 **Test.** `a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones` in `crates/meshrow/tests/node/stalls.rs`.

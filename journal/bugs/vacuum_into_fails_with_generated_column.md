@@ -6,6 +6,7 @@
 
 **Cause.** The fault is in that SQLite. It leaves `CHECK`s out when it opens a file that it may only read, so the copy's table differs from the original's. Its slower way to copy then cannot handle generated columns.
 
-**Fix.** Meshrow's code is unchanged: other programs must not be able to write `data.db`. Opening it read-write, by a URI or with `ATTACH` failed alike. A backup is a writable file, and the same command copies that, so the manual now says so.
+**Still open.** Meshrow's code is unchanged: other programs must not be able to write `data.db`. Opening it read-write, by a URI or with `ATTACH` failed alike. A backup is a writable file, and the same command copies that, so the manual now says so.
 
-**Tests.** `a_backup_gives_a_writable_copy_of_a_table_with_a_check_and_a_generated_column`, in the node suite, runs the manual's new steps.
+**Tests.** `a_backup_gives_a_writable_copy_of_a_table_with_a_check_and_a_generated_column`, in the node suite, runs the manual's steps.
+`known_issue_that_an_old_sqlite_cannot_vacuum_a_table_with_a_check_and_a_generated_column` shows the fault, and is expected to fail.

@@ -62,7 +62,7 @@ impl View {
         let mut conn = readers.connect().map_err(ApiError::from)?;
         conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest_value())?;
         crate::identity::install(&conn)?;
-        meshrow_values::install(&mut conn, budget::admit_call)?;
+        meshrow_values::install(&mut conn, budget::admit_call, budget::allowance)?;
         conn.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let limit = Arc::new(AtomicU64::new(u64::MAX));
         let lease = Arc::default();

@@ -32,6 +32,15 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
         http.migrate(&format!("CREATE TABLE {name} ({columns})")).ok();
         http.write(&format!("INSERT INTO {name} VALUES ({odd})")).ok();
     }
+    let rare = [
+        ("BOOLEAN", "' tRue'", "true"),
+        ("BOOLEAN", "0", "false"),
+        ("TIMESTAMP", "'2016-12-31 23:59:60'", "'2017-01-01'"),
+    ];
+    for (at, (kind, stored, _)) in rare.iter().enumerate() {
+        http.migrate(&format!("CREATE TABLE rare{at} (k {kind} PRIMARY KEY)")).ok();
+        http.write(&format!("INSERT INTO rare{at} VALUES ({stored})")).ok();
+    }
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();
     fleet.stop("n0").unwrap();
@@ -41,6 +50,11 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     let (client, connection) =
         tokio_postgres::connect(&node.pg, tokio_postgres::NoTls).await.unwrap();
     tokio::spawn(connection);
+    for (at, (_, stored, given)) in rare.iter().enumerate() {
+        let insert = format!("INSERT INTO rare{at} VALUES ({given}) ON CONFLICT DO NOTHING");
+        assert_eq!(client.execute(&insert, &[]).await.unwrap(), 0, "{stored}");
+    }
+    assert_eq!(client.execute("INSERT INTO rare0 VALUES (false)", &[]).await.unwrap(), 1);
     let insert = format!("INSERT INTO t VALUES ('{upper}', 2.50)");
     let long = "UPDATE t SET price = 12345678901234567890.12";
     for (sql, state) in [(insert.as_str(), "23505"), (long, "0A000")] {

@@ -104,6 +104,16 @@ impl Error {
         )
     }
 
+    /// What this catalog lacks may well be in PostgreSQL's.
+    pub fn of_catalog(self) -> Self {
+        if !self.is_mistake() {
+            return self;
+        }
+        let advice = "Only a part of that catalog is supported, which is too little for the \
+                      reflection of most ORMs: read information_schema.columns instead";
+        Self::new(state::NOT_SUPPORTED, format!("{}. {advice}", self.message))
+    }
+
     /// Whether it blames the words of a statement.
     pub fn is_mistake(&self) -> bool {
         self.state.starts_with("42") && self.state != state::NOT_ALLOWED

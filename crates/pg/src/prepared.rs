@@ -117,7 +117,7 @@ impl Prepared {
                         Some(name) => Error::unsupported(format_args!(
                             "reading {name} with the tables, functions or operators of pg_catalog"
                         )),
-                        None => Error::from(error),
+                        None => Error::from(error).of_catalog(),
                     }
                 })?;
                 prepared.infer_types(&description, request);
@@ -179,7 +179,7 @@ impl Prepared {
                 Err(Stop::NotPostgres(error)) => Some(error),
             },
         };
-        let outcome = sql::mixed(source, tokens, reading, rejection.is_some())
+        let outcome = sql::mixed(source, tokens, reading, &schema.catalog, rejection.is_some())
             .and_then(|sql| self.in_sqlite(sql, request))
             .and_then(|()| sql::check_like(statement, &schema.catalog));
         // If neither dialect takes it, PostgreSQL's complaint is the one that its client expects.

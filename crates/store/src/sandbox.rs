@@ -1,6 +1,7 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -112,7 +113,7 @@ impl Sandbox {
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::pin::install_random(conn)?;
         policy::require_known_names(conn)?;
-        meshrow_values::install(conn, budget::admit_call)?;
+        meshrow_values::install(conn, budget::admit_call, budget::allowance)?;
         budget::bound_functions(conn)?;
         crate::members::install(conn)?;
         replace_own_functions(conn, &watch)?;
@@ -249,7 +250,13 @@ impl Visit<'_> {
             Ok(changed)
         };
         let size = size.unwrap_or_else(|| statement.size());
-        let result = budget::bounded(self.conn, steps, size, run);
+        let stopped = OnceCell::new();
+        let should_stop = || {
+            let reason = watch.try_lock().and_then(|mut it| it.check(Duration::ZERO).err());
+            reason.map(|reason| stopped.get_or_init(|| reason)).is_some()
+        };
+        let result = budget::watched(&should_stop, || budget::bounded(self.conn, steps, size, run));
+        let result = stopped.into_inner().map_or(result, Err);
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
         if let Some(compiled) = fresh {
             self.sandbox.remember(&statement.sql, compiled);

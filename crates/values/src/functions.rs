@@ -43,7 +43,8 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_refuse", 1, |it| Err(Error::new(UNSUPPORTED, it.text(0)?))),
     ("pg_next_spelling", 4, |it| match &it.0[3] {
         Value::Text(found) => {
-            Ok(spellings::next(it.text(0)?, it.kind(1)?, it.integer(2)? == 1, found)?.into())
+            let value = it.0[0].as_str().unwrap_or_default();
+            Ok(spellings::next(value, it.kind(1)?, it.integer(2)? == 1, found)?.into())
         }
         _ => Ok(Value::Null),
     }),
@@ -119,7 +120,6 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_json_typeof", 1, |it| Ok(json::type_name(it.text(0)?)?.into())),
     ("pg_json_length", 1, |it| Ok((json::array_length(it.text(0)?)? as i64).into())),
     ("pg_json_equal", 2, |it| Ok((it.jsonb(0)? == it.jsonb(1)?).into())),
-    ("pg_json_contains", 2, |it| Ok(it.jsonb(0)?.contains(&it.jsonb(1)?, true).into())),
     ("pg_json_has", 2, |it| Ok(it.jsonb(0)?.has(it.text(1)?).into())),
     ("pg_json_list", 1, |it| {
         match it.0[0].as_str().is_some_and(|text| text.trim_start().starts_with('{')) {
@@ -162,8 +162,15 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
 /// gives room that is kept during the call.
 pub type Admit<Room> = fn(&str, &[usize]) -> std::result::Result<Room, String>;
 
+/// Gives the steps, of a nanosecond or two, that a call may take, and the refusal for more.
+pub type Allowance = fn() -> (u64, &'static str);
+
 /// Gives a connection PostgreSQL's operators.
-pub fn install<Room: 'static>(conn: &mut Connection, admit: Admit<Room>) -> rusqlite::Result<()> {
+pub fn install<Room: 'static>(
+    conn: &mut Connection,
+    admit: Admit<Room>,
+    allowance: Allowance,
+) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8
         | FunctionFlags::SQLITE_DETERMINISTIC
         | FunctionFlags::SQLITE_DIRECTONLY;
@@ -175,10 +182,24 @@ pub fn install<Room: 'static>(conn: &mut Connection, admit: Admit<Room>) -> rusq
             result(if has_null { Ok(Value::Null) } else { function(&arguments) })
         })?;
     }
+    conn.create_scalar_function("pg_json_contains", 2, flags, move |call| {
+        let _room = room_for(call, "pg_json_contains", admit)?;
+        let it = Arguments(vec![argument(call, 0), argument(call, 1)]);
+        if it.0.contains(&Value::Null) {
+            return Ok(None);
+        }
+        let (whole, part) = (it.jsonb(0).map_err(failure)?, it.jsonb(1).map_err(failure)?);
+        let (mut steps, refusal) = allowance();
+        let answer = whole.contains(&part, true, &mut steps);
+        answer.map(Some).ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
+    })?;
     conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
     conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
     once::install(conn)?;
     conn.create_collation("pg_numeric", numeric::compare)?;
+    conn.create_collation("pg_char", |left, right| {
+        left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
+    })?;
     conn.create_collation("pg_interval", |left, right| {
         let length = |text: &str| text.parse().map(Interval::length).ok();
         length(left).cmp(&length(right))

@@ -14,6 +14,8 @@ const MAX_DEPTH: usize = 128;
 const MAX_VALUES: usize = 500_000;
 /// A number with an exponent may print as a thousand digits, so it counts as this many values.
 const EXPONENT_VALUES: usize = 20;
+/// What comparing two short values takes.
+const COMPARISON_STEPS: u64 = 16;
 
 #[derive(PartialEq)]
 pub(crate) enum Jsonb<'a> {
@@ -111,26 +113,56 @@ impl<'a> Jsonb<'a> {
         }
     }
 
-    /// The operator `@>`. Only at the top may an array contain a bare value.
-    pub fn contains(&self, part: &Self, is_top: bool) -> bool {
+    /// The operator `@>`, unless it takes more than `steps`. Only at the top may an array contain a
+    /// bare value.
+    pub fn contains(&self, part: &Self, is_top: bool, steps: &mut u64) -> Option<bool> {
+        *steps = steps.checked_sub(part.steps_to_compare())?;
         match (self, part) {
-            (Self::Object(own), Self::Object(wanted)) => wanted
-                .iter()
-                .all(|(key, value)| own.get(key).is_some_and(|it| it.contains(value, false))),
-            (Self::Array(own), Self::Array(wanted)) => {
-                wanted.iter().all(|value| own.iter().any(|it| it.contains(value, false)))
+            (Self::Object(own), Self::Object(wanted)) => {
+                for (key, value) in wanted {
+                    *steps = steps.checked_sub(COMPARISON_STEPS + key.0 as u64)?;
+                    if !own.get(key).map_or(Some(false), |it| it.contains(value, false, steps))? {
+                        return Some(false);
+                    }
+                }
+                Some(true)
             }
-            (Self::Array(_), Self::Object(_)) => false,
-            (Self::Array(own), _) => is_top && own.contains(part),
-            _ => self == part,
+            (Self::Array(own), Self::Array(wanted)) => {
+                // Elements tend to come in the same order, so each search starts at the last match.
+                let mut at = 0;
+                'wanted: for value in wanted {
+                    for next in (at..own.len()).chain(0..at) {
+                        if own[next].contains(value, false, steps)? {
+                            at = next;
+                            continue 'wanted;
+                        }
+                    }
+                    return Some(false);
+                }
+                Some(true)
+            }
+            (Self::Array(_), Self::Object(_)) => Some(false),
+            (Self::Array(own), _) => Some(is_top && own.contains(part)),
+            (Self::Number(own), Self::Number(wanted)) => {
+                // One is first brought to the other's scale.
+                let scales = own.fractional_digit_count().abs_diff(wanted.fractional_digit_count());
+                *steps = steps.checked_sub(COMPARISON_STEPS * scales)?;
+                Some(own == wanted)
+            }
+            _ => Some(self == part),
         }
+    }
+
+    fn steps_to_compare(&self) -> u64 {
+        COMPARISON_STEPS + if let Self::String(text) = self { text.len() as u64 / 16 } else { 0 }
     }
 
     /// The operator `?`.
     pub fn has(&self, key: &str) -> bool {
         match self {
             Self::Object(members) => members.contains_key(&(key.len(), key.to_owned())),
-            _ => self.contains(&Self::String(key.to_owned()), true),
+            Self::Array(items) => items.contains(&Self::String(key.to_owned())),
+            _ => *self == Self::String(key.to_owned()),
         }
     }
 }

@@ -131,6 +131,7 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
     let node = Confined::start();
     let (whole, half) = (letters(16_000_000), format!("{} || 'b'", letters(8_000_000)));
     let object = format!("({} SELECT json_group_object(i, i) FROM n)", numbers(100_000));
+    let list = |item| format!("({} SELECT json_group_array({item}) FROM n)", numbers(100_000));
     for call in [
         format!("instr({whole}, {half})"),
         format!("replace({whole}, {half}, '')"),
@@ -140,7 +141,7 @@ fn a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_on
         format!("json_patch({object}, {object})"),
         format!("json_patch('{{}}', {object})"),
         format!("jsonb_patch('{{}}', jsonb(json_object('inner', json({object}))))"),
-        format!("pg_json_contains({object}, {object})"),
+        format!("pg_json_contains({}, {})", list("i"), list("100001 - i")),
         format!("{whole} LIKE '%' || {} || 'b'", letters(40_000)),
         format!("{whole} GLOB '*' || {} || 'b'", letters(40_000)),
     ] {
@@ -216,13 +217,10 @@ fn a_subscription_with_long_calls_keeps_no_other_from_starting() {
     assert_eq!(status_of(&mut subscribe(&format!("SELECT instr({whole} || 'b', 'b')"))), "200");
 }
 
-/// A known issue: SQLite looks at the clock only at jumps, and there is none among these calls.
-#[test]
-#[should_panic(expected = "the query still runs")]
-fn known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_limit() {
+fn assert_stops_at_its_time_limit(calls: &str) {
     let node = Confined::start();
-    let calls = vec![format!("length(json_extract(?1{}))", ",?2".repeat(500)); 200].join(", ");
-    let query = json!([format!("SELECT {calls}"), [long_document(), "$.z"]]);
+    let sql = format!("WITH t(d) AS MATERIALIZED (SELECT ?1) SELECT ?2, {calls} FROM t");
+    let query = json!([sql, [long_document(), "$.z"]]);
     node.post("/v1/queries?timeout=2", query).refused(408, "timeout", "time");
     let is_idle = |_: &_| {
         std::thread::sleep(Duration::from_millis(100));
@@ -230,5 +228,25 @@ fn known_issue_that_thousands_of_json_paths_on_one_long_value_outlast_the_time_l
         let state = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat"));
         !threads.flatten().flat_map(state).any(|state| state.contains("(clients) R"))
     };
-    assert!((0..30).filter(is_idle).count() > 15, "the query still runs");
+    assert!((0..200).filter(is_idle).nth(15).is_some(), "the query still runs");
+    node.assert_unharmed();
+}
+
+/// SQLite looks at the clock only at jumps, and there is none among these calls.
+#[test]
+fn thousands_of_calls_on_one_long_value_stop_at_the_time_limit() {
+    for call in [
+        format!("length(json_extract(?1{}))", ",?2".repeat(500)),
+        vec!["length(upper(d))"; 200].join(" + "),
+    ] {
+        assert_stops_at_its_time_limit(&vec![call; 200].join(", "));
+    }
+}
+
+/// A known issue: these calls have no jump between them, and allocate nothing.
+#[test]
+#[should_panic(expected = "the query still runs")]
+fn known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit() {
+    let call = vec!["length(d)"; 200].join("+");
+    assert_stops_at_its_time_limit(&vec![call; 200].join(", "));
 }

@@ -125,7 +125,7 @@ async fn what_postgresql_would_reject_is_read_as_sqlite_and_a_setting_reads_ever
     for (sql, expected) in [
         (
             "SELECT ifnull(t, 'never'), hex('a') FROM c ORDER BY t",
-            "never|61,2027-01-05 00:00:00|61",
+            "2027-01-05 00:00:00|61,never|61",
         ),
         ("SELECT h, t FROM c WHERE b = 1", "x|2027-01-05 00:00:00+00"),
         ("SELECT h FROM c WHERE h GLOB 'x*' AND t == '2027-01-05T00:00:00Z' LIMIT 0, 1", "x"),

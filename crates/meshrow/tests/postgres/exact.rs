@@ -54,7 +54,89 @@ const CHARS: Cases = &[
     ("SELECT max(x) = 'abc ' FROM (SELECT c AS x FROM t) q WHERE x IN (SELECT v FROM t)", "t"),
     ("SELECT CASE c WHEN 'abc ' THEN 1 END, (SELECT c FROM t) = 'abc ' FROM t", "1|t"),
     ("CREATE VIEW w AS SELECT c FROM t; SELECT count(*) FROM w WHERE c = 'abc '", "1"),
+    (
+        "SELECT greatest(c, 'abc ') || '|', least('abc ', c), greatest(c, 'abd ') FROM t",
+        "abc||abc |abd ",
+    ),
+    (
+        "SELECT length(greatest(c, 'x ')), octet_length(greatest(c, 'x ')), concat(least(c, 'a '), 1) FROM t",
+        "1|2|a 1",
+    ),
+    (
+        "SELECT least(c, 'a') = 'a ', least(c, 'a ') IN ('a', 'b'), least(c, 'a ') LIKE 'a' FROM t",
+        "t|t|f",
+    ),
+    ("SELECT coalesce(nullif(c, c), v) || '|', coalesce(nullif(c, c), v) = word FROM t", "abc||f"),
+    (
+        "SELECT CASE WHEN id = 1 THEN v ELSE c END || '|', CASE WHEN id = 1 THEN word ELSE c END || '|' FROM t",
+        "abc||abc|",
+    ),
+    ("SELECT CASE WHEN id = 0 THEN c ELSE v END || '|' FROM t", "abc |"),
+    ("SELECT x, x || '|' FROM (SELECT greatest(c, 'x ') AS x FROM t) q", "x |x|"),
+    ("SELECT max(greatest(c, 'x ')), max(greatest(c, 'x ')) || '|' FROM t", "x |x|"),
+    ("SELECT count(*) FROM (SELECT c FROM t UNION SELECT v FROM t) q", "1"),
+    (
+        "SELECT count(DISTINCT c), sum(length(c)) FROM (SELECT c FROM t UNION ALL SELECT v FROM t) q",
+        "1|6",
+    ),
+    ("UPDATE t SET word = greatest(c, 'x ') RETURNING word", "x"),
+    (
+        "CREATE VIEW w AS SELECT coalesce(nullif(c, c), v) || '|' AS x FROM t; SELECT x FROM w",
+        "abc|",
+    ),
 ];
+
+/// At any hour, one of these zones has another date than UTC.
+const ZONES: Cases = &[
+    (
+        "CREATE VIEW w AS SELECT current_date AS day, current_timestamp AS at;
+         CREATE VIEW x AS SELECT * FROM w; SET TIME ZONE 'Pacific/Kiritimati';
+         SELECT day = current_date, at = now() FROM x",
+        "t|t",
+    ),
+    (
+        "CREATE VIEW w AS SELECT current_date AS day; SET TIME ZONE 'Pacific/Pago_Pago';
+         SELECT day = current_date FROM w",
+        "t",
+    ),
+    (
+        "CREATE TABLE z (a timestamp PRIMARY KEY, b timestamptz);
+         INSERT INTO z VALUES ('2027-01-05 09:00', '2027-01-05 00:00Z');
+         CREATE VIEW w AS SELECT a = b AS same, b = '2027-01-05 00:00:00' AS fixed FROM z;
+         SET TIME ZONE 'Asia/Tokyo'; SELECT * FROM w",
+        "t|t",
+    ),
+];
+
+/// With `coalesce` for `ifnull`, these are PostgreSQL's.
+const NULLS: Cases = &[
+    ("SELECT ifnull(id, 0) FROM t ORDER BY word", "1,2"),
+    ("SELECT ifnull(id, 0) FROM t ORDER BY word DESC, id LIMIT 1", "2"),
+    ("SELECT ifnull(id, 0) FROM t ORDER BY word NULLS FIRST", "2,1"),
+    ("SELECT ifnull(id, 0) FROM t ORDER BY f, t.word::text FOR UPDATE", "1,2"),
+    ("SELECT word AS id, ifnull(id, 0) FROM t ORDER BY id", "abc |1,2"),
+    ("SELECT ifnull(t.id, 0) FROM t LEFT JOIN p ON t.id = 1 ORDER BY p.a", "1,2"),
+    ("SELECT (SELECT ifnull(id, 0) FROM t ORDER BY (word) ASC LIMIT 1)", "1"),
+    (
+        "SELECT ifnull(id, 0), count(*) OVER (ORDER BY word ROWS 1 PRECEDING) FROM t ORDER BY 1",
+        "1|1,2|2",
+    ),
+    ("SELECT string_agg(ifnull(word, '-'), '' ORDER BY word) FROM t", "abc -"),
+    ("SELECT word AS rows FROM t UNION SELECT ifnull(a, '') FROM p ORDER BY rows", "abc ,x,"),
+    (
+        "INSERT INTO p (a, n) SELECT 'y', ifnull(id, 0) FROM t ORDER BY word ON CONFLICT DO NOTHING RETURNING n",
+        "1",
+    ),
+];
+
+fn check_nulls(client: &mut Client, function: &str) {
+    for (sql, expected) in NULLS {
+        let sql =
+            format!("BEGIN; INSERT INTO t (id) VALUES (2); {sql}").replace("ifnull", function);
+        assert_eq!(answer(client, &sql), *expected, "{sql}");
+        client.simple("ROLLBACK").unwrap();
+    }
+}
 
 const VIEWS: Cases = &[
     ("CREATE VIEW w AS SELECT id / (id - 1) AS q FROM t; SELECT q FROM w", "22012"),
@@ -157,6 +239,9 @@ fn check(client: &mut Client, cases: Cases) {
 fn check_parameters(client: &mut Client) {
     for (condition, oid, value, count) in [
         ("c = $1 AND c <= $1", 0, "abc ", 1),
+        ("c = $1 AND v = $1", 0, "abc", 1),
+        ("c = $1 AND v = $1 AND word <> $1", 0, "abc ", 1),
+        ("v = $1", 1042, "abc  ", 1),
         ("c = $1", 1043, "abc ", 1),
         ("c = $1", 25, "abc ", 0),
         ("c = ANY($1)", 0, "{\"abc \"}", 1),
@@ -191,10 +276,11 @@ fn the_expected_answers_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    [UPSERTS, CHARS, VIEWS, RARER, SETTINGS]
+    [UPSERTS, CHARS, ZONES, VIEWS, RARER, SETTINGS]
         .into_iter()
         .for_each(|cases| check(&mut client, cases));
     check_parameters(&mut client);
+    check_nulls(&mut client, "coalesce");
     check_defaults(&mut client);
     check_later_mistakes(&mut client);
 }
@@ -225,6 +311,55 @@ fn spaces_at_the_end_do_not_count_beside_a_char() {
     client.simple("CREATE INDEX by_c ON t (c)").unwrap();
     let plan = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE c = 'abc '";
     assert!(answer(&mut client, plan).contains("SEARCH"));
+}
+
+#[test]
+fn a_view_has_the_time_and_the_zone_of_the_session_that_reads_it() {
+    let (_cluster, mut client) = start();
+    check(&mut client, ZONES);
+    let untranslated = "CREATE VIEW w AS SELECT current_date AS day, ln(f) AS x FROM t";
+    assert_eq!(answer(&mut client, untranslated), "0A000");
+}
+
+#[test]
+fn a_word_of_sqlites_does_not_move_null_in_the_order() {
+    let (_cluster, mut client) = start();
+    check_nulls(&mut client, "coalesce");
+    check_nulls(&mut client, "ifnull");
+    client.simple("CREATE INDEX by_word ON t (word)").unwrap();
+    for rest in ["p ORDER BY a, p.b", "t ORDER BY word DESC"] {
+        let plan = answer(&mut client, &format!("EXPLAIN QUERY PLAN SELECT hex(1) FROM {rest}"));
+        assert!(plan.contains("SCAN") && !plan.contains("B-TREE"), "{plan}");
+    }
+    client.simple("INSERT INTO t (id) VALUES (2); SET meshrow.dialect = sqlite").unwrap();
+    assert_eq!(answer(&mut client, "SELECT id FROM t ORDER BY word"), "2,1");
+}
+
+/// SQLAlchemy asks in the first way whether a table exists, and in the others for its columns.
+#[test]
+fn the_catalog_takes_an_array_and_refuses_what_it_lacks() {
+    let (_cluster, mut client) = start();
+    let tables = "SELECT relname FROM pg_catalog.pg_class WHERE relname > 'p' AND relkind = ANY";
+    for array in ["ARRAY['r', 'v']", "ARRAY['r'::VARCHAR, 'v'::VARCHAR]"] {
+        assert_eq!(answer(&mut client, &format!("{tables} ({array}) AND relnatts > 0")), "t");
+    }
+    for lacking in ["SELECT oid FROM pg_opclass", "SELECT unnest(indkey) FROM pg_index"] {
+        assert_eq!(answer(&mut client, lacking), "0A000");
+    }
+}
+
+#[test]
+fn long_documents_are_compared_if_that_is_quick() {
+    let (_cluster, mut client) = start();
+    let list = |item: fn(u32) -> String| Vec::from_iter((0..40_000).map(item)).join(",");
+    let (numbers, members) = (list(|it| it.to_string()), list(|it| format!("\"{it}\":[{it}]")));
+    for (whole, part, expected) in [
+        (format!("[{numbers}]"), format!("[39999,{numbers}]"), "t"),
+        (format!("[{numbers}]"), format!("[{numbers},-1]"), "f"),
+        (format!("{{{members}}}"), format!("{{{members}}}"), "t"),
+    ] {
+        assert_eq!(answer(&mut client, &format!("SELECT '{whole}'::jsonb @> '{part}'")), expected);
+    }
 }
 
 #[test]

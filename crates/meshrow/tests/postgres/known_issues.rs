@@ -5,8 +5,8 @@ use crate::Cluster;
 use crate::differential::wire::{Client, Postgres};
 
 const SCHEMA: &str = "
-    CREATE TABLE t (id integer PRIMARY KEY, r real, c char(3));
-    INSERT INTO t VALUES (1, 0.1, 'abc')";
+    CREATE TABLE t (id integer PRIMARY KEY, r real);
+    INSERT INTO t VALUES (1, 0.1)";
 
 /// The answer is the first value of the last of the `steps`, or its SQLSTATE.
 fn check(mut client: Client, steps: &[&str], expected: &str) {
@@ -49,16 +49,6 @@ known_issues! {
         ["SELECT count(*) FROM t WHERE r = 0.1"] => "0";
     known_issue_that_an_integer_holds_64_bits:
         ["INSERT INTO t (id) VALUES (3000000000)"] => "22003";
-    known_issue_that_one_word_of_sqlites_sorts_null_first:
-        ["INSERT INTO t (id) VALUES (2)", "SELECT ifnull(id, 0) FROM t ORDER BY r"] => "42883";
-    known_issue_that_greatest_keeps_the_spaces_that_char_ignores:
-        ["SELECT greatest(c, 'abc ') || '|' FROM t"] => "abc|";
-    // These two zones never have the same date.
-    known_issue_that_the_date_in_a_view_is_that_of_utc: [
-        "CREATE VIEW w AS SELECT current_date AS today FROM t WHERE id = 1",
-        "SET TIME ZONE 'Pacific/Kiritimati'",
-        "INSERT INTO t (id, r) SELECT 2, extract(day FROM today) FROM w",
-        "SET TIME ZONE 'Etc/GMT+12'",
-        "SELECT count(*) FROM t, w WHERE id = 2 AND r <> extract(day FROM today)",
-    ] => "1";
+    known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero:
+        ["SELECT ifnull(id, 0) / 0 FROM t"] => "42883";
 }

@@ -102,6 +102,12 @@ fn edit(rewrite: &mut Rewrite, at: usize) -> Option<usize> {
         _ if is(&["~"]) => (1, " REGEXP ".to_owned()),
         _ if is(&["ILIKE"]) => (1, "MATCH".to_owned()),
         _ if is(&["ARRAY", "("]) => (group(1)?, "NULL".to_owned()),
+        _ if is(&["=", "ANY", "(", "ARRAY", "["]) => {
+            let end = Some(at + group(2)? - 2).filter(|&end| tokens[end].text == "]")?;
+            rewrite.replace(end..end + 1, "");
+            (5, " IN (".to_owned())
+        }
+        // In SQLite's dialect, the brackets and all between them are one token.
         [_, _, _, _, list, ..] if is(&["=", "ANY", "(", "ARRAY"]) && list.text.starts_with('[') => {
             (group(2)?, format!(" IN ({})", list.unquoted()))
         }

@@ -13,7 +13,7 @@ use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
 use crate::prepared::Request;
-use crate::translate::{Definitions, difference_in_query, query_of, translate_view};
+use crate::translate::{Definitions, difference_in_query, needs_translation, query_of};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -68,7 +68,7 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
         (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
     });
     let difference = by_words.or_else(|| difference_by_types(request));
-    match difference.map_or_else(|| needs_translation(request), Err) {
+    match difference.map_or_else(|| needs_mark(request), Err) {
         Ok(true) => Ok(View::marked(&sql)),
         Ok(false) => Ok(sql),
         Err(what) => fail!(
@@ -80,9 +80,8 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     }
 }
 
-/// Whether it makes a view for which SQLite lacks PostgreSQL's errors or its exact decimals. The error
-/// names what keeps such a view from being translated.
-fn needs_translation(request: Request) -> Result<bool, String> {
+/// Whether it makes a view that [`needs_translation`].
+fn needs_mark(request: Request) -> Result<bool, String> {
     let Request { source, tokens, schema, .. } = request;
     let query = if starts_with(tokens, &["CREATE", "VIEW"]) { query_of(tokens) } else { &[] };
     let is_operator = |pair: &[Token]| {
@@ -92,14 +91,7 @@ fn needs_translation(request: Request) -> Result<bool, String> {
     };
     let computes = query.windows(2).any(is_operator)
         || schema.catalog.named_in(query).1.into_iter().any(View::is_marked);
-    match query.first().and_then(|_| translate_view(source, query, schema)) {
-        Some(Ok(sql)) => Ok(computes || sql.contains("pg_only(")),
-        Some(Err(error)) if computes => Err(format!(
-            "arithmetic beside {}",
-            error.message.trim_end_matches(" is not supported")
-        )),
-        _ => Ok(false),
-    }
+    if query.is_empty() { Ok(false) } else { needs_translation(source, query, schema, computes) }
 }
 
 /// Whether one of [`SQLITES_WORDS`] stands here as a type or an option, and not as a name.

@@ -28,6 +28,7 @@ pub(crate) fn mixed(
     source: &str,
     tokens: &[Token],
     reading: &Reading,
+    catalog: &Catalog,
     looks_shared: bool,
 ) -> Result<String> {
     let (mut rewrite, mut refused) = (Rewrite::new(source, tokens), None);
@@ -61,6 +62,7 @@ pub(crate) fn mixed(
             rewrite.replace(close..close + 1, "))");
         }
     }
+    super::nulls::sort_last(&mut rewrite, catalog);
     Ok(rewrite.render())
 }
 

@@ -7,6 +7,7 @@ mod ddl;
 mod dialect;
 mod infer;
 mod lexer;
+mod nulls;
 mod route;
 mod search_path;
 mod syntax;

@@ -64,7 +64,7 @@ pub(super) fn opaque<T>() -> Result<T> {
 impl Translator<'_> {
     /// The session's time zone, as an argument for a function on values of this type.
     pub(super) fn zone_for(&self, kind: Type) -> String {
-        string(if kind == Type::Timestamptz { &self.reading.zone_name } else { "UTC" })
+        string(if kind == Type::Timestamptz { &self.session.zone_name } else { "UTC" })
     }
 
     /// Makes text of a term that nothing has given a type.
@@ -91,14 +91,15 @@ impl Translator<'_> {
     /// Brings terms to their common type.
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
-        let padding = Padding::common(&terms);
-        let terms = terms.into_iter().map(|term| self.coerce_to_kind(term, kind));
+        let padding = Padding::of_choice(&terms);
+        let terms = terms.into_iter().map(|term| self.as_choice(term, kind, padding));
         let terms = terms.collect::<Result<Vec<_>>>()?;
         let is_whole = terms.iter().all(|term| term.is_whole);
-        Ok(terms.into_iter().map(|term| term.padded(padding).whole_if(is_whole)).collect())
+        Ok(terms.into_iter().map(|term| term.whole_if(is_whole)).collect())
     }
 
     pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {
+        let term = term.without_spaces();
         let from = match (term.kind, &term.origin) {
             (Kind::Known(from), _) => from,
             (Kind::Opaque, _) => return opaque(),
@@ -125,14 +126,15 @@ impl Translator<'_> {
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
         self.audit_cast(&term, from, to, context);
+        self.heeds_zone |= from != to && [from, to].contains(&Type::Timestamptz);
         let widens = from.is_integer() && (to == Type::WideInt4 || to.is_integer() && from < to);
         let is_same_text = matches!((from, to), (Type::Timestamp, Type::Timestamptz))
-            && self.reading.zone_name == "UTC";
+            && self.session.zone_name == "UTC";
         if from == to || widens || is_same_text || (from, to) == (Type::Float4, Type::Float8) {
             return Ok(Term { kind: to.into(), ..term });
         }
         if let Origin::Constant(value) = &term.origin
-            && let Ok(value) = meshrow_values::cast(value, from, to, &self.reading.zone)
+            && let Ok(value) = meshrow_values::cast(value, from, to, &self.session.zone)
         {
             return Ok(Term::constant(value, to).whole_if(from.is_integer()));
         }

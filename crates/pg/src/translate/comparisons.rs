@@ -142,7 +142,9 @@ impl Translator<'_> {
         items.extend(numbers.map(|sql| Term::new(sql, Kind::Any)).collect::<Vec<_>>());
         items = items.into_iter().map(|item| self.beside_char(subject.padding, item)).collect();
         items.push(self.beside_char(Padding::common(&items), subject));
-        let items = self.unify(items)?;
+        let kind = common_kind(items.iter().map(|item| item.kind))?;
+        let items = items.into_iter().map(|item| self.coerce_to_kind(item, kind));
+        let items = items.collect::<Result<Vec<_>>>()?;
         let (subject, items) = items.split_last().expect("the subject is there");
         check_comparable(subject)?;
         let hint = index_hint(subject, "=", items, self.is_filter).unwrap_or_default();
@@ -175,7 +177,7 @@ impl Translator<'_> {
             let unified = |(at, term): (usize, Term)| {
                 let term = match is_compared {
                     true => self.beside_char(first[at].padding, untyped::beside(&first[at], term)),
-                    false => term,
+                    false => term.with_spaces(),
                 };
                 self.coerce_to_kind(term, kinds[at])
             };
@@ -291,7 +293,7 @@ impl Translator<'_> {
         escape: Option<&Expr>,
         ignores_case: bool,
     ) -> Result<Term> {
-        let text = self.term(text)?;
+        let text = self.term(text)?.with_spaces();
         let pattern = self.term(pattern)?;
         if text.is(Type::Bytes) || pattern.is(Type::Bytes) {
             return unsupported("LIKE on bytea");

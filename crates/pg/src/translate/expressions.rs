@@ -8,6 +8,7 @@ use sqlparser::ast::{
 
 use super::casts::{Context, cast_target};
 use super::operators::{check_grouping, sqlite_regroups, symbol};
+use super::padding::Padding;
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, rejected, unqualified, unsupported};
 use crate::error::state;
@@ -213,7 +214,7 @@ impl Translator<'_> {
                     Parameter::Unknown => Kind::Unknown,
                     _ => Kind::Opaque,
                 };
-                Ok(Term::parameter(at, kind))
+                Ok(Term::parameter(at, kind).padded(Padding::of_parameter(self.parameters[at])))
             }
             _ => unsupported(format_args!("the constant {:.80}", value.to_string())),
         }
@@ -263,8 +264,11 @@ impl Translator<'_> {
             });
             results.push(self.term(result)?);
         }
-        results.extend(self.terms(rest)?);
-        let results = self.unify(results)?;
+        // PostgreSQL looks at the type after `ELSE` first.
+        let rest = self.terms(rest)?;
+        let has_rest = rest.len();
+        let mut results = self.unify(rest.into_iter().chain(results).collect())?;
+        results.rotate_left(has_rest);
         let arm = |(at, result): (usize, &Term)| match tests.get(at) {
             Some(test) => format!("WHEN {test} THEN {} ", result.sql),
             None => format!("ELSE {} ", result.sql),

@@ -117,6 +117,7 @@ impl Translator<'_> {
                 let replaced = self.fixed(name, arguments)?.sql;
                 Ok(Term::new(format!("iif({last} IS NULL, NULL, {replaced})"), Text))
             }
+            ("octet_length", [_]) => self.fixed(name, vec![arguments.remove(0).with_spaces()]),
             ("concat", [_, ..]) => {
                 Ok(Term::new(format!("concat({})", self.printed(arguments)?), Text))
             }
@@ -197,7 +198,7 @@ impl Translator<'_> {
         }
         self.charge(terms.iter().map(|term| term.sql.len() * terms.len()).sum())?;
         let any = list(&terms, plain);
-        let or_any = |term: &&Term| Term::new(format!("coalesce({}, {any})", term.sql), term.kind);
+        let or_any = |term: &&Term| term.chosen_by(format!("coalesce({}, {any})", term.sql));
         let values = list(&order.iter().map(or_any).collect::<Vec<_>>(), Term::collated);
         let sql = match name {
             _ if terms.len() == 1 => terms[0].sql.clone(),
@@ -211,7 +212,7 @@ impl Translator<'_> {
     fn printed(&mut self, arguments: Vec<Term>) -> Result<String> {
         let print = |term: Term| match term.is(Bool) {
             true => Ok(Term::new(format!("substr('ft', {} + 1, 1)", term.sql), Text)),
-            false => self.convert(term, Text, Context::Explicit),
+            false => self.convert(term.with_spaces(), Text, Context::Explicit),
         };
         Ok(list(&arguments.into_iter().map(print).collect::<Result<Vec<_>>>()?, plain))
     }

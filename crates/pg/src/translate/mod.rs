@@ -33,7 +33,7 @@ use self::sources::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{Definitions, difference_in_query};
 use self::term::Kind;
-pub(crate) use self::views::{query_of, translate_view};
+pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
     parser::{check_syntax, string_value},
     sources::column_type,
@@ -99,7 +99,12 @@ fn refuse_any(clauses: &[(bool, &str)]) -> Result<()> {
 
 struct Translator<'a> {
     schema: &'a Schema,
+    /// The settings under which names and constants are read. A view has its own.
     reading: &'a Reading,
+    /// Those under which values are computed, in a view too.
+    session: &'a Reading,
+    /// It has converted a value in the session's time zone.
+    heeds_zone: bool,
     parameters: Vec<Parameter>,
     /// The names in view, the innermost last.
     scopes: Vec<Scope>,
@@ -165,6 +170,8 @@ impl<'a> Translator<'a> {
         Self {
             schema,
             reading,
+            session: reading,
+            heeds_zone: false,
             parameters: Vec::new(),
             scopes: Vec::new(),
             with_queries: Vec::new(),

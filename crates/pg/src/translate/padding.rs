@@ -2,8 +2,8 @@
 
 use meshrow_schema::TypeName;
 
-use super::Translator;
 use super::term::{Kind, Origin, Term};
+use super::{Result, Translator};
 use crate::parameter::Parameter;
 use crate::types::Type;
 
@@ -16,6 +16,8 @@ pub(super) enum Padding {
     Varying(Option<i64>),
     /// `char`.
     Fixed(i64),
+    /// A `char` of no fixed length. The spaces at its end are shown, and otherwise do not count.
+    Loose,
 }
 
 impl Padding {
@@ -35,13 +37,52 @@ impl Padding {
         let first = terms.into_iter().find(|term| term.kind != Kind::Unknown);
         first.map_or(Self::None, |term| term.padding)
     }
+
+    /// That of a value that may be any one of these.
+    pub fn of_choice<'t>(terms: impl IntoIterator<Item = &'t Term> + Copy) -> Self {
+        let common = Self::common(terms);
+        let is_other = |term: &Term| term.padding != common && term.sql != "NULL";
+        match common {
+            Self::Fixed(_) if terms.into_iter().any(is_other) => Self::Loose,
+            _ => common,
+        }
+    }
+
+    pub fn of_parameter(parameter: Parameter) -> Self {
+        if parameter == Parameter::Exact(Type::Text, CHAR_OID) { Self::Loose } else { Self::None }
+    }
+}
+
+impl Term {
+    /// For the few places where the spaces of a `char` count: `LIKE`, `concat` and `octet_length`.
+    pub(super) fn with_spaces(self) -> Self {
+        self.padded(Padding::None)
+    }
+
+    /// A `char` loses its spaces when it becomes anything else.
+    pub(super) fn without_spaces(self) -> Self {
+        match self.padding {
+            Padding::Loose => Self::new(format!("pg_unpadded({}, 0)", self.sql), self.kind),
+            _ => self,
+        }
+    }
 }
 
 impl Translator<'_> {
+    /// Makes `term` one of the values of a choice that has this kind and padding.
+    pub(super) fn as_choice(&mut self, term: Term, kind: Kind, padding: Padding) -> Result<Term> {
+        let term = if padding == Padding::Loose { term.with_spaces() } else { term };
+        Ok(self.coerce_to_kind(term, kind)?.padded(padding))
+    }
+
     /// Gives `term` the form in which a `char` stores it, if it is compared with one. The column
     /// stays as it is, so that its index serves.
     pub(super) fn beside_char(&mut self, other: Padding, term: Term) -> Term {
-        let Padding::Fixed(length) = other else { return term };
+        let length = match other {
+            Padding::Fixed(length) => length,
+            Padding::Loose => 0,
+            _ => return term,
+        };
         let is_padded = match (term.kind, &term.origin) {
             (Kind::Unknown | Kind::Known(Type::Text), &Origin::Parameter(at)) => {
                 if self.parameters[at] == Parameter::Unknown {

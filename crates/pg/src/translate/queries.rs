@@ -8,6 +8,7 @@ use sqlparser::ast::{
 use super::casts::{Context, common_kind};
 use super::comparisons::check_comparable;
 use super::expressions::{bare, deeper, written_number};
+use super::padding::Padding;
 use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
 use super::term::{Kind, Origin, Term, list};
 use super::{Result, Stop, Translator, folded, refuse_any, rejected, unsupported};
@@ -162,8 +163,9 @@ impl Translator<'_> {
         }
         for (one, other) in left.columns.iter_mut().zip(&mut right.columns) {
             let kind = common_kind([one.term.kind, other.term.kind])?;
-            one.term = self.coerce_to_kind(one.term.clone(), kind)?;
-            other.term = self.coerce_to_kind(other.term.clone(), kind)?;
+            let padding = Padding::of_choice([&one.term, &other.term]);
+            one.term = self.as_choice(one.term.clone(), kind, padding)?;
+            other.term = self.as_choice(other.term.clone(), kind, padding)?;
             one.term.not_null &= other.term.not_null;
             one.term.is_whole &= other.term.is_whole;
             if word != "UNION ALL" {

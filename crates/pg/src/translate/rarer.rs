@@ -27,7 +27,9 @@ impl Translator<'_> {
                 )
             }
             ("concat_ws", [_, _, ..]) => {
-                let text = |term: &Term| self.convert(term.clone(), Type::Text, Context::Explicit);
+                let text = |term: &Term| {
+                    self.convert(term.clone().with_spaces(), Type::Text, Context::Explicit)
+                };
                 let texts = arguments.iter().map(text).collect::<Result<Vec<_>>>()?;
                 Term::new(format!("concat_ws({})", list(&texts, plain)), Type::Text)
             }

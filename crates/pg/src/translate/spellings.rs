@@ -8,10 +8,6 @@ use super::term::{Origin, Term};
 use super::{Result, Translator};
 use crate::types::Type;
 
-/// The ways in which programs write a boolean.
-const BOOLEANS: &str = "0, 1, 't', 'f', 'T', 'F', 'true', 'false', 'True', 'False', 'TRUE', 'FALSE', \
-    'y', 'n', 'Y', 'N', 'yes', 'no', 'Yes', 'No', 'YES', 'NO', 'on', 'off', 'On', 'Off', 'ON', 'OFF'";
-
 /// Any translated aggregate or window function has one of these in it.
 const AGGREGATES: &[&str] = &[" OVER ", "count(", "max(", "min(", "string_agg(", "sum("];
 
@@ -55,14 +51,15 @@ impl Index {
             "SELECT k.{column} FROM {relation} AS k WHERE {earlier}{sorted} > \
              pg_next_spelling(\"#w\".wanted, {oid}, {folds}, \"#w\".found) ORDER BY {sorted} LIMIT 1"
         );
-        let blob = match kind {
+        let not_text = match kind {
             Type::Uuid => " UNION ALL SELECT unhex(wanted, '-') FROM \"#w\" WHERE found = ''",
+            Type::Bool => " UNION ALL SELECT wanted FROM \"#w\" WHERE found = ''",
             _ => "",
         };
         format!(
             "WITH RECURSIVE \"#w\" (wanted, found) AS (SELECT * FROM (VALUES {}) UNION \
              SELECT wanted, ({next}) FROM \"#w\" WHERE found NOT NULL ORDER BY 1) \
-             SELECT found FROM \"#w\" WHERE found IS NULL OR pg_regular_if_valid(found, {oid}) = wanted{blob}",
+             SELECT found FROM \"#w\" WHERE found IS NULL OR pg_regular_if_valid(found, {oid}) = wanted{not_text}",
             starts.join(", ")
         )
     }
@@ -169,10 +166,6 @@ impl Translator<'_> {
             let own = if index.ignores_case { "NOCASE" } else { "BINARY" };
             tests += &match *kind {
                 None => format!("k.{name} = ({value}) AND "),
-                Some(Type::Bool) => format!(
-                    "k.{name} IN ({BOOLEANS}) AND pg_regular_if_valid(k.{name}, {}) = ({value}) AND ",
-                    Type::Bool.oid()
-                ),
                 Some(kind) => {
                     format!(
                         "k.{name} COLLATE {own} IN ({}) AND ",

@@ -138,6 +138,7 @@ impl Term {
         let collation = match self.kind {
             Kind::Known(Type::Numeric) => "pg_numeric",
             Kind::Known(Type::Interval) => "pg_interval",
+            _ if self.padding == Padding::Loose => "pg_char",
             _ if self.sql.contains(" COLLATE pg_") => "BINARY",
             _ => return self.sql.clone(),
         };

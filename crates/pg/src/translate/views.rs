@@ -28,22 +28,33 @@ pub(crate) fn query_of<'t>(view: &'t [Token<'t>]) -> &'t [Token<'t>] {
     &view[outermost(view).find(|(_, token)| token.is("AS")).map_or(view.len(), |(at, _)| at + 1)..]
 }
 
-/// The translation of a view's query, or why it has none. Nothing if PostgreSQL would reject it.
-pub(crate) fn translate_view(
+/// Whether SQLite, which runs a view's query as it is written, lacks PostgreSQL's errors, its exact
+/// decimals, its time or its `char`. The error names what keeps such a view from being translated.
+pub(crate) fn needs_translation(
     source: &str,
     query: &[Token],
     schema: &Schema,
-) -> Option<crate::error::Result<String>> {
-    match Translator::new(source, schema, &STORED).stored_query(source, query) {
+    has_arithmetic: bool,
+) -> std::result::Result<bool, String> {
+    let mut translator = Translator::new(source, schema, &STORED);
+    let refusal = match translator.stored_query(source, query).map(|select| select.render()) {
         // A translation is nested more deeply than its text, and may be too much for SQLite.
-        Ok(select) => {
-            let sql = select.render();
-            let error = schema.describe(&sql).err().filter(|error| !error.is_mistake());
-            Some(error.map_or(Ok(sql), |_| Err(Error::unsupported("so long an expression"))))
+        Ok(sql) if schema.describe(&sql).is_err_and(|error| !error.is_mistake()) => {
+            Error::unsupported("so long an expression")
         }
-        Err(Stop::Refused(error)) => Some(Err(error)),
-        Err(Stop::NotPostgres(_)) => None,
-    }
+        Ok(sql) => {
+            let differs = ["pg_only(", "pg_unpadded(", "pg_char"].iter().any(|it| sql.contains(it));
+            return Ok(has_arithmetic || differs || translator.takes_time || translator.heeds_zone);
+        }
+        Err(Stop::Refused(error)) => error,
+        Err(Stop::NotPostgres(_)) => return Ok(false),
+    };
+    let what = match query.iter().any(|token| token.is("current_date")) {
+        true => "current_date",
+        false if has_arithmetic => "arithmetic",
+        false => return Ok(false),
+    };
+    Err(format!("{what} beside {}", refusal.message.trim_end_matches(" is not supported")))
 }
 
 impl<'a> Translator<'a> {

@@ -20,7 +20,7 @@ pub type Outcome = Result<(Vec<String>, Vec<Vec<Cell>>), String>;
 impl Typed {
     pub fn with(ddl: &str) -> Self {
         let mut node = Node::with(ddl);
-        meshrow_values::install(&mut node.conn, |_, _| Ok(())).unwrap();
+        meshrow_values::install(&mut node.conn, |_, _| Ok(()), || (u64::MAX, "")).unwrap();
         Self { normaliser: Normaliser::new(&node.catalog()), node }
     }
 

@@ -94,6 +94,7 @@ pub(crate) fn note_value(bytes: usize) {
     if let Some(effort) = EFFORT.get().filter(|effort| bytes > effort.longest) {
         EFFORT.set(Some(Effort { longest: bytes, ..effort }));
         limit_patterns(effort.conn, effort.steps / bytes as u64);
+        super::overtime::note_value(bytes);
     }
 }
 
@@ -124,17 +125,17 @@ pub fn too_long(message: &str) -> Option<ApiError> {
     (message == LONG_PATTERN || message == own).then(|| ApiError::new(Code::Timeout, own))
 }
 
+/// The steps that a call of one of [`meshrow_values`]' functions may take, and its error after them.
+pub fn allowance() -> (u64, &'static str) {
+    (EFFORT.get().map_or(u64::MAX, |it| it.steps), TOO_LONG.to_str().unwrap_or_default())
+}
+
 /// Decides on a call of one of [`meshrow_values`]' functions, which work in Rust's memory.
 pub fn admit_call(name: &str, lengths: &[usize]) -> Result<Reservation, String> {
     /// The arguments, the result and what lies between.
     const COPIES: usize = 5;
     /// A document that is taken apart takes this much for each byte, up to the second number.
     const FOR_JSON: (usize, usize) = (50, 64 << 20);
-    if let ("pg_json_contains", &[whole, part]) = (name, lengths)
-        && !is_allowed([whole, part], 1)
-    {
-        return Err(TOO_LONG.to_string_lossy().into());
-    }
     let may_parse = ["pg_json", "pg_cast"].iter().any(|start| name.starts_with(start));
     let parsed = |length: usize| if may_parse { FOR_JSON.1.min(FOR_JSON.0 * length) } else { 0 };
     let bytes = lengths.iter().map(|length| parsed(*length).max(COPIES * length)).sum();

@@ -8,6 +8,7 @@ mod descriptors;
 mod disk;
 mod effort;
 mod heap;
+mod overtime;
 mod statement;
 mod temporary;
 mod tidy;
@@ -17,12 +18,15 @@ pub(crate) use self::disk::Appetite;
 pub(crate) use self::disk::check_room;
 pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
 pub(crate) use self::effort::{NOTED_BYTES, note_value};
-pub use self::effort::{STEPS_ALONE, STEPS_SHARED, admit_call, bound_functions, bounded, too_long};
+pub use self::effort::{
+    STEPS_ALONE, STEPS_SHARED, admit_call, allowance, bound_functions, bounded, too_long,
+};
 pub use self::heap::{
     Reservation, check, check_rest, check_to_keep, is_exhausted, memory, reserve, reserve_for_row,
     reserve_to_encode, set_memory, token_bytes, used,
 };
 pub(crate) use self::heap::{count, weight};
+pub(crate) use self::overtime::{is_overtime, watched};
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;

@@ -147,7 +147,7 @@ unsafe impl GlobalAlloc for Counted {
 
 /// A refused block has not been touched, so it never took any memory.
 unsafe extern "C" fn malloc(bytes: c_int) -> *mut c_void {
-    if !budget::may_descend() {
+    if !budget::may_descend() || budget::is_overtime() {
         return ptr::null_mut();
     }
     if bytes as usize > budget::NOTED_BYTES {

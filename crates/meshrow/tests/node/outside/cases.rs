@@ -219,6 +219,18 @@ fn the_manuals_way_to_copy_the_file_ends_under_writes_and_can_found_a_fleet() {
     assert_whole(copy.path(), &start(copy.path()), "49999|49999|0.0");
 }
 
+/// A known issue of SQLite 3.40, which is the machine's own on Debian 12.
+#[test]
+#[should_panic(expected = "values were supplied")]
+fn known_issue_that_an_old_sqlite_cannot_vacuum_a_table_with_a_check_and_a_generated_column() {
+    let (dir, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    let node = start(dir.path());
+    let table = "CREATE TABLE t (id PRIMARY KEY, up BOOLEAN, next AS (id + 1))";
+    node.http.post("/v1/migrations", serde_json::json!([table])).ok();
+    let sql = format!("VACUUM INTO '{}/data.db'", copy.path().display());
+    assert_eq!(Program::open(dir.path()).ask(&sql), "");
+}
+
 /// SQLite 3.40 cannot do this to a file that it may only read.
 #[test]
 fn a_backup_gives_a_writable_copy_of_a_table_with_a_check_and_a_generated_column() {

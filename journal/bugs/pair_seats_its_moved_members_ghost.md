@@ -12,6 +12,8 @@
 A member now counts as down once another has started there.
 
 **By design,** the former member stays a member until it is retired, and holds pruning back. Its original may only be cut off, with writes that nobody else holds.
+No node can retire it on proof: a moved disk and a clone have the same bytes and no mark, and a gone original is as silent as a stopped one. A probe of the old address shows only that nothing runs there now,
+and a timer strands the writes of an original that is down for longer. Only an operator knows, and says so with `--trust-disk` or `member retire`.
 
 **Tests.** `doubles::images::a_pair_keeps_its_one_voter_when_the_other_disk_moves` in the simulator, and `images::voters_that_swap_addresses_at_a_boot_leave_no_seat_with_their_former_members`
 on real processes. The simulator names a node after its address, so there a swap is two replacements, and passed without the fix.

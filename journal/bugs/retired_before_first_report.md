@@ -13,7 +13,6 @@ voided. So when an ended run has rows, the writer puts a report in the same sync
 
 Keeping the earlier report in the ledger would have changed the format, and made the ledger depend on the order in which a branch arrives.
 
-**Cost.** One more small transaction at most restarts. A power cut that tears the log between those two records still loses the proof, if the run before was
-also unknown to the fleet and had rows.
+**Cost.** One more small transaction at most restarts. A power cut between those two records [lost the proof too](power_cut_between_start_and_report.md).
 
 **Test.** `holders::a_strict_write_survives_on_a_retired_disk_whose_last_run_never_reported`, in the simulator's suite. It fails without the fix.

@@ -10,7 +10,11 @@ the retry then added one more.
 **Fix.** A keyed transaction carries a 64-bit hash of its key. A node that gets one of its own member's from a peer keeps the hash with its replies, and answers a repeat with 409, which says that
 the write was committed. The hash travels as a dependency on time zero, which earlier releases take as met and pass on.
 
-**What is open.** A node that catches up by a snapshot gets only the last 4 MiB of transactions with it, and so only their keys. For more, every node would have to keep every other's keys.
+**Snapshots.** One brings only its last 4 MiB of transactions, and so only their keys. A node took one whenever that was quicker, from about 16 MB. A disk that lacks transactions of its own
+member now replays its peers' logs for as long as those reach back, which is 64 MiB to 1 GiB. It may so start later.
+
+**What is open.** Beyond the logs, no disk has those keys. Every node would have to keep every other's latest 200,000, which is gigabytes in a large fleet and one more insert on each node for each keyed write.
+Refusing unknown keys instead would refuse all new ones too, for good.
 
 **Clones.** A cloned directory answers with the keys that its original had used. That stays: it holds those writes, so running them again would be wrong, and a directory that has only moved cannot be told from it.
 

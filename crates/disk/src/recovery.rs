@@ -6,7 +6,7 @@ use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::recovery::{self, Bookmark, Entry, LogExtent, Pairing, Replayed};
 use meshrow_core::txn::Txn;
-use meshrow_log::{Log, Options, Position};
+use meshrow_log::{Cut, Log, Options, Position};
 use meshrow_store::Database;
 use rusqlite::{Connection, OpenFlags};
 
@@ -61,7 +61,7 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
         // The file may be older than what the node has shown.
         replica.db.set_hidden(true)?;
     }
-    replay(&mut replica)?;
+    replay(dir, options, &mut replica, identity.as_ref().map(|it| it.member))?;
 
     let doubt = match &identity {
         Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.ledger)?,
@@ -128,15 +128,43 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
 }
 
 /// Brings the ledger, and then the tables, up to the end of the log.
-fn replay(replica: &mut Replica) -> Result<(), Error> {
+///
+/// If that is a start of `member` without the report that was written with it, their sync never
+/// ended. The start is then dropped too, since alone it would void the member's earlier reports.
+fn replay(
+    dir: &Directory,
+    options: &Options,
+    replica: &mut Replica,
+    member: Option<MemberId>,
+) -> Result<(), Error> {
     let (log_id, saved, applied) = (replica.log.id(), replica.saved(), replica.applied());
     let entries = replica.log.reader().replay(saved)?.map(|record| {
         let (end, record) = record?;
         let txn = Txn::decode(record.payload).map_err(|why| Replica::broken(&why.to_string()))?;
         Ok(Entry { end, txn, note: record.note })
     });
+    let (end, mut before, mut start) = (replica.log.end(), saved, None);
+    let entries = entries.filter_map(|entry: Result<Entry<Bytes>, Error>| match entry {
+        Ok(last) if last.end == end && end > applied && last.txn.id().version == 1 => {
+            start = Some(last);
+            None
+        }
+        other => Some(other.inspect(|entry| before = entry.end)),
+    });
     replica.begin()?;
     recovery::replay(replica, Bookmark { log_id, saved, applied }, entries)?;
+    match (start, member) {
+        (Some(start), Some(member)) if replica.ledger.comes_with_report(member, &start.txn) => {
+            Cut::drop_from(&dir.log_path(), before)?;
+            let reopened = Log::open(&dir.log_path(), options.clone())?;
+            replica.log = reopened.ok_or_else(|| Replica::broken("it is missing"))?.0;
+        }
+        (Some(start), _) => {
+            let rest = Bookmark { log_id, saved: before, applied: replica.applied() };
+            recovery::replay(replica, rest, [Ok(start)])?;
+        }
+        (None, _) => {}
+    }
     replica.commit()
 }
 
@@ -175,7 +203,7 @@ impl Replayed for Replica {
 #[cfg(test)]
 mod tests {
     use meshrow_core::author::Author;
-    use meshrow_core::control::Card;
+    use meshrow_core::control::{Card, Control, Report};
     use meshrow_core::ids::{FleetId, OriginId};
     use meshrow_core::ledger::Ledger;
 
@@ -203,10 +231,49 @@ mod tests {
         drop(replica);
 
         let (mut replica, _) = pair(&dir, &options).unwrap();
-        replay(&mut replica).unwrap();
+        replay(&dir, &options, &mut replica, None).unwrap();
         let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
         let saved = bookmarks.saved.ledger.clone();
         let told = LedgerTail::read(&replica.db, bookmarks).unwrap_or(saved);
         assert!(told.contains(second.id()));
+    }
+
+    #[test]
+    fn a_start_is_dropped_if_a_power_cut_took_the_report_that_was_written_with_it() {
+        for (has_rows, has_report, is_kept) in
+            [(true, false, false), (true, true, true), (false, false, true)]
+        {
+            let temp = tempfile::tempdir().unwrap();
+            let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
+            let address = ([127, 0, 0, 1], 1).into();
+            let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
+            dir.found(card.clone(), 5).unwrap();
+            let Recovered { mut replica, member, .. } = recover(&dir, &options).unwrap();
+            let mut earlier = Author::new(*replica.ledger.origins().keys().next().unwrap());
+            let report = || Control::Report(Report::default());
+            replica.begin().unwrap();
+            if has_rows {
+                let stamp = earlier.next_stamp(&replica.ledger, 6).unwrap();
+                let rows = earlier.rows(&replica.ledger, stamp, &[], Bytes::from_static(b"rows"));
+                replica.record(&rows, &[]).unwrap();
+            }
+            replica.sync().and_then(|()| replica.commit()).unwrap();
+
+            let mut author = Author::new(OriginId(1));
+            let drafts =
+                [Control::Start { member, card }].into_iter().chain(has_report.then(report));
+            for draft in drafts {
+                let txn = author.control(&replica.ledger, 7, draft).unwrap();
+                replica.record(&txn, &[]).unwrap();
+            }
+            replica.log.sync().unwrap();
+            drop(replica);
+            for _ in 0..2 {
+                let again = recover_in_place(&dir, &options).unwrap();
+                assert_eq!((again.member, again.warning), (member, None));
+                assert_eq!(again.replica.ledger.version(OriginId(1)) > 0, is_kept);
+                assert_eq!(again.replica.log.reader().last_version(OriginId(1)).is_some(), is_kept);
+            }
+        }
     }
 }

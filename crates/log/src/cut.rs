@@ -8,8 +8,9 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use crate::segment::Segment;
-use crate::{Error, Record, files, format, scan};
+use crate::mark::Mark;
+use crate::segment::{self, Segment};
+use crate::{Error, Position, Record, files, format, scan};
 
 const NEW: &str = "cut";
 const KEPT: &str = "lost";
@@ -32,6 +33,18 @@ impl Cut {
         };
         copy().unwrap_or_else(|error| tracing::warn!("cannot keep the log's end: {error}"));
         files::sync_dir(dir)
+    }
+
+    /// Drops the newest segment's records from `position` on, for a caller that knows them to be only
+    /// a part of their batch. The log must then be opened again.
+    pub fn drop_from(dir: &Path, position: Position) -> io::Result<()> {
+        let Some(&start) = segment::list(dir)?.last() else { return Ok(()) };
+        // The mark may never say too much, so it goes first.
+        let mark = Mark::open_file(dir)?;
+        mark.set_len(0).and_then(|()| mark.sync_all())?;
+        let file = File::options().write(true).open(segment::path(dir, start))?;
+        file.set_len(position.saturating_sub(start).max(format::SEGMENT_HEADER))?;
+        file.sync_all()
     }
 
     /// Those of the log in `dir`, oldest first.

@@ -159,6 +159,7 @@ impl Engine {
         }
         if self.double.is_doubted() {
             gate.on_rolled_back();
+            self.repair.on_rolled_back();
             self.council.on_rolled_back();
         }
         let is_alive = |peer| self.overlay.is_alive(peer);

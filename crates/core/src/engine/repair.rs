@@ -66,6 +66,8 @@ pub struct Repair {
     /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
     merging_until: Micros,
     snapshot: Snapshot,
+    /// Whether the disk has lost transactions of its own member.
+    is_rolled_back: bool,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<SocketAddr>>,
     /// While behind the fleet's seals or decrees: how far it has got, and since when.
@@ -116,6 +118,7 @@ impl Repair {
             last_snapshot: (0, 0),
             merging_until: 0,
             snapshot: Snapshot::Unneeded(0),
+            is_rolled_back: false,
             donors: None,
             trailing: None,
             scan_at: None,
@@ -161,6 +164,16 @@ impl Repair {
             || self.is_snapshot_running()
             || self.pulls.deadline().is_some()
             || self.gaps.values().any(|gap| gap.tries > 0)
+    }
+
+    pub fn on_rolled_back(&mut self) {
+        self.is_rolled_back = true;
+    }
+
+    /// Only its own transactions tell a rolled-back disk which idempotency keys it has used. So it
+    /// takes no snapshot just to start sooner.
+    fn may_save_time(&self, ready: bool) -> bool {
+        ready || !self.is_rolled_back
     }
 
     fn scan_by(&mut self, at: Micros) {
@@ -268,6 +281,7 @@ impl Repair {
                     (view.seen_at, view.pull_at) = (now, Some(now));
                 }
                 forecast::is_too_much(left, around.ready)
+                    && self.may_save_time(around.ready)
                     && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
             }
         }
@@ -286,7 +300,8 @@ impl Repair {
         let (began, ended) = self.last_snapshot;
         let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
         let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
-        self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()).then_some(donor)
+        (self.may_save_time(ready) && self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()))
+            .then_some(donor)
     }
 
     /// Asks for this peer's snapshot, unless another is on its way.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use super::{Ledger, Origin};
+use super::{Ledger, Origin, Verdict};
 use crate::control::{Control, Report, digest};
 use crate::ids::{MemberId, Micros, OriginId, Stamp};
 use crate::txn::Txn;
@@ -113,6 +113,17 @@ impl Ledger {
     pub fn report_with_start(&self) -> Option<Report> {
         let is_needed = self.origins.iter().any(|(id, held)| held.has_rows() && self.is_ended(*id));
         is_needed.then(|| Report { heard: self.heard(), ..Report::default() })
+    }
+
+    /// Whether this is a start of `member` that is ready, and is synced only together with a report.
+    pub fn comes_with_report(&self, member: MemberId, txn: &Txn) -> bool {
+        matches!(txn.control(), Some(Control::Start { member: starter, .. }) if *starter == member)
+            && self.check(txn) == Verdict::Ready
+            && {
+                let mut started = self.clone();
+                started.apply(txn);
+                started.report_with_start().is_some()
+            }
     }
 
     /// What a report must depend on: where each ended origin or replaced member stops, and the

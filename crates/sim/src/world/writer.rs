@@ -37,6 +37,8 @@ pub struct Jobs {
     clock: Duration,
     /// A slow writer begins no batch before this.
     free_at: Micros,
+    /// Whether the run's start has been among them.
+    has_start: bool,
 }
 
 impl Jobs {
@@ -117,6 +119,11 @@ impl Storage for Model<'_> {
     }
 
     fn record(&mut self, txn: &Txn) -> Result<(), PowerCut> {
+        let disk = self.world.disk(self.host);
+        if self.power == 1 && disk.ledger.comes_with_report(disk.member, txn) {
+            // Recovery drops a start that has lost its report.
+            return Err(PowerCut);
+        }
         self.world.commit(self.host, txn);
         self.now += JOB_TIME + Duration::from_micros(txn.rows().len() as u64 / 4);
         (self.unsynced, self.unshown) = (self.unsynced + 1, self.unshown + 1);
@@ -182,13 +189,22 @@ impl Storage for Model<'_> {
 }
 
 impl World {
+    /// Whether the node's start waits for its writer.
+    pub fn is_about_to_start(&self, host: Host) -> bool {
+        let run = self.machines[host].run.as_ref();
+        !self.answers(host) && run.is_some_and(|run| run.jobs.has_start)
+    }
+
     pub(super) fn submit(&mut self, host: Host, job: Job) {
         let since = Duration::from_micros(self.now());
         let jobs = &mut self.run_mut(host).jobs;
         let was_idle = jobs.is_idle();
         match job {
             Job::Apply(txn) => jobs.schedule.push_replication(Replication::Apply(txn)),
-            Job::Author(draft) => jobs.schedule.push_replication(Replication::Author(draft)),
+            Job::Author(draft) => {
+                jobs.has_start |= matches!(draft, Control::Start { .. });
+                jobs.schedule.push_replication(Replication::Author(draft))
+            }
             Job::SaveVote(vote) => jobs.votes.push(vote),
             Job::Write(statements, mode) => {
                 let _refused = jobs.schedule.push_write(Write { statements, mode, since });

@@ -1,4 +1,4 @@
-//! Disks that hold less than their machines have shown.
+//! Disks that hold less than their machines have shown or written.
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -37,6 +37,34 @@ fn a_rolled_back_disk_cannot_make_up_for_a_lost_delete_with_other_writes() {
         (10..30).try_for_each(|key| world.commit(2, Upsert(1, key)).map(drop))?;
         world.network.heal(cut);
         assert_waits_among(world, &[2, 3, 4])
+    });
+}
+
+/// n4 is the last holder of n5's strict write. It writes in a run that no peer knows, loses power at
+/// its next start, and is retired before it returns.
+#[test]
+fn a_power_cut_between_a_start_and_its_report_strands_no_strict_write() {
+    play(7, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        world.run(10 * SECOND)?;
+        let cut = world.isolate(&[4, 5, 6]);
+        assert!(world.commit_strict(5, Upsert(1, 7))?);
+        (4..7).for_each(|host| world.kill(host));
+        world.start(4)?;
+        world.run(SECOND)?;
+        world.commit(4, Upsert(1, 8))?;
+        world.kill(4);
+        world.boot(4);
+        world.just_until(|world| world.is_about_to_start(4))?;
+        world.reboot(4);
+        for host in [4, 5] {
+            world.must_retire(0, world.disk(host).member)?;
+        }
+        (5..7).for_each(|host| drop(world.destroy(host)));
+        world.network.heal(cut);
+        world.boot(4);
+        world.until("everywhere", |world| world.holders(7) == world.living())
     });
 }
 

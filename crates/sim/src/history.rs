@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use meshrow_core::control::Decree;
+use meshrow_core::control::{Admission, Decree};
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Row, RowKey, Tables, Value, oracle};
 
@@ -145,6 +145,12 @@ pub struct History {
     pub starts: BTreeMap<OriginId, (MemberId, Micros)>,
 }
 
+impl Passed {
+    fn admissions(&self) -> &[Admission] {
+        if let Decree::Admit(batch) = &self.decree { batch } else { &[] }
+    }
+}
+
 impl Write {
     pub fn is_in(&self, held: &Holdings) -> bool {
         held.get(&self.id.origin).is_some_and(|count| self.serial <= *count)
@@ -180,11 +186,36 @@ impl History {
         }
     }
 
+    /// The decrees up to `digest`, newest first.
+    pub fn decrees_to(&self, digest: u64) -> impl Iterator<Item = &Passed> {
+        successors(self.decrees.get(&digest), |next| self.decrees.get(&next.after))
+    }
+
+    /// The time up to which those decrees have sealed the past.
+    pub fn sealed_to(&self, digest: u64) -> Micros {
+        let point = |passed: &Passed| match &passed.decree {
+            Decree::Seal(seal) => Some(seal.point),
+            _ => None,
+        };
+        self.decrees_to(digest).find_map(point).unwrap_or(0)
+    }
+
+    /// The members whose writes are `held` or whom those decrees admit, less any that was ever
+    /// retired or replaced.
+    pub fn surely_members(&self, held: &Holdings, digest: u64) -> BTreeSet<MemberId> {
+        let authors = held.keys().filter_map(|origin| Some(self.starts.get(origin)?.0));
+        let admitted = self.decrees_to(digest).flat_map(Passed::admissions);
+        let is_replaced = |id: &MemberId| {
+            self.decrees.values().flat_map(Passed::admissions).any(|it| it.replaces.contains(id))
+        };
+        let known = authors.chain(admitted.map(|it| it.candidate.member));
+        known.filter(|id| !self.retired.contains(id) && !is_replaced(id)).collect()
+    }
+
     /// It goes by the decrees' text alone, not by any node's ledger.
     fn is_left_out(&self, stamp: Stamp, digest: u64) -> bool {
         let Some(&(member, started)) = self.starts.get(&stamp.origin) else { return false };
-        let latest = self.decrees.get(&digest);
-        let decrees: Vec<_> = successors(latest, |next| self.decrees.get(&next.after)).collect();
+        let decrees: Vec<_> = self.decrees_to(digest).collect();
         let (mut retired, mut born) = (false, false);
         for passed in decrees.into_iter().rev() {
             match &passed.decree {

@@ -87,17 +87,8 @@ impl World {
         living
     }
 
-    /// A voter that has not recovered its votes. [`Self::can_decide`] takes each one's word for that,
-    /// so none may be left once all are back.
-    pub(crate) fn unrecovered(&self) -> Option<String> {
-        self.living().into_iter().find_map(|host| {
-            let (Disk { member, ledger, .. }, run) = (self.disk(host), &self.machines[host].run);
-            (ledger.voters().contains(member) && !run.as_ref()?.engine.has_recovered_votes())
-                .then(|| format!("n{host} has not recovered its votes"))
-        })
-    }
-
     /// Whether enough voters are left to pass a decree, even if any one of them has restarted.
+    /// [`Self::check_recovers`] holds each voter to account for what it says of its own votes.
     pub(crate) fn can_decide(&self) -> bool {
         let living = self.living();
         let insiders = living.iter().filter(|host| self.state(**host) != Some(State::Outcast));

@@ -1,5 +1,7 @@
 //! The promises, checked against what the tables show and what clients were told.
 
+mod recovery;
+
 use std::collections::BTreeSet;
 
 use meshrow_core::control::Decree;
@@ -32,6 +34,8 @@ pub struct Startup {
     pub senders: BTreeSet<(Host, MemberId)>,
     /// It has heard from a node that knows that its clone has gone on in its name.
     pub is_told_of_clone: bool,
+    /// Since when it has had all that it needs to recover its votes, and has not.
+    pub in_touch_since: Option<Micros>,
 }
 
 impl World {
@@ -50,13 +54,23 @@ impl World {
         Startup {
             returning,
             admitted_by: 0,
-            is_assured: self.assurance(host).covers(ledger),
+            is_assured: self.is_assured(host),
             undisturbed: floor.is_some(),
             floor,
             heard_at: self.now(),
             senders: BTreeSet::new(),
             is_told_of_clone: false,
+            in_touch_since: None,
         }
+    }
+
+    /// Only for a disk that was tampered with does this ask the mark, and [`Self::check_mark`]
+    /// compares that answer with the tables.
+    fn is_assured(&self, host: Host) -> bool {
+        let (machine, Disk { member, ledger, past, .. }) = (&self.machines[host], self.disk(host));
+        machine.is_trusted
+            || machine.marks.contains_key(member)
+                && (!past.tampered || self.assurance(host).covers(ledger))
     }
 
     pub(super) fn on_state(&mut self, host: Host, mut state: State) {
@@ -100,6 +114,10 @@ impl World {
         }
         self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });
         self.check_admitted(host);
+        // Without one, its next start would be excused from answering alone.
+        if !self.machines[host].marks.contains_key(&self.disk(host).member) {
+            self.violate(Check::Local, format!("n{host} answers, and has left no mark"));
+        }
         self.machines[host].is_trusted = false;
         self.disk_mut(host).past.served = true;
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
@@ -116,11 +134,8 @@ impl World {
         starts.any(|(of, start)| *of == member && ledger.holds(*start))
     }
 
-    /// Runs at each tick of a node.
-    pub(super) fn check_serves_alone(&mut self, host: Host) {
-        if self.run_mut(host).state == State::Ready {
-            return;
-        }
+    /// Whether every other node answers, and no fault keeps the host from any.
+    pub(super) fn is_calm_for(&self, host: Host) -> bool {
         let (now, weather) = (self.now(), self.network.weather);
         let reachable = |peer| {
             self.answers(peer)
@@ -128,9 +143,17 @@ impl World {
                 && !self.network.is_cut(host, peer)
                 && !self.network.is_cut(peer, host)
         };
-        let calm = weather.loss + weather.reordering == 0.0
+        weather.loss + weather.reordering == 0.0
             && !self.network.is_congested(now)
-            && self.living().into_iter().all(|peer| peer == host || reachable(peer));
+            && self.living().into_iter().all(|peer| peer == host || reachable(peer))
+    }
+
+    /// Runs at each tick of a node.
+    pub(super) fn check_serves_alone(&mut self, host: Host) {
+        if self.run_mut(host).state == State::Ready {
+            return;
+        }
+        let (now, calm) = (self.now(), self.is_calm_for(host));
         let past = &self.disk(host).past;
         let intact = past.served && !past.tampered && !self.settings.waits_for_voters;
         let run = self.run_mut(host);
@@ -298,13 +321,17 @@ impl World {
         });
     }
 
+    pub(super) fn may_be_cast_out(&self, host: Host) -> bool {
+        let Disk { member, past, .. } = self.disk(host);
+        !past.served
+            || past.tampered
+            || self.history.retired.contains(member)
+            || self.history.usurped.contains(member)
+    }
+
     /// A node is about to give up its state, which strands whatever only it holds.
     pub(super) fn check_cast_out(&mut self, host: Host) {
-        let Disk { member, past, .. } = self.disk(host);
-        let must = past.tampered
-            || self.history.retired.contains(member)
-            || self.history.usurped.contains(member);
-        if past.served && !must {
+        if !self.may_be_cast_out(host) {
             self.violate(
                 Check::Stranding,
                 format!("n{host} is cast out, though it is an intact member"),

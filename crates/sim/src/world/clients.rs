@@ -298,7 +298,12 @@ impl World {
         });
         match &result {
             Ok(number) => {
-                if self.disk(host).ledger.was_decreed(*number, &decree) != Some(true) {
+                let digest = self.disk(host).ledger.latest_digest();
+                if !self
+                    .history
+                    .decrees_to(digest)
+                    .any(|it| it.number == *number && it.decree == decree)
+                {
                     self.violate(
                         Check::Decrees,
                         format!("n{host} said that {decree:?} is decree {number}"),

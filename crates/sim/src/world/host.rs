@@ -208,6 +208,7 @@ impl World {
             self.violate(Check::Health, format!("n{host} keeps asking for a tick at once"));
         }
         self.check_serves_alone(host);
+        self.check_recovers(host);
         self.drain(host);
     }
 

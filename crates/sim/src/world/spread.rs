@@ -17,16 +17,22 @@ const SAMPLES: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct Spread {
-    /// By request: the token, and the runs that were up when it was made.
-    waits: BTreeMap<u64, (Token, Vec<Awaited>)>,
+    /// By request.
+    waits: BTreeMap<u64, Wait>,
     /// Newest first.
     samples: VecDeque<Sample>,
     /// How the latest wait ended, and when.
     pub last_wait: Option<(Reached, Micros)>,
 }
 
-/// A run, and whether its disk had a copy.
-type Awaited = (Host, OriginId, bool);
+#[derive(Debug)]
+struct Wait {
+    token: Token,
+    /// What its node's tables held.
+    held: Holdings,
+    /// The runs that were up, and whether each one's disk had a copy.
+    runs: Vec<(Host, OriginId, bool)>,
+}
 
 /// What each running node held at one moment.
 #[derive(Debug)]
@@ -72,25 +78,33 @@ impl World {
         }
         let (request, token) = (self.next_serial(), Token::from(self.disk(host).ledger.position()));
         let runs = self.runs().into_iter().map(|(it, run)| (it, run, self.has_copy(it))).collect();
-        self.history.spread.waits.insert(request, (token.clone(), runs));
+        let wait = Wait { token: token.clone(), held: self.held(host), runs };
+        self.history.spread.waits.insert(request, wait);
         let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
         self.notify(host, Event::Await { request, goal, timeout: WAIT_TIME });
     }
 
     pub(super) fn on_reached(&mut self, host: Host, request: u64, reached: &Reached) {
-        let Some((token, runs)) = self.history.spread.waits.remove(&request) else {
+        let Some(Wait { token, held, runs }) = self.history.spread.waits.remove(&request) else {
             return self.violate(Check::Tokens, format!("n{host} ended a wait twice"));
         };
         self.count(if reached.is_enough { "wait: reached all" } else { "wait: timed out" });
         self.history.spread.last_wait = Some((reached.clone(), self.now()));
-        let counted: Vec<_> =
-            self.run_mut(host).engine.ledger().answerable().map(|it| it.0).collect();
+        // The engine may add to those whom it answers for, and cannot leave any out.
+        let mut counted =
+            self.history.surely_members(&held, self.disk(host).ledger.latest_digest());
+        counted.extend(self.run_mut(host).engine.ledger().answerable().map(|it| it.0));
+        let lacks = |other: Host| {
+            let (ledger, mut due) = (&self.disk(other).ledger, held.clone());
+            self.history.drop_sealed_off(&mut due, ledger.latest_digest());
+            lacking(&self.held(other), &due).is_some() || !ledger.covers(&token)
+        };
         let untrue = runs.into_iter().find(|&(other, origin, had_copy)| {
             let is_claimed = |id| counted.contains(&id) && !reached.missing.contains(&id);
             // A twin may answer in its name, and be gone before the wait ends.
             let is_excused = |id| had_copy && self.history.usurped.contains(&id);
             self.sole_member(other, origin).is_some_and(|id| is_claimed(id) && !is_excused(id))
-                && !self.disk(other).ledger.covers(&token)
+                && lacks(other)
         });
         if let Some((other, ..)) = untrue {
             self.violate(Check::Tokens, format!("n{host} says that n{other} holds what it lacks"));

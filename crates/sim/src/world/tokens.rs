@@ -11,7 +11,7 @@ use meshrow_core::token::{Position, Token};
 
 use super::World;
 use super::clients::Outcome;
-use crate::history::{End, Holdings, holdings, lacking};
+use crate::history::{End, Holdings, Passed, holdings, lacking};
 use crate::network::Host;
 use crate::verdict::Check;
 
@@ -65,11 +65,12 @@ impl World {
 
     fn untrue_token(&self, host: Host, held: &Holdings) -> Option<String> {
         let (ledger, tokens) = (&self.disk(host).ledger, &self.history.tokens);
+        let is_closed_out = ledger.is_closed_out() && self.may_be_cast_out(host);
         // A retirement, a rollback or force can leave out of history what a token's issuer held.
         let is_whole = |issued: &Holdings| {
             let mut kept = issued.clone();
             self.history.drop_sealed_off(&mut kept, ledger.latest_digest());
-            kept == *issued && !ledger.is_closed_out()
+            kept == *issued && !is_closed_out
         };
         for Issued { token, held: issued, decree } in &tokens.issued {
             let has_decrees = ledger.decree_digest(decree.0) == Some(decree.1);
@@ -77,7 +78,7 @@ impl World {
                 (true, Some(lack)) if is_whole(issued) => {
                     return Some(format!("passes a token, though {lack}"));
                 }
-                (false, None) if has_decrees && !ledger.is_closed_out() => {
+                (false, None) if has_decrees && !is_closed_out => {
                     return Some("holds all that a token covers, and does not pass it".into());
                 }
                 _ => {}
@@ -116,14 +117,14 @@ impl World {
         };
         self.count("strict: confirmed with what it found");
         let own = self.disk(host).past.lineage;
+        let sealed = self.history.sealed_to(self.disk(host).ledger.latest_digest());
         let short = self.history.writes.values().find(|write| {
             // The history does not list the copies of a migration's rows.
             let is_last =
                 found.get(&write.id.origin) == Some(&write.serial) && write.id.version > 1;
             is_last && {
                 let disks = write.copies.iter().map(|copy| copy.lineage).chain([write.lineage]);
-                let is_sealed = write.stamp.time <= self.disk(host).ledger.prune_point();
-                !is_sealed
+                write.stamp.time > sealed
                     && disks.filter(|it| *it != own).collect::<BTreeSet<_>>().len() < STRICT_COPIES
             }
         });
@@ -141,7 +142,7 @@ impl World {
         // Only force makes two decrees of one number, and then a barrier speaks for its own side.
         let digest = self.disk(host).ledger.latest_digest();
         let mut next = self.history.decrees.values().filter(|passed| passed.after == digest);
-        let was_forced = |passed: &crate::history::Passed| passed.voters.len() == 1;
+        let was_forced = |passed: &Passed| passed.forced && passed.voters.len() == 1;
         let is_behind = next.next().is_some_and(|passed| !was_forced(passed));
         let least = self.disk(host).ledger.decree_number() + u64::from(is_behind);
         let missing = self.history.decrees.iter().filter(|(_, passed)| passed.after == digest);

@@ -572,6 +572,9 @@ impl Engine {
                     self.send_to_voter(now, to, lane, message)
                 }
                 council::Output::SaveVote(vote) => self.out.act(Action::SaveVote(vote)),
+                // It would overtake the image, as another's would. The council offers it again.
+                council::Output::Publish { decree: Decree::Seal(_), .. }
+                    if self.repair.is_snapshot_running() => {}
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));
                 }

@@ -81,31 +81,18 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
     spread(peer.migrate("ALTER TABLE items ADD COLUMN note DEFAULT 'new'").token());
     assert_eq!(file.ask("SELECT * FROM items"), "0|2|new");
 
-    // A node refuses an image that a seal has overtaken, and may then catch up by pulls alone.
-    // Only that refusal gets another round.
+    fleet.partition("n2").unwrap();
+    write_much(&peer, 0, 75);
+    leave_only_a_snapshot(&fleet);
+    fleet.heal().unwrap();
     let mut seen = 0;
-    let took_a_snapshot = (0..3).any(|round| {
-        fleet.partition("n2").unwrap();
-        write_much(&peer, round * 7500, 75);
-        leave_only_a_snapshot(&fleet);
-        fleet.heal().unwrap();
-        converges("the file has every row", || {
-            let rows = file.ask("SELECT count(*) - 1 FROM items").parse().unwrap();
-            assert!(rows >= seen && rows % 100 == 0, "{rows} after {seen}");
-            seen = rows;
-            seen == (round + 1) * 7500
-        });
-        // The writer has counted an install before it applies this.
-        spread(peer.write("UPDATE items SET value = 0 WHERE id = 1").token());
-        let is_installed = node.status()["counters"]["snapshots_installed"] != 0;
-        let refusals = || {
-            let log = std::fs::read_to_string(fleet.node("n2").unwrap().log).unwrap();
-            log.matches("cannot install a snapshot: the donor may lack deletes").count()
-        };
-        eventually("it was a snapshot", || is_installed || refusals() > round as usize);
-        is_installed
+    converges("the file has every row", || {
+        let rows = file.ask("SELECT count(*) - 1 FROM items").parse().unwrap();
+        assert!(rows >= seen && rows % 100 == 0, "{rows} after {seen}");
+        seen = rows;
+        seen == 7500
     });
-    assert!(took_a_snapshot);
+    eventually("it was a snapshot", || node.status()["counters"]["snapshots_installed"] != 0);
     spread(peer.write("UPDATE items SET note = 'last' WHERE id = 0").token());
     assert_eq!(file.ask("SELECT * FROM items WHERE id = 0"), "0|2|last");
     assert_eq!(file.ask("PRAGMA integrity_check"), "ok");

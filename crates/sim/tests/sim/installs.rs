@@ -1,7 +1,7 @@
 //! A node runs on while a snapshot is merged, and loses nothing that it takes meanwhile.
 
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Settings, World};
 
 use crate::stage::{Stage, play_with};
@@ -47,4 +47,33 @@ fn a_node_that_is_far_ahead_of_its_donor_still_takes_the_donors_newer_schema() {
         let same = |world: &World| world.disk(2).schema == world.disk(0).schema;
         world.until("one schema", same)
     });
+}
+
+/// A voter publishes a decree that it has accepted, if it has not seen another node do so.
+#[test]
+fn a_voter_does_not_overtake_its_own_snapshot_by_publishing_a_seal() {
+    let settings = Settings { log_limit: 20, transfer: 20 * SECOND, ..Settings::default() };
+    for pause in 0..3 {
+        play_with(5, &settings, |world| {
+            world.commit(0, Upsert(1, 0))?;
+            world.prune(2)?;
+            assert!(world.disk(2).ledger.voters().contains(&world.disk(2).member));
+            // The next seal waits for a report of n4, which comes once the image is made.
+            world.commit(0, Delete(1, 0))?;
+            world.run(pause * SECOND / 2)?;
+            let muted = world.network.cut([4].into(), (0..4).collect(), false);
+            world.run(3 * SECOND)?;
+            let cut = world.isolate(&[2]);
+            let mut last = world.commit(0, Upsert(1, 1))?;
+            for key in 2..400 {
+                last = world.commit(0, Upsert(1, key))?;
+            }
+            world.network.heal(cut);
+            world.run(3 * SECOND)?;
+            world.network.heal(muted);
+            world.until("caught up", |world| world.disk(2).ledger.holds(last))?;
+            assert_eq!(world.counts.get("snapshot: overtaken before its install"), None);
+            Ok(())
+        });
+    }
 }

@@ -4,8 +4,10 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::replica::mark::Assurance;
-use meshrow_log::Log;
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Record, Replay};
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Readers, consolidate, read_meta};
 
@@ -105,7 +107,7 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     let refuse = |why| Error::Storage(format!("reads must wait too, since {why}"));
     let no_member = || refuse("this directory has yet to join the fleet");
     let identity = Identity::load(dir)?.ok_or_else(no_member)?;
-    let (log_id, log_end) = Log::peek(&dir.log_path())?.ok_or_else(no_member)?;
+    let (log_id, log) = Log::peek(&dir.log_path())?.ok_or_else(no_member)?;
     let readers = Readers::as_found(&dir.db_path())?;
     let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
     let Bookmarks { applied, saved } = bookmarks.ok_or_else(no_member)?;
@@ -120,7 +122,21 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     {
         return Err(refuse("this disk is from before other members joined"));
     }
-    if (saved.log_id, applied) != (log_id, log_end) {
+    // A node makes these at any time, so a kill may fall between one's record and its commit.
+    let is_upkeep = |(_, record): (_, Record)| {
+        Txn::decode(record.payload).is_ok_and(|txn| {
+            matches!(
+                txn.control(),
+                Some(
+                    Control::Start { .. }
+                        | Control::Report(_)
+                        | Control::Decree { decree: Decree::Seal(_), .. }
+                )
+            )
+        })
+    };
+    let has_all = |mut rest: Replay| rest.all(|record| record.is_ok_and(is_upkeep));
+    if saved.log_id != log_id || !log.history(applied).is_ok_and(has_all) {
         return Err(refuse("the log has writes that data.db lacks"));
     }
     Ok(readers)

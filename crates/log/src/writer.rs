@@ -84,10 +84,11 @@ impl Log {
         Ok(Some((log, scanned.findings)))
     }
 
-    /// The id and the end of the log that `open` would find. This takes no room on the disk.
-    pub fn peek(dir: &Path) -> Result<Option<(u64, Position)>, Error> {
-        let newest = scan::scan(dir)?.and_then(|mut scanned| scanned.parts.pop());
-        Ok(newest.map(|part| (part.segment.log_id, part.end())))
+    /// The id and the records of the log that `open` would find. This takes no room on the disk.
+    pub fn peek(dir: &Path) -> Result<Option<(u64, Reader)>, Error> {
+        let Some(scan::Scanned { parts, .. }) = scan::scan(dir)? else { return Ok(None) };
+        let Some(log_id) = parts.last().map(|part| part.segment.log_id) else { return Ok(None) };
+        Ok(Some((log_id, Reader::new(parts, floor::read(dir, log_id)?))))
     }
 
     fn resume(dir: &Path, options: Options, parts: Vec<Part>) -> io::Result<Self> {

@@ -26,8 +26,6 @@ fn run_until(dir: &Path, signal: Signal) {
     node.http.await_health();
     node.http.migrate(ITEMS).ok();
     node.http.write(&fill()).ok();
-    // A report that waited behind that write must not be half committed at the signal.
-    node.http.write("DELETE FROM items WHERE id < 0").ok();
     kill_process(node.pid(), signal).unwrap();
     node.child.wait().unwrap();
 }
@@ -56,6 +54,37 @@ fn a_node_that_starts_on_a_full_disk_answers_reads_and_takes_writes_once_there_i
         http.await_health();
         http.write("INSERT INTO items VALUES (0, 0)").ok();
         assert_eq!(http.count(), ROWS + 1);
+    }
+}
+
+#[test]
+fn a_node_that_was_killed_before_a_commit_answers_on_a_full_disk_unless_that_was_of_rows() {
+    for has_rows in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        run_until(dir.path(), Signal::TERM);
+        let files = ["data.db", "data.db-wal", "data.db-shm"].map(|it| dir.path().join(it));
+        let before = files.clone().map(|file| fs::read(file).ok());
+        let node = Process::start(dir.path(), &[]);
+        node.http.await_health();
+        if has_rows {
+            node.http.write("DELETE FROM items").ok();
+        }
+        drop(node);
+        // Only the log has what that run did.
+        for patch in fs::read_dir(dir.path().join("data.db-patches")).unwrap() {
+            fs::remove_file(patch.unwrap().path()).unwrap();
+        }
+        for (file, bytes) in files.iter().zip(before) {
+            _ = bytes.map_or_else(|| fs::remove_file(file), |bytes| fs::write(file, bytes));
+        }
+        let node = start_on_a_full_disk(dir.path());
+        eventually("it says why", || node.http.get("/v1/health").body.contains("does not take"));
+        if has_rows {
+            node.http.query("", "SELECT 1").refused(503, "not_ready", "data.db lacks");
+        } else {
+            eventually("it answers", || node.http.query("", "SELECT 1").status == 200);
+            assert_eq!(node.http.count(), ROWS);
+        }
     }
 }
 

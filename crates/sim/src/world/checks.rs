@@ -64,13 +64,14 @@ impl World {
         }
     }
 
-    /// Only for a disk that was tampered with does this ask the mark, and [`Self::check_mark`]
-    /// compares that answer with the tables.
+    /// Only for a disk that was tampered with or put back does this ask the mark, and
+    /// [`Self::check_mark`] compares that answer with the tables.
     fn is_assured(&self, host: Host) -> bool {
         let (machine, Disk { member, ledger, past, .. }) = (&self.machines[host], self.disk(host));
+        let is_latest = !past.tampered && machine.ran_last == *member;
         machine.is_trusted
             || machine.marks.contains_key(member)
-                && (!past.tampered || self.assurance(host).covers(ledger))
+                && (is_latest || self.assurance(host).covers(ledger))
     }
 
     pub(super) fn on_state(&mut self, host: Host, mut state: State) {

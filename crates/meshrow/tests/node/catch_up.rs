@@ -102,6 +102,18 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
     assert!(!fleet.node("n1").unwrap().dir.join("set-aside").exists());
 }
 
+/// A donor offers an image again while it keeps it, however much has been written since.
+#[test]
+fn an_empty_node_that_is_offered_an_earlier_image_answers_only_with_every_row() {
+    let fleet = TestFleet::up(2, 1);
+    for round in 0..2 {
+        write_much(&fleet.n(0), round * 2800, 28);
+        fleet.wipe("n1").unwrap();
+        assert_eq!(fleet.n(1).count(), (round + 1) * 2800);
+    }
+    fleet.converge();
+}
+
 #[test]
 fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
     let fleet = TestFleet::up(3, 1);

@@ -280,3 +280,22 @@ async fn one_http2_connection_carries_a_thousand_subscriptions() {
     }
     assert!(streams.iter().all(|stream| stream.status() == 200));
 }
+
+/// The node cannot see how long a line waits in its reader's own buffer.
+#[test]
+#[should_panic = "told that it is current"]
+fn known_issue_that_a_slow_reader_is_told_that_it_is_current() {
+    const WRITES: u64 = 100;
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    let sql = Some("SELECT value FROM items");
+    let (_, events) = open(&node, "/v1/subscriptions?boundaries=true", sql);
+    (0..WRITES).for_each(|_| _ = node.write("UPDATE items SET value = value + 1").ok());
+    // The reader is busy.
+    std::thread::sleep(Duration::from_secs(8));
+    for event in events.take_while(|event| event["change"][2][0] != WRITES) {
+        let is_current = event.get("boundary").is_some_and(|it| it.get("behind").is_none());
+        assert!(!is_current, "a reader that is 8 s behind is told that it is current");
+    }
+}

@@ -1,11 +1,17 @@
-# A test of outside readers did not always meet a snapshot
+# A voter overtook its own snapshot with a seal
 
-**Found by** CI, once. `one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_snapshot` gave up waiting for a snapshot to be counted. Ten runs of it alone then passed.
+**Found by** CI, once. `one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_snapshot` gave up waiting for a snapshot to be counted.
 
-**What the log shows.** The node fetched an image and refused it, because "the donor may lack deletes whose markers are gone here". That is safe. It then got every row with no snapshot, and the reader saw nothing wrong.
+**How it showed.** The node fetched an image and refused it, because "the donor may lack deletes whose markers are gone here". That is safe, and wastes the transfer.
 
-**Not traced.** A node holds seals back while its snapshot travels, to prevent just this. Either it took a seal a moment before the snapshot began, while its donor still lacked that, or the guard leaks.
-The wasted transfer costs time only, and is among the [suspected faults](suspected.md).
+**Cause.** While a snapshot travels, a node holds back other nodes' seals and proposes none. But a voter that has accepted a decree publishes it itself
+if it has not applied it 2 to 4 s later. So the seal that it held back came in by its own hand.
 
-**The test** now stages its partition again, up to three times in all, if the node logged that very refusal. Every round has all the checks, and it still fails without a snapshot.
-A first version went on after any failure to install, which a second reader, a model, rejected.
+**Wrong turns.** The test was first changed to stage its partition up to three times, which hid the fault. 1,200 random seeds never reached it: the seal must pass
+after the image is made, in the very next slot that the receiver can vote on. A history that delays one member's report reached it in 25 of 96 runs.
+
+**Fix.** A node publishes no seal while its snapshot travels. The other voters do, or it does afterwards. The test stages its partition once again.
+
+**Cost.** If all the voters that accepted a seal are fetching snapshots, the next decree waits for the first of them.
+
+**Test.** `a_voter_does_not_overtake_its_own_snapshot_by_publishing_a_seal`, in the simulator.

@@ -20,4 +20,4 @@ reading, were waiting. A smaller send buffer does not help, since the lines have
 **Test.** `a_reader_is_behind_by_the_time_that_its_lines_have_waited` in `crates/client/tests/subscriptions.rs`.
 
 **Still open** for a client that reads only `behind`. An independent attempt to break the fix, run by a model, judged that `sent` narrows the promise
-and does not keep it. `known-issues/slow_reader_is_told_it_is_current.py` shows that, and is expected to fail.
+and does not keep it. `known_issue_that_a_slow_reader_is_told_that_it_is_current` shows that, and is expected to fail.

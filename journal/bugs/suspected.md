@@ -11,4 +11,3 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | With one voter down, an abandoned schema change that waits for a large write blocks other schema changes. | [ordering](write_during_vote_shows_after_migration.md) |
 | Hang | A write of 20 MB took 32 s over a chain of six hops at 40 Mbit/s. | |
 | Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |
-| Hang | A node may still take a seal that its snapshot's donor lacks, and so fetch an image in vain. | [a test](reader_test_did_not_always_meet_a_snapshot.md) |

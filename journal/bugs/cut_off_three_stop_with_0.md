@@ -13,6 +13,6 @@ under load seldom has everyone's last write.
 Demanding all members would fail every node of a fleet that is stopped while one member is down, or under load over more than a moment.
 
 **Cost.** If a fleet is stopped one node at a time, the last exits with 1 when a write came after half of the members had gone.
-A cut-off majority still exits with 0, unless its [directories are seen to be emptied](five_of_nine_wiped_in_turn.md). So can [seven nodes that have yet to notice the cut](seven_just_cut_off_stop_with_0.md).
+A cut-off majority still exits with 0, unless its [directories are seen to be emptied](five_of_nine_wiped_in_turn.md). So did [seven nodes that had yet to notice the cut](seven_just_cut_off_stop_with_0.md).
 
 **Test.** `stops::a_minority_that_is_cut_off_does_not_vouch_for_itself`, in the simulator's suite. It fails without the fix.

@@ -6,12 +6,14 @@
 
 **Cause.** Six stopping peers are enough for a node that took its rows in touch with most voters. Voters seem to be in reach for some seconds after a cut.
 
-**Fix.** Rows count as taken in touch only once most voters have stayed in reach for 10 s more. That matters only if they are out of reach when the stop begins.
+**First fix.** Rows count as taken in touch only once most voters have stayed in reach for 10 s more. That mattered only if they were out of reach when the stop began,
+so seven nodes that stopped before they noticed the cut still exited with 0.
 
-**Still open** if the stop, too, begins before the cut is noticed. Each node then sees what it would in a large fleet that stops at once. Asking the voters would tell the two apart,
-but would fail every node of a large fleet that is stopped a second after its voters. The write is on all seven directories.
+**Fix.** Six copies of newer rows are enough only if most voters have shown that they hold them too. A stopping node of a fleet of 14 or more asks the voters, and they stay for as long as it does.
+A simulated fleet of 100 that was stopped within a second of its last writes took 1.5 s, and every node exited with 0.
 
-**Cost.** If a large fleet is stopped one node at a time within 20 s of its last write, the last node needs copies on most members, and not just on six.
+**Cost.** If a large fleet is stopped within 20 s of its last write, a node that begins to stop after most voters have gone may exit with 1. It needs a running peer, the voters' parting summaries, or copies on most members.
+Each voter answers every node that stops.
 
-**Tests.** `stops::a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch`, in the simulator's suite, fails without the fix.
-`known_issue_seven_nodes_that_stop_before_they_notice_a_cut_vouch_for_each_other` is expected to fail, and shows what is open.
+**Tests.** `stops::a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch` and `stops::seven_nodes_that_stop_before_they_notice_a_cut_do_not_vouch_for_each_other`,
+in the simulator's suite, each fail without their fix. They once demanded that none of the seven be spared. But after 200 ms most lack the write, and owe nothing of it, so they now judge its holders.

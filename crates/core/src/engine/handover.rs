@@ -3,7 +3,8 @@
 //! One running peer's word is enough, since that peer must prove the same when it stops. A peer that
 //! is stopping too may be relying on this node, so it answers with its summary instead. Such copies
 //! count only if most members have one, so that a few who are cut off cannot vouch for each other.
-//! A large fleet has no time to hear from so many, and there six will do for a node that was in touch.
+//! A large fleet has no time to hear from so many, and there six will do: for rows that most
+//! voters hold, or that came while they were in reach and stayed so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -32,7 +33,7 @@ const SPARE_COPY: Micros = 2 * SECOND;
 const HOPE: Micros = 3 * SECOND;
 /// How long voters that are cut off may still seem to be in reach.
 const UNNOTICED: Micros = 10 * SECOND;
-/// How many peers' latest summaries are kept.
+/// How many peers' latest summaries are kept, besides the voters'.
 const REMEMBERED: usize = 16;
 
 /// How far a node has got with giving its peers what it holds.
@@ -56,8 +57,6 @@ pub struct Handover {
     in_touch_until: Micros,
     /// What that becomes if they stay in reach, and when.
     nearly_in_touch: Option<(Micros, Micros)>,
-    /// Whether they are out of reach, and it holds newer rows.
-    is_apart: bool,
     stop: Option<Stop>,
 }
 
@@ -83,6 +82,8 @@ struct Owed {
     versions: Vec<(OriginId, u64)>,
     schema_number: u64,
     position: Position,
+    /// Whether it has rows that may have come after a cut.
+    may_be_apart: bool,
 }
 
 /// Whether a seal shows that enough members hold all the rows and the schema that a ledger does.
@@ -94,6 +95,10 @@ pub fn owes_nothing(ledger: &Ledger) -> bool {
     ledger.position().is_sealed()
         && started >= ledger.members().count().min(STRICT_COPIES + 1)
         && (has_reported_schema || ledger.schema_stamp().time <= ledger.prune_point())
+}
+
+fn newest_rows(ledger: &Ledger) -> Micros {
+    ledger.origins().values().map(|it| it.wrote.time).max().unwrap_or(0)
 }
 
 impl Hold {
@@ -121,22 +126,20 @@ impl Handover {
         }
     }
 
-    /// How many of the `others` must hold what is owed, if none of them keeps running.
-    fn copies_needed(&self, others: usize) -> usize {
-        let most = if self.is_apart { usize::MAX } else { MANY_COPIES };
-        others.div_ceil(2).min(most).max(STRICT_COPIES.min(others))
-    }
-
     /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
     pub fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
         self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
     }
 
-    pub fn on_summary(&mut self, member: MemberId, summary: &Summary) {
+    pub fn on_summary(&mut self, member: MemberId, summary: &Summary, ledger: &Ledger) {
         self.seen.retain(|(other, _)| *other != member);
         if summary.standing != Standing::Outsider {
-            self.seen.truncate(REMEMBERED - 1);
             self.seen.push_front((member, summary.clone()));
+            let mut rank = 0;
+            self.seen.retain(|(id, _)| {
+                rank += 1;
+                rank <= REMEMBERED || ledger.voters().contains(id)
+            });
         }
     }
 
@@ -166,7 +169,8 @@ impl Handover {
             (*origin, noted.map_or(held.version, |it| it.1))
         });
         let (schema_number, position) = (ledger.schema_number(), ledger.position());
-        Owed { versions: versions.collect(), schema_number, position }
+        let may_be_apart = newest_rows(ledger) > self.in_touch_until;
+        Owed { versions: versions.collect(), schema_number, position, may_be_apart }
     }
 
     /// For the schema and for each origin, the members whose summaries show what is owed of it.
@@ -209,19 +213,17 @@ impl Engine {
             return;
         }
         let voters = self.durable.voters();
-        let newest = self.durable.origins().values().map(|it| it.wrote.time).max().unwrap_or(0);
         let in_reach =
             voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len());
-        let Handover { in_touch_until, nearly_in_touch, is_apart, .. } = &mut self.handover;
+        let Handover { in_touch_until, nearly_in_touch, .. } = &mut self.handover;
         if in_reach {
             if let Some((time, _)) = nearly_in_touch.take_if(|(_, due)| *due <= now) {
                 *in_touch_until = time;
             }
-            nearly_in_touch.get_or_insert((newest, now + UNNOTICED));
+            nearly_in_touch.get_or_insert((newest_rows(&self.durable), now + UNNOTICED));
         } else {
             *nearly_in_touch = None;
         }
-        *is_apart = !in_reach && newest > *in_touch_until;
     }
 
     pub(super) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
@@ -252,12 +254,27 @@ impl Engine {
             let found = stop.owed.as_ref().map(|owed| owed.position.clone());
             let txn = Some(TxnId { origin: self.origin, version: 0 });
             let (near, far) = self.circle.split_at(ASKED.0.min(self.circle.len()));
-            for (peer, _) in near.iter().chain(self.rng.choose_multiple(far, ASKED.1)) {
+            let mut asked = self.voters_to_ask(&stop);
+            asked.extend(near.iter().chain(self.rng.choose_multiple(far, ASKED.1)).map(|it| it.0));
+            for peer in asked {
                 let hold = Hold { ticket: stop.ticket, txn, found: found.clone() };
-                self.out.send(*peer, Message::Hold(hold));
+                self.out.send(peer, Message::Hold(hold));
             }
         }
         self.handover.stop = Some(stop);
+    }
+
+    /// The voters whose copies it may need, and has yet to see. They stay for as long as it asks.
+    fn voters_to_ask(&self, stop: &Stop) -> BTreeSet<SocketAddr> {
+        let ledger = &self.durable;
+        let mut voters = ledger.voters().to_vec();
+        let is_large = ledger.members().count() / 2 > MANY_COPIES;
+        voters.retain(|id| is_large && *id != self.member && stop.takers.is_empty());
+        if let Some(owed) = &stop.owed {
+            let holders = Vec::from_iter(self.handover.holders(owed, ledger));
+            voters.retain(|id| owed.may_be_apart && !holders.iter().all(|it| it.contains(id)));
+        }
+        voters.into_iter().filter_map(|id| Some(ledger.member(id)?.card.address)).collect()
     }
 
     /// Peers that stop later cannot ask this node what it holds, so it says so now, and again as
@@ -284,11 +301,18 @@ impl Engine {
         let rarest = self.handover.holders(owed, ledger).map(places_of).min_by_key(BTreeSet::len);
         let places = rarest.unwrap_or_default();
         let has_taker = stop.takers.iter().any(|id| others.contains_key(id));
-        let needed = if has_taker {
-            STRICT_COPIES.min(others.len())
-        } else {
-            self.handover.copies_needed(others.len())
+        let voters = ledger.voters();
+        let has_most_voters = |holders: Vec<MemberId>| {
+            let holding = voters.iter().filter(|id| **id == self.member || holders.contains(id));
+            holding.count() >= majority(voters.len())
         };
+        let most_needed = match () {
+            () if has_taker => 0,
+            () if !owed.may_be_apart => MANY_COPIES,
+            () if self.handover.holders(owed, ledger).all(has_most_voters) => MANY_COPIES,
+            () => usize::MAX,
+        };
+        let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
         let is_spread = places.len() >= needed || owes_nothing(ledger);
         stop.progress.is_safe = is_spread || has_taker;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));

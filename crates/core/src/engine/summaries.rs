@@ -56,7 +56,7 @@ impl Engine {
             return self.pull_from_retired(now.steady, (from, sender), summary);
         }
         self.handover.forget(from, &self.durable);
-        self.handover.on_summary(sender, &summary);
+        self.handover.on_summary(sender, &summary, &self.durable);
         self.note_reach_of_writes(now.steady);
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));

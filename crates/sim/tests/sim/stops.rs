@@ -65,7 +65,11 @@ fn stop_after_a_cut(pause: Micros) {
         world.isolate(&hosts);
         world.commit(hosts[0], Upsert(1, 7))?;
         world.run(pause)?;
-        assert_eq!(stop(world, &hosts)?, [], "only they hold the write");
+        // One that has yet to get the write owes nothing of it.
+        let holders = world.holders(7);
+        assert!(pause < 10 * SECOND || holders.len() == hosts.len());
+        let spared = stop(world, &hosts)?;
+        assert!(spared.iter().all(|it| !holders.contains(it)), "only they hold the write");
         Ok(())
     });
 }
@@ -76,9 +80,21 @@ fn a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch() {
 }
 
 #[test]
-#[should_panic(expected = "only they hold the write")]
-fn known_issue_seven_nodes_that_stop_before_they_notice_a_cut_vouch_for_each_other() {
-    stop_after_a_cut(200 * MILLI);
+fn seven_nodes_that_stop_before_they_notice_a_cut_do_not_vouch_for_each_other() {
+    [200 * MILLI, SECOND, 2 * SECOND, 4 * SECOND].into_iter().for_each(stop_after_a_cut);
+}
+
+#[test]
+fn a_large_fleet_that_is_stopped_under_load_is_spared_though_its_voters_finish_first() {
+    play(18, |world| {
+        world.run(10 * SECOND)?;
+        let is_voter = |it: Host| world.disk(0).ledger.voters().contains(&world.disk(it).member);
+        let writes_for = |it: Host| if is_voter(it) { 0 } else { it as u64 * 50 * MILLI };
+        let hosts = Vec::from_iter(world.hosts().map(|it| (it, writes_for(it))));
+        let write = |world: &mut World, host| world.write(host, vec![Upsert(1, 7)], Mode::Local);
+        assert_eq!(world.stop(&hosts, write)?.len(), 18);
+        Ok(())
+    });
 }
 
 #[test]

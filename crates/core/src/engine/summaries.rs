@@ -66,7 +66,8 @@ impl Engine {
         if self.double.on_summary(now.steady, (sender, &summary), reply.as_ref(), &self.durable) {
             self.move_to(State::Outcast);
         }
-        let reply = reply.map(|it| Reply { lacks: self.refused_by(&summary, it.lacks), ..it });
+        let reply =
+            reply.map(|it| Reply { lacks: self.refused_by(sender, &summary, it.lacks), ..it });
         if let Some(gate) = &mut self.gate {
             // Only a reply says whether this disk was rolled back.
             let Some(reply) = &reply else { return };
@@ -108,7 +109,7 @@ impl Engine {
 
     /// Makes a peer's count of what it lacks of a new member's directory into a count of what it may be
     /// refusing. Gives `None` while it is still fetching, which may take any time.
-    fn refused_by(&self, summary: &Summary, lacks: Option<u64>) -> Option<u64> {
+    fn refused_by(&self, peer: MemberId, summary: &Summary, lacks: Option<u64>) -> Option<u64> {
         let held = &self.durable;
         if lacks.is_none_or(|it| it == 0) || held.has_started(self.member) {
             return lacks;
@@ -119,10 +120,15 @@ impl Engine {
         let has_backlog =
             self.gate.as_ref().is_some_and(|gate| gate.has_backlog_for(summary, held));
         let needs_snapshot = self.server.falls_short_of(summary, held);
+        // A disk that has just changed its id knows that a remaining member held what it brings.
+        let is_anyones = self.came_with_data && self.former_member.is_none();
+        let may_be_discarded =
+            is_anyones && !has_backlog && held.has_spare_of_retired(peer, |it| summary.version(it));
         match held.hindrance(theirs) {
             _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,
             Hindrance::Branch => lacks,
             _ if may_be_closed || unknown().next().is_some() => None,
+            Hindrance::None if may_be_discarded => lacks,
             Hindrance::None => Some(0),
             // A snapshot would bring the peer the same starts, but it takes none before this one's.
             _ if needs_snapshot && held.has_more_of_retired(|it| summary.version(it)) => Some(0),

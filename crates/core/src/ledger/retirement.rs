@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use super::{Ledger, Member};
 use crate::engine::STRICT_COPIES;
-use crate::ids::MemberId;
+use crate::ids::{MemberId, OriginId};
 
 impl Ledger {
     /// Whether `member` can be retired, even if the disks of all who have left survive.
@@ -40,6 +40,15 @@ impl Ledger {
     pub fn may_hold_last_copy(&self, member: MemberId, present: MemberId) -> bool {
         let others = self.members.keys().filter(|id| ![member, present].contains(id));
         others.filter(|other| self.left_together(member, **other)).count() >= STRICT_COPIES
+    }
+
+    /// Whether this node has more of retired members' lines than `peer` does, and none of that can be
+    /// a strict write's last copy. Their own disks would strand it, so it may have been discarded.
+    pub fn has_spare_of_retired(&self, peer: MemberId, theirs: impl Fn(OriginId) -> u64) -> bool {
+        let lacked = self.origins.iter().filter(|(origin, held)| held.version > theirs(**origin));
+        let authors = lacked.map(|(_, held)| held.member).filter(|it| self.is_retired(*it));
+        let mut authors = authors.peekable();
+        authors.peek().is_some() && !authors.any(|it| self.may_hold_last_copy(it, peer))
     }
 
     pub fn has_left(&self, member: MemberId) -> bool {

@@ -196,6 +196,29 @@ fn a_strict_write_survives_its_retired_author_when_its_holders_move_to_new_disks
 }
 
 #[test]
+fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
+    play(5, |world| {
+        world.run(10 * SECOND)?;
+        // With a member away nothing is sealed.
+        world.crash(4);
+        let cut = world.isolate(&[2]);
+        let write = world.commit(2, Upsert(1, 7))?;
+        let copy = world.disk(2).clone();
+        world.must_retire(0, copy.member)?;
+        world.network.heal(cut);
+        world.until("stranded", |world| world.disk(2).stranded.contains(&write))?;
+        world.until("answering", |world| world.answers(2))?;
+        world.run(10 * SECOND)?;
+        let host = world.add_host();
+        world.crash(host);
+        world.restore(host, copy, Restore::Detected);
+        world.start(host)?;
+        assert_eq!(world.holders(7), []);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_strict_write_survives_on_one_retired_disk_while_its_third_holder_is_missing() {
     for survivor in [4, 5] {
         play(7, |world| {

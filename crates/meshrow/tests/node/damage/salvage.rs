@@ -227,8 +227,7 @@ fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
 }
 
 #[test]
-#[should_panic = "the discarded write is back"]
-fn known_issue_that_a_backup_which_holds_a_discarded_write_brings_it_back_before_any_seal() {
+fn a_backup_that_holds_a_discarded_write_does_not_bring_it_back_before_any_seal() {
     let fleet = TestFleet::up(5, 1);
     let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
     node.write("INSERT INTO items VALUES (1, 'wanted')").ok();

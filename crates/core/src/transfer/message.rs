@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::Lane;
-use crate::ids::{MemberId, TxnId};
+use crate::ids::{MemberId, Stamp, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
 /// An image is cut into chunks of this many bytes, each compressed alone.
@@ -72,12 +72,30 @@ impl Manifest {
     /// It may have the last copy of a strict write, which no seal has left out yet.
     pub fn lets_rejoin(&self, held: &Ledger, me: MemberId) -> bool {
         let donor = &self.ledger;
+        donor.may_hold_last_copy(me, self.owner)
+            && !held.frontier().into_iter().all(|write| donor.holds(write))
+            && self.would_take_back(held, me)
+    }
+
+    /// The same, once it has waited in vain for the donors to get what it holds of the remaining
+    /// members' rows. Its readers have seen those, and a copy can hand them over by a snapshot.
+    pub fn lets_rejoin_at_last(&self, held: &Ledger, me: MemberId) -> bool {
+        let lacks_rows = |(id, _): &(TxnId, _)| {
+            held.origins().get(&id.origin).is_some_and(|it| {
+                it.wrote.time > 0
+                    && !self.ledger.holds(Stamp { time: it.wrote.time, origin: id.origin })
+            })
+        };
+        held.awaited_by(&self.ledger, me).iter().any(lacks_rows) && self.would_take_back(held, me)
+    }
+
+    /// Whether `me` is retired, and the donor could take all that it holds from a new member.
+    fn would_take_back(&self, held: &Ledger, me: MemberId) -> bool {
+        let donor = &self.ledger;
         let shares_decrees =
             |a: &Ledger, b: &Ledger| a.decree_digest(b.decree_number()) == Some(b.latest_digest());
         donor.is_retired(me)
-            && donor.may_hold_last_copy(me, self.owner)
             && shares_decrees(donor, held)
-            && !held.frontier().into_iter().all(|write| donor.holds(write))
             && matches!(self.plan(held, MemberId::default(), false), Install::Merge(_))
     }
 

@@ -34,7 +34,7 @@ use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 
-/// An outcast strands a write that no donor has once its author has been silent, and the
+/// An outcast stops waiting for a write that no donor has once its author has been silent, and the
 /// donors have got no nearer to it, for this long.
 const AUTHOR_SILENCE: Micros = 10 * SECOND;
 
@@ -372,7 +372,9 @@ impl Transfer {
                 });
                 let ask = |&(id, to): &_| Output::Send(to, Message::WillYouSend(id));
                 self.out.extend(awaited.iter().map(ask));
-                awaited.is_empty()
+                let rejoins = awaited.is_empty() && offer.lets_rejoin_at_last(held, self.me);
+                self.out.extend(rejoins.then_some(Output::Rejoin));
+                awaited.is_empty() && !rejoins
             }
         };
         if !useful {

@@ -353,3 +353,25 @@ fn a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_
 fn a_member_that_missed_a_retirement_does_not_refuse_every_snapshot() {
     scenario::run(2_031_002_544, None, 0).result.unwrap();
 }
+
+#[test]
+fn a_retired_disk_goes_on_showing_the_write_of_a_member_that_is_down() {
+    for (log_limit, author_reboots) in [(1000, false), (1000, true), (5, false), (5, true)] {
+        play_with(7, &Settings { log_limit, ..Settings::default() }, |world| {
+            world.run(10 * SECOND)?;
+            let (cut, retired) = (world.isolate(&[5, 6]), world.disk(6).member);
+            if author_reboots {
+                reboot(world, 5)?;
+            }
+            (7..20).try_for_each(|key| world.commit(5, Upsert(1, key)).map(drop))?;
+            world.until("shown", |world| world.holders(19).contains(&6))?;
+            world.crash(5);
+            world.must_retire(0, retired)?;
+            world.run(10 * SECOND)?;
+            world.network.heal(cut);
+            world.until("back", |world| world.disk(6).member != retired && world.answers(6))?;
+            assert!(world.holders(7).contains(&6), "it dropped the write");
+            assert_everywhere(world, 19)
+        });
+    }
+}

@@ -268,7 +268,8 @@ impl<'a> Batch<'a> {
     fn run_write(&mut self, work: Work, terms: &Terms, is_trial: bool) -> Result<Done, Error> {
         let Replica { db, ledger, .. } = &mut *self.replica;
         let key = terms.key.as_ref();
-        if let Some(earlier) = key.map(|key| key.earlier_reply(db, ledger)).transpose()?.flatten() {
+        let earlier = key.map(|key| key.earlier_reply(work.statements(), db, ledger));
+        if let Some(earlier) = earlier.transpose()?.flatten() {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
         }
         let causes: Option<Vec<_>> = terms

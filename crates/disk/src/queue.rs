@@ -9,7 +9,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::OriginId;
 use meshrow_core::token::Token;
 use meshrow_core::writer::{self, Schedule, Stage};
-use meshrow_store::Request;
+use meshrow_store::{Request, Statements};
 use tokio::sync::oneshot;
 
 use crate::aside::Aside;
@@ -43,6 +43,20 @@ pub enum Work {
 }
 
 impl Work {
+    /// Present if its client sent them all at once, and they have yet to run.
+    pub fn statements(&self) -> Option<&Statements> {
+        match self {
+            Self::Client(request, _) | Self::Heavy(request, _) | Self::Slow(request, _) => {
+                if let Request::Statements(statements) = &**request {
+                    Some(statements)
+                } else {
+                    None
+                }
+            }
+            Self::Aside(_) | Self::Replay(_) => None,
+        }
+    }
+
     /// Present if its client may withdraw it while it waits.
     pub fn is_taken(&self) -> Option<&AtomicBool> {
         match self {

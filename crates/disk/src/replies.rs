@@ -46,9 +46,6 @@ const TABLES: &str = "
 pub struct Key {
     text: String,
     fingerprint: u128,
-    /// Earlier releases saved a hash of the statements as they were converted.
-    #[serde(skip)]
-    converted: Option<u128>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,8 +86,7 @@ fn fingerprint(statements: impl Serialize) -> Result<u128, ApiError> {
 impl Key {
     pub fn new(text: String, statements: &Statements) -> Result<Self, ApiError> {
         check_length(&text)?;
-        let converted = statements.converted().map(fingerprint).transpose()?;
-        Ok(Self { text, fingerprint: fingerprint(statements.given())?, converted })
+        Ok(Self { text, fingerprint: fingerprint(statements.given())? })
     }
 
     /// The key under which a stranded transaction is written again.
@@ -112,7 +108,7 @@ impl Key {
 
     /// The key under which a write with this tag is kept, if it came back from a peer.
     fn of_regained(tag: u64) -> Self {
-        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, converted: None }
+        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0 }
     }
 
     /// The keys under which this key's write, which had this stamp, may have been written again.
@@ -129,9 +125,10 @@ impl Key {
         Ok(keys)
     }
 
-    /// The answer for a request with this key, if the key was used before.
+    /// The answer for a request with this key, and these `statements`, if the key was used before.
     pub fn earlier_reply(
         &self,
+        statements: Option<&Statements>,
         db: &Database,
         ledger: &Ledger,
     ) -> Result<Option<Result<Written, ApiError>>, Error> {
@@ -151,13 +148,8 @@ impl Key {
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
         }
         let (Note { key, txn, token, results }, Coverage { changed, found }) = decode(&bytes)?;
-        if key.fingerprint != self.fingerprint && Some(key.fingerprint) != self.converted {
-            let error = format!(
-                "the Idempotency-Key {:?} was already used for different statements; \
-                 use a new key for each write",
-                self.text
-            );
-            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+        if let Err(error) = self.check_repeats(&key, statements, db) {
+            return Ok(Some(Err(error)));
         }
         let is_cut = results.is_empty();
         let results = serde_json::from_str(if is_cut { "[]" } else { &results });
@@ -171,7 +163,7 @@ impl Key {
         let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
             for key in self.of_its_replay(db, token)? {
-                if let Some(Ok(replayed)) = key.earlier_reply(db, ledger)? {
+                if let Some(Ok(replayed)) = key.earlier_reply(None, db, ledger)? {
                     return Ok(Some(Ok(Written { results: written.results, ..replayed })));
                 }
             }
@@ -193,6 +185,27 @@ impl Key {
             return Ok(Some(Err(ApiError { token, ..ApiError::new(Code::Conflict, error) })));
         }
         Ok(Some(Ok(written)))
+    }
+
+    /// Refuses statements that are not those which the key was `saved` with, by any release.
+    fn check_repeats(
+        &self,
+        saved: &Self,
+        statements: Option<&Statements>,
+        db: &Database,
+    ) -> Result<(), ApiError> {
+        let as_released = || statements.map(|it| fingerprint(it.as_released(db.catalog())?));
+        if saved.fingerprint == self.fingerprint
+            || Some(saved.fingerprint) == as_released().transpose()?
+        {
+            return Ok(());
+        }
+        let error = format!(
+            "the Idempotency-Key {:?} was already used for different statements; \
+             use a new key for each write",
+            self.text
+        );
+        Err(ApiError::new(Code::Conflict, error))
     }
 
     /// The note that goes into the log with the transaction.

@@ -16,6 +16,7 @@ pub mod lexer;
 mod normalise;
 mod oldest;
 mod plan;
+mod released;
 mod rules;
 mod scratch;
 mod sizes;
@@ -30,6 +31,7 @@ pub use lexer::{all_of, quote};
 pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error};
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};
+pub use released::ReleasedSpelling;
 
 /// Names that start with this belong to Meshrow.
 pub const RESERVED_PREFIX: &str = "_meshrow_";

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_schema::lexer::{self, Kind, Token};
-use meshrow_schema::{Catalog, Column, Normaliser, Table, View};
+use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::budget;
@@ -208,11 +208,12 @@ impl Statements {
         &self.given
     }
 
-    /// All of them as they were converted ahead, if that changed any.
-    pub fn converted(&self) -> Option<Vec<&Statement>> {
-        let (_, changed) = self.converted.as_ref()?;
-        let all = changed.iter().zip(&self.given).map(|(new, given)| new.as_ref().unwrap_or(given));
-        changed.iter().any(Option::is_some).then(|| all.collect())
+    /// As the previous release spelled them for the hash of an idempotency key.
+    pub fn as_released(&self, catalog: &Catalog) -> Result<Vec<Statement>, ApiError> {
+        let longest = self.given.iter().map(|it| it.sql.len()).max().unwrap_or(0);
+        let _room = budget::reserve(longest * MEMORY_FOR_BYTE + self.size())?;
+        let spelling = ReleasedSpelling::new(catalog);
+        Ok(self.given.iter().map(|statement| spelling.of(statement)).collect())
     }
 
     /// About how much memory they take.

@@ -44,12 +44,24 @@ fn a_key_that_an_earlier_release_saved_with_converted_statements_still_matches()
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     host.change_schema("ALTER TABLE t ADD COLUMN at TIMESTAMPTZ");
-    let sql = "INSERT INTO t (k, at) VALUES (1, '2027-01-05T06:00:00Z')";
-    let statements = convert(sql, &host.readers().schema().unwrap());
-    let converted: Vec<_> = statements.converted().unwrap().into_iter().cloned().collect();
-    let first = write(&host, converted.into(), Some("key")).unwrap();
-    let again = write(&host, statements, Some("key")).unwrap();
-    assert!(again.repeated && again.token == first.token);
+    let schema = host.readers().schema().unwrap();
+    for (sql, saved) in [
+        (
+            "INSERT INTO t (k, at) VALUES (1, '2027-01-05T06:00:00Z')",
+            "INSERT INTO t (k, at) VALUES (1,  '2027-01-05 06:00:00' )",
+        ),
+        (
+            "UPDATE t SET at = max(at, '2027-01-06T06:00:00Z')",
+            "UPDATE t SET at =  pg_regular_if_valid(max(at, '2027-01-06T06:00:00Z'), 1184)",
+        ),
+        ("INSERT INTO t (k) VALUES (1 + 1)", "INSERT INTO t (k) VALUES (1 + 1)"),
+    ] {
+        let first = write(&host, convert(saved, &schema), Some(sql)).unwrap();
+        let again = write(&host, convert(sql, &schema), Some(sql)).unwrap();
+        assert!(again.repeated && again.token == first.token);
+        let other = write(&host, convert(&sql.replace('1', "2"), &schema), Some(sql));
+        assert_eq!(other.unwrap_err().code, Code::Conflict);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A conversion serves the use that needs it, and changes nothing for the value's other uses.
 
 use meshrow_api::{Statement, Value};
-use meshrow_schema::{Normaliser, diff, plan_unjudged};
+use meshrow_schema::{diff, plan_unjudged};
 
 use crate::Node;
 use crate::converted::{ID, Typed};
@@ -277,17 +277,4 @@ fn a_view_keeps_its_mark_through_renames_and_schema_files() {
     let file = "CREATE TABLE t (id PRIMARY KEY, c); CREATE VIEW v AS SELECT c + 1 AS n FROM t";
     node.migrate(&diff(&node.catalog(), file).unwrap().ddl().join(";")).unwrap();
     assert_eq!(marks(node.catalog()), ["v"]);
-}
-
-/// The last release saved an idempotency key with a hash of the converted statement.
-#[test]
-#[should_panic(expected = "a keyed retry would not be recognised")]
-fn known_issue_that_some_statements_are_converted_to_other_text_than_in_the_last_release() {
-    let mut statement = Statement::new("UPDATE c SET seen = max(seen, ?)", [ISO.into()]);
-    Normaliser::new(&certs().node.catalog()).apply(&mut statement);
-    let saved = "UPDATE c SET seen =  pg_regular_if_valid(max(seen, ?), 1184)";
-    assert!(
-        statement == Statement::new(saved, [ISO.into()]),
-        "a keyed retry would not be recognised"
-    );
 }

@@ -8,8 +8,11 @@ skipped it, and did not say why. The old release would have replayed it.
 **Cause.** Such a file has only ids and the change as SQL. In it a rename looks exactly like
 [a fork that gave the id to another column](stranded_replay_into_wrong_table.md), where a replay writes into the wrong place.
 
-**State.** The refusal stays, since the files hold nothing that tells the two apart, and it loses nothing. Its reason now names the way out, which is
-to undo the rename for the replay. Replaying before the upgrade avoids it.
+**Fix.** At its start, a node records its schema as the basis of each such change that still fits it. So they follow any rename from then on.
+They are still checked against today's constraints, since nothing says which they were written under.
 
-**Test.** `stranded::the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql` shows why it must refuse.
-`stranded::known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename` is expected to fail.
+**Still open** for a rename that the node had applied before its upgrade. The file holds nothing that tells that from a fork. The fleet's ledger does not record force on the other side,
+and the rename may have come in a snapshot, which has no former names. The refusal loses nothing, and names the way out: undo the rename for the replay.
+
+**Tests.** `stranded::writes_that_an_earlier_release_stranded_follow_a_rename_after_the_upgrade` fails without the fix. `stranded::the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql` shows why it must refuse.
+`stranded::known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_before_the_upgrade` is expected to fail.

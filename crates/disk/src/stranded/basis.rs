@@ -34,6 +34,9 @@ pub struct Basis {
     /// The effects were read from a damaged file, so any value may be wrong.
     #[serde(default)]
     pub is_unproven: bool,
+    /// The effects only fitted this schema. They may have been written under other constraints.
+    #[serde(default)]
+    pub is_inferred: bool,
 }
 
 impl Basis {
@@ -41,7 +44,7 @@ impl Basis {
     pub fn new(catalog: Catalog, ledger: &Ledger) -> Self {
         let decree = Some((ledger.decree_number(), ledger.latest_digest()));
         let (fleet, lineage) = (ledger.fleet(), Some(ledger.lineage()));
-        Self { fleet, decree, lineage, catalog, is_unproven: false }
+        Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false }
     }
 }
 
@@ -67,10 +70,15 @@ pub struct Fitter<'a> {
 
 impl Fitter<'_> {
     /// Whether today's schema is known to follow from the one that its effects were written under.
-    pub fn follows(&self, source: &Source) -> bool {
+    fn follows(&self, source: &Source) -> bool {
         let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
         matches!(source, Source::Known(basis)
             if basis.fleet == self.ledger.fleet() && basis.decree.is_some_and(is_agreed))
+    }
+
+    /// Whether its effects are known to have met the constraints that today's schema follows from.
+    pub fn is_checked(&self, source: &Source) -> bool {
+        self.follows(source) && matches!(source, Source::Known(basis) if !basis.is_inferred)
     }
 
     /// A hash of the row that an effect was written to, whether or not it fits.

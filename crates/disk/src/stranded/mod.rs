@@ -7,6 +7,7 @@
 mod basis;
 pub mod cuts;
 pub mod describe;
+mod earlier;
 mod replay;
 mod rivals;
 
@@ -24,6 +25,7 @@ use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::basis::Basis;
+pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
 use crate::shared::Shared;
 use crate::snapshot::Context;
@@ -108,6 +110,13 @@ fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
     conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
 }
 
+/// Gives its id.
+fn add_basis(conn: &Connection, basis: &Basis) -> Result<i64, Error> {
+    let json = serde_json::to_string(basis).map_err(std::io::Error::from)?;
+    conn.execute("INSERT INTO bases (basis) VALUES (?)", [json]).map_err(plain)?;
+    Ok(conn.last_insert_rowid())
+}
+
 type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 
 /// Durably keeps the effects that `find` adds, except those of transactions that are kept already, or
@@ -135,9 +144,7 @@ fn keep(
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
     txn.execute_batch("DELETE FROM bases WHERE id NOT IN (SELECT coalesce(basis, 0) FROM effects)")
         .map_err(plain)?;
-    let json = serde_json::to_string(basis).map_err(std::io::Error::from)?;
-    txn.execute("INSERT INTO bases (basis) VALUES (?)", [json]).map_err(plain)?;
-    let basis_id = txn.last_insert_rowid();
+    let basis_id = add_basis(&txn, basis)?;
     let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?, ?)").map_err(plain)?;
     let mut mark = txn.prepare("INSERT OR IGNORE INTO whole VALUES (?, ?)").map_err(plain)?;
     let mut last = None;
@@ -243,16 +250,6 @@ fn keep_logged(
         Ok(())
     })?;
     Ok(whole)
-}
-
-/// Notes, before a new fleet is founded, that what an earlier release kept is of another fleet.
-pub fn disown(dir: &Directory) -> Result<(), Error> {
-    let path = dir.path().join(FILE);
-    if path.exists() && is_sound(&path)? {
-        let disown = "PRAGMA synchronous = EXTRA; UPDATE effects SET basis = 0 WHERE basis IS NULL";
-        open(&path)?.execute_batch(disown).map_err(plain)?;
-    }
-    Ok(())
 }
 
 /// Whether [`salvage`] has anything to look at.

@@ -216,7 +216,7 @@ impl Stranded<'_> {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
                 let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
                 let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
-                replay.is_unchecked |= !fitter.follows(&source);
+                replay.is_unchecked |= !fitter.is_checked(&source);
                 for effect in rows::decode(&bytes).map_err(io::Error::other)? {
                     replay.touched.push(fitter.row_of(&source, &effect));
                     match fitter.fit(&source, &effect) {

@@ -313,7 +313,7 @@ fn the_writes_of_a_fork_go_only_to_the_tables_and_columns_that_they_named() {
 #[test]
 fn the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql() {
     let fleet = with_writes_of_a_fork();
-    forget_bases(&fleet.node("n2").unwrap().dir);
+    upgrade(&fleet);
     assert_eq!(replay(&fleet.n(2), true).0, 0);
     assert_eq!(fleet.n(2).rows(MISPLACED), json!([]));
 }
@@ -449,13 +449,33 @@ fn a_fork_that_has_pruned_its_own_writes_keeps_its_tables_and_tells_no_retry_tha
     node.write_keyed("pruned", "", &pruned).refused(409, "conflict", "not part of the fleet");
 }
 
+/// Starts n2 on the file that an earlier release would have left.
+fn upgrade(fleet: &TestFleet) {
+    fleet.kill("n2").unwrap();
+    forget_bases(&fleet.node("n2").unwrap().dir);
+    fleet.start("n2").unwrap();
+    fleet.n(2).await_health();
+}
+
 #[test]
-#[should_panic = "the write was skipped"]
-fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename() {
+fn writes_that_an_earlier_release_stranded_follow_a_rename_after_the_upgrade() {
     let fleet = with_n2_cut_off();
     fleet.n(2).write("INSERT INTO items VALUES (11, 1)").ok();
     strand(&fleet, 1);
-    forget_bases(&fleet.node("n2").unwrap().dir);
+    upgrade(&fleet);
     fleet.n(2).migrate("ALTER TABLE items RENAME TO things").ok();
+    fleet.n(2).migrate("ALTER TABLE things RENAME value TO amount").ok();
+    assert_eq!(replay(&fleet.n(2), true).0, 1);
+    assert_eq!(fleet.n(2).rows("SELECT amount FROM things WHERE id = 11"), json!([[1]]));
+}
+
+#[test]
+#[should_panic = "the write was skipped"]
+fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_before_the_upgrade() {
+    let fleet = with_n2_cut_off();
+    fleet.n(2).write("INSERT INTO items VALUES (11, 1)").ok();
+    strand(&fleet, 1);
+    fleet.n(2).migrate("ALTER TABLE items RENAME TO things").ok();
+    upgrade(&fleet);
     assert_eq!(replay(&fleet.n(2), true).0, 1, "the write was skipped");
 }

@@ -8,9 +8,14 @@
 
 **Fix.** Each version, in the file or in a frame, has the number of the commit that outdated it. A read that began after that commit gets an error, and the node repairs the index.
 
-**Cost.** 8 bytes of memory for each page and 4 for each frame, and a few more memory accesses for each page that is committed.
+That first left three gaps, each since staged and closed:
 
-**Limit.** The older check still applies where that number is unknown: to a version that was outdated before the file was opened, or while a checkpoint copied it.
-The number is also taken as a read locks the file, so a version that was outdated in that instant passes.
+| The version was outdated | Now |
+|---|---|
+| Before the file was opened, or was in a frame that was current then | Opening gives each old version the number of the last commit, and notes each page's last frame. |
+| While a checkpoint copied it | The copy takes the number of its frame. |
+| By a commit that had reached the index, but did not yet count as shown | A read goes by the number in the first page that it got, if that is the next one. |
 
-**Test.** `damage_to_the_logs_index_gives_no_older_row_though_its_page_is_written_during_the_read`.
+**Cost.** 8 bytes of memory for each page and 8 for each frame, and a few more memory accesses for each page that is committed. A checkpoint takes a short lock for each page.
+
+**Tests.** `damage_to_the_logs_index_gives_no_older_row_though_its_page_is_written_during_the_read`, `…_to_a_read_that_begins_as_a_commit_ends`, and the two in `checksums.rs`.

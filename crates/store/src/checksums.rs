@@ -101,6 +101,8 @@ pub(crate) struct Checksums {
     outdated_in_file: Table,
     /// By page number, the frame that it was last committed in. That may have been overwritten since.
     last_frame: Table,
+    /// By frame number, what its page's `last_frame` was before it.
+    earlier_frame: Table,
     /// By frame number, the commit that outdated it, or zero if unknown.
     outdated_frames: Table,
     /// By frame number, from 0.
@@ -160,12 +162,29 @@ impl Checksums {
             (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
         }
         [&self.outdated_in_file, &self.outdated_frames].into_iter().for_each(Table::clear);
+        for (frame, &page) in (0..).zip(pages) {
+            self.note_last_frame(page, frame, commits);
+        }
+        for (page, _) in (0..).zip(in_file.iter().zip(latest)).filter(|(_, (old, new))| old != new)
+        {
+            self.outdated_in_file.set(page, commits);
+        }
         let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
         *self.commits.lock() = Commits { total, len, frames, ..Commits::default() };
         self.count.store(commits, Release);
         self.on_shown();
         self.page_size.store(page_size, Relaxed);
         self.damaged.store(false, Relaxed);
+    }
+
+    /// This frame has outdated the page's others, by the commit `count`.
+    fn note_last_frame(&self, page: u32, frame: u32, count: u32) {
+        let last = self.last_frame.get(page);
+        if last < frame && self.page_in.get(last) == page {
+            self.outdated_frames.set(last, count);
+        }
+        self.earlier_frame.set(frame, last);
+        self.last_frame.set(page, frame);
     }
 
     /// `None` if the file is not checked.
@@ -277,8 +296,15 @@ impl Checksums {
     }
 
     pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {
-        self.outdated_in_file.set(page, 0);
-        self.in_file.set(page, checksum(bytes));
+        let copied = checksum(bytes);
+        // A commit may have outdated the frame since the checkpoint chose it, or be about to.
+        let _commits = self.commits.lock();
+        let earlier = |&frame: &u32| Some(self.earlier_frame.get(frame)).filter(|it| *it < frame);
+        let source = std::iter::successors(Some(self.last_frame.get(page)), earlier)
+            .take_while(|frame| self.page_in.get(*frame) == page)
+            .find(|frame| self.frames.get(*frame) == copied);
+        self.outdated_in_file.set(page, source.map_or(0, |it| self.outdated_frames.get(it)));
+        self.in_file.set(page, copied);
     }
 
     /// A page past the database's end has gone straight into the file.
@@ -350,11 +376,7 @@ impl Checksums {
             if self.in_file.get(page) == self.latest.get(page) {
                 self.outdated_in_file.set(page, count);
             }
-            let last = self.last_frame.get(page);
-            if last < frame && self.page_in.get(last) == page {
-                self.outdated_frames.set(last, count);
-            }
-            self.last_frame.set(page, frame);
+            self.note_last_frame(page, frame, count);
             self.changed_in.set(page, count);
             self.latest.set(page, self.frames.get(frame));
             self.page_in.set(frame, page);
@@ -379,4 +401,55 @@ impl Checksums {
 
 fn cannot_seal() -> io::Error {
     io::Error::other("a commit cannot be sealed")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: usize = 512;
+
+    /// Version 0 of page 2 is in the file, and these are in the log, as of commit 10.
+    fn opened(logged: &[u8]) -> Checksums {
+        let sum = |version: &u8| checksum(&[*version; SIZE]);
+        let (checksums, frames) = (Checksums::default(), Vec::from_iter(logged.iter().map(sum)));
+        checksums.start(&Found {
+            page_size: SIZE,
+            in_file: &[0, 1, sum(&0)],
+            latest: &[0, 1, sum(logged.last().unwrap_or(&0))],
+            frames: &frames,
+            pages: &vec![2; frames.len()],
+            len: 2,
+            commits: 10,
+        });
+        checksums
+    }
+
+    fn commit(checksums: &Checksums, version: u8) {
+        let (frame, mut first) = (checksums.commits.lock().frames, [0; SIZE]);
+        checksums.on_frame_header(frame, 2, 0).unwrap();
+        checksums.on_frame(frame, &[version; SIZE]);
+        first[seal::PAGE_COUNT].copy_from_slice(&2u32.to_be_bytes());
+        checksums.seal(frame + 1, &mut first).unwrap();
+        checksums.on_frame_header(frame + 1, 1, 2).unwrap();
+    }
+
+    #[test]
+    fn no_read_gets_a_version_that_was_outdated_when_the_file_was_opened() {
+        let checksums = opened(&[1, 2]);
+        [3, 4].into_iter().for_each(|version| commit(&checksums, version));
+        assert!(!checksums.is_page_sound(2, Some(&[0; SIZE]), Some(10)));
+        assert!(!checksums.is_frame_sound(0, Some(&[1; SIZE]), Some(10)));
+        assert!(checksums.is_frame_sound(1, Some(&[2; SIZE]), Some(10)));
+        assert!(!checksums.is_frame_sound(1, Some(&[2; SIZE]), Some(11)));
+    }
+
+    #[test]
+    fn no_later_read_gets_a_version_that_was_outdated_while_a_checkpoint_copied_it() {
+        let checksums = opened(&[]);
+        [1, 2, 3].into_iter().for_each(|version| commit(&checksums, version));
+        checksums.on_checkpoint(2, &[1; SIZE]);
+        assert!(checksums.is_page_sound(2, Some(&[1; SIZE]), Some(11)));
+        assert!(!checksums.is_page_sound(2, Some(&[1; SIZE]), Some(12)));
+    }
 }

@@ -46,9 +46,12 @@ impl State {
             checksums.prefetch(number);
         }
         page.inspect(|page| prefetch(page));
+        // A commit reaches the index a moment before it counts as shown.
+        let next = Some(self.first_page_read).filter(|it| self.began == it.checked_sub(1));
+        let began = self.began.map(|shown| next.unwrap_or(shown));
         let is_sound = match self.is_wal {
-            true => checksums.is_frame_sound(number, page, self.began),
-            false => checksums.is_page_sound(number, page, self.began),
+            true => checksums.is_frame_sound(number, page, began),
+            false => checksums.is_page_sound(number, page, began),
         };
         if is_sound { Ok(page.map(|page| &page[skip..skip + len])) } else { Err(SQLITE_CORRUPT) }
     }
@@ -95,6 +98,9 @@ pub(super) unsafe extern "C" fn read(
             let out = slice::from_raw_parts_mut(out.cast::<u8>(), count);
             let is_copied = || state.is_wal && super::state(state.twin).in_checkpoint;
             if seal::is_first_page(out) && state.begins_page(start, count) && !is_copied() {
+                for file in [file, state.twin].into_iter().filter(|it| !it.is_null()) {
+                    super::state(file).first_page_read = seal::commits(out);
+                }
                 seal::remove(out);
             }
         }

@@ -96,6 +96,8 @@ struct State {
     in_checkpoint: bool,
     /// The last commit that was shown when the connection's open read began.
     began: Option<u32>,
+    /// The commit of the first page that the connection last read.
+    first_page_read: u32,
     /// Whether it has borrowed the fence's write lock, and its checkpoint lock.
     has_borrowed: [bool; 2],
 }
@@ -161,6 +163,7 @@ unsafe extern "C" fn open(
             first_page: Vec::new(),
             in_checkpoint: false,
             began: None,
+            first_page_read: 0,
             has_borrowed: [false; 2],
         };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();

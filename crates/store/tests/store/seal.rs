@@ -157,6 +157,21 @@ fn damage_to_the_logs_index_gives_no_older_row_though_its_page_is_written_during
     }
 }
 
+#[test]
+fn damage_to_the_logs_index_gives_no_older_row_to_a_read_that_begins_as_a_commit_ends() {
+    let [mut node] = fleet(T);
+    node.write(1, &["INSERT INTO t VALUES (1, 1, 'old')"]);
+    // This removes the hook by which a commit that has reached the index counts as shown.
+    node.db.connection().execute_batch("PRAGMA wal_autocheckpoint = 0").unwrap();
+    node.write(2, &["UPDATE t SET b = 'new'"]);
+    let root = "SELECT rootpage FROM sqlite_schema WHERE name = 't'";
+    let root: u32 = node.db.connection().query_row(root, [], |row| row.get(0)).unwrap();
+    erase_index_entry(&node.path(), last_index_entry(&node.path(), root));
+    let reader = meshrow_store::open_to_read(&node.path()).unwrap();
+    let value = reader.query_row("SELECT b FROM t", [], |row| row.get::<_, String>(0));
+    assert!(value.is_err(), "{value:?}");
+}
+
 /// Other processes read and write the index, since closing it here would drop SQLite's locks.
 fn last_index_entry(file: &std::path::Path, page: u32) -> usize {
     let bytes = Command::new("cat").arg(file.with_extension("db-shm")).output().unwrap().stdout;

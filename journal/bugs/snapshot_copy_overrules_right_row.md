@@ -9,8 +9,13 @@ Found by a model's reading of the code, and then staged on three nodes. That too
 **Fix.** A file that came in a snapshot is marked as unchecked. Its node then shows only the hashes of disputed rows, and those overrule nobody. The mark goes once a whole pass has agreed with each
 other member, or with seven in a larger fleet. In the case above the row now stays, and the nodes warn that they differ.
 
-**Limits.** In a fleet of over eight, all seven may be copies of one donor. A pass also overlooks a row that has a change on its way. So `mended.sql` and its warning stay.
+In a fleet of over eight, all seven could be copies of one donor. That was staged with seven nodes that joined while the right one was down. So the two oldest members must now be among those that agree:
+whoever has the right row joined before the copies did.
 
-**Cost.** After a snapshot, a node helps to mend others' rows only after up to seven passes, which take about four hours at 4M rows.
+**Still open.** Nodes that made the same mistake on their own outvote a right one, and nothing in a row says which is right. So can copies, if the oldest members took the wrong row by snapshot too,
+or if a pass overlooked the row because a change to it was on its way. So `mended.sql` and its warning stay. `known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one` is expected to fail.
 
-**Tests.** `a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one` and `a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it` in the node's suite.
+**Cost.** After a snapshot, a node helps to mend others' rows only after up to seven passes, which take about four hours at 4M rows. Two of those are with the oldest members, and wait while one of them is down.
+
+**Tests.** `a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one` and `a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it` in the node's suite, and
+`seven_peers_that_may_all_be_copies_of_one_donor_check_nothing`.

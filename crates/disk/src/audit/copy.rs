@@ -1,11 +1,14 @@
 //! A file that came in a snapshot has its donor's faults, so it is no second witness to a row.
 //!
-//! It becomes one once a whole pass has agreed with each of a panel's worth of peers. Until then it
-//! shows only the hashes of its rows, which can raise a dispute but overrule nobody.
+//! It becomes one once a whole pass has agreed with each of a panel's worth of peers, among them the
+//! oldest members. Until then it shows only the hashes of its rows, which can raise a dispute but
+//! overrule nobody.
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
 
+use meshrow_core::ids::MemberId;
+use meshrow_core::ledger::Ledger;
 use meshrow_store::Database;
 
 use super::panel::SEATS;
@@ -28,6 +31,15 @@ pub fn unchecked(db: &Database) -> Result<Option<Vec<u8>>, Error> {
     Ok(db.meta(UNCHECKED)?.filter(|name| !name.is_empty()))
 }
 
+/// The two other members that joined first. Copies of a wrong row joined after those who have it
+/// right, so only one of these is the donor, and the other is no such copy.
+pub fn elders(ledger: &Ledger, me: MemberId) -> Vec<SocketAddr> {
+    let mut others = Vec::from_iter(ledger.members().map(|(_, it)| (it.joined, it.card.address)));
+    others.sort_unstable();
+    let home = ledger.member(me).map(|it| it.card.address);
+    others.into_iter().map(|it| it.1).filter(|it| Some(*it) != home).take(2).collect()
+}
+
 /// The check of one snapshot.
 pub struct Check {
     pub name: Vec<u8>,
@@ -36,9 +48,9 @@ pub struct Check {
 }
 
 impl Check {
-    pub fn is_over(&self, peers: &[(SocketAddr, String)]) -> bool {
+    pub fn is_over(&self, peers: &[(SocketAddr, String)], elders: &[SocketAddr]) -> bool {
         let agreed = peers.iter().filter(|(peer, _)| self.agreed.contains(peer));
-        agreed.count() >= peers.len().min(SEATS)
+        agreed.count() >= peers.len().min(SEATS) && elders.iter().all(|it| self.agreed.contains(it))
     }
 
     /// Runs on the writer, which may have installed another snapshot meanwhile.
@@ -49,5 +61,21 @@ impl Check {
         replica.begin()?;
         replica.db.put_meta(UNCHECKED, &[])?;
         replica.commit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seven_peers_that_may_all_be_copies_of_one_donor_check_nothing() {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let peers = Vec::from_iter((0..12).map(|port| (address(port), String::new())));
+        let is_over = |agreed: std::ops::Range<u16>| {
+            let check = Check { name: Vec::new(), agreed: agreed.map(address).collect() };
+            check.is_over(&peers, &[0, 1].map(address))
+        };
+        assert!(is_over(0..7) && !is_over(0..6) && !is_over(1..12));
     }
 }

@@ -51,6 +51,8 @@ struct Audit<'a> {
     readers: Readers,
     /// Other members and their regions, this one's first. The first is kept while it answers.
     peers: Vec<(SocketAddr, String)>,
+    /// See [`copy::elders`].
+    elders: Vec<SocketAddr>,
     stopped: bool,
     /// What this pass has found and could not settle.
     unsettled: Option<String>,
@@ -72,6 +74,7 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         inputs,
         readers,
         peers: Vec::new(),
+        elders: Vec::new(),
         stopped: false,
         unsettled: None,
         agrees: false,
@@ -139,7 +142,8 @@ impl Audit<'_> {
         if let Some(check) = self.check.as_mut().filter(|_| self.agrees) {
             check.agreed.insert(self.peers[0].0);
         }
-        let Some(check) = self.check.take_if(|check| check.is_over(&self.peers)) else {
+        let Some(check) = self.check.take_if(|check| check.is_over(&self.peers, &self.elders))
+        else {
             return Ok(());
         };
         self.run.on_writer(move |writer| check.finish(&mut writer.replica))
@@ -153,7 +157,8 @@ impl Audit<'_> {
         }
         if let Some(check) = &self.check {
             fastrand::shuffle(&mut self.peers);
-            self.peers.sort_by_key(|(peer, _)| check.agreed.contains(peer));
+            let is_needed = |peer| check.agreed.len() < SEATS - 2 || self.elders.contains(&peer);
+            self.peers.sort_by_key(|(peer, _)| (check.agreed.contains(peer), !is_needed(*peer)));
         }
         self.agrees = true;
         Ok(())
@@ -161,6 +166,7 @@ impl Audit<'_> {
 
     fn choose_peers(&mut self) {
         let ledger = &self.run.shared.committed.lock().ledger;
+        self.elders = copy::elders(ledger, self.run.member);
         let me = ledger.member(self.run.member).map(|me| &me.card);
         let cards = ledger.members().map(|(_, member)| &member.card);
         let mut cards: Vec<_> =

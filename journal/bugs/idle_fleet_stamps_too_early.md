@@ -9,6 +9,8 @@ Found by a model's reading of the code, and then staged on three nodes by steppi
 **Fix.** A member reports once its newest stamp is an hour old. The first such report serves for all.
 
 **What remains.** A node that was switched off for over 48 hours, and starts cut off, has nothing by which to tell that from a wrong clock. It still counts on from its newest stamp, and warns.
+Its edits then lose to concurrent ones that were made earlier. Both histories leave the same disk and the same clock, so any rule is wrong for one. Trusting the clock would let one that is a year ahead
+[move every node's stamps](../clocks.md). `clocks::known_issue_a_right_clock_that_starts_cut_off_after_days_switched_off_stamps_too_early` is expected to fail.
 
 **Cost.** An idle fleet writes about one small transaction an hour.
 

@@ -156,6 +156,22 @@ fn a_node_that_was_down_while_slow_clocks_were_put_right_moves_no_stamps_ahead()
 }
 
 #[test]
+#[should_panic(expected = "the later edit loses")]
+fn known_issue_a_right_clock_that_starts_cut_off_after_days_switched_off_stamps_too_early() {
+    play(3, |world| {
+        world.crash(2);
+        world.machines.iter_mut().for_each(|machine| machine.skew = 72 * HOUR);
+        world.run(15 * SECOND)?;
+        world.isolate(&[2]);
+        world.start(2)?;
+        let older = world.commit(0, Upsert(1, 7))?;
+        world.run(3 * SECOND)?;
+        assert!(world.commit(2, Upsert(1, 7))? > older, "the later edit loses");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order() {
     play(3, |world| {
         world.commit(0, Upsert(1, 7))?;

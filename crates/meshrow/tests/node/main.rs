@@ -2,6 +2,7 @@
 
 mod access;
 mod acknowledgements;
+mod audit;
 mod beside;
 mod budgets;
 mod catch_up;

@@ -16,7 +16,9 @@ since it may then have a strict write's last copy. Otherwise it strands them. So
 **Cost.** Such a backup is no head start: after 8 s it takes a peer's tables. A copy does not know whose disk it was. So the copy of a remaining member strands a retired member's plain write
 that only it holds, where it used to spread it.
 
-**Limits.** A discard speaks for one node's list. The write still arrives if a remaining member has it. So it does with a copy that also brings a remaining member's unsent writes, or that joins while
-two members have yet to report since a restart.
+**Limits.** A discard speaks for one node's list. The write still arrives if a remaining member has it. So it does with a copy that also brings a remaining member's unsent writes.
+
+**Still open** if two members count as silent again when the copy joins. A start voids its member's reports, so one that falls silent as it restarts no longer shows that it lacked the write.
+Keeping that word would take a new field in the ledger. The simulator's `holders::known_issue_a_copy_spreads_a_stranded_write_if_a_second_member_fell_silent_as_it_restarted` is expected to fail.
 
 **Tests.** `a_backup_that_holds_a_discarded_write_does_not_bring_it_back_before_any_seal`, and the simulator's `holders::a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded`. Both fail without the fix.

@@ -195,8 +195,8 @@ fn a_strict_write_survives_its_retired_author_when_its_holders_move_to_new_disks
     }
 }
 
-#[test]
-fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
+/// A retired disk strands a write. After `meanwhile`, a copy of that disk joins.
+fn restore_a_stranded_write(meanwhile: impl Fn(&mut World) -> Outcome) {
     play(5, |world| {
         world.run(10 * SECOND)?;
         // With a member away nothing is sealed.
@@ -209,11 +209,33 @@ fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
         world.until("stranded", |world| world.disk(2).stranded.contains(&write))?;
         world.until("answering", |world| world.answers(2))?;
         world.run(10 * SECOND)?;
+        meanwhile(world)?;
         let host = world.add_host();
         world.crash(host);
         world.restore(host, copy, Restore::Detected);
         world.start(host)?;
-        assert_eq!(world.holders(7), []);
+        assert_eq!(world.holders(7), [], "the stranded write is back");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
+    restore_a_stranded_write(|_| Ok(()));
+    restore_a_stranded_write(|world| reboot(world, 3));
+}
+
+#[test]
+#[should_panic(expected = "the stranded write is back")]
+fn known_issue_a_copy_spreads_a_stranded_write_if_a_second_member_fell_silent_as_it_restarted() {
+    restore_a_stranded_write(|world| {
+        let member = world.disk(3).member;
+        let start = |world: &World| world.disk(0).ledger.member(member).unwrap().started;
+        let before = start(world);
+        world.crash(3);
+        world.boot(3);
+        world.just_until(|world| start(world) != before)?;
+        world.isolate(&[3]);
         Ok(())
     });
 }

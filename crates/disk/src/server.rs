@@ -64,7 +64,10 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             }
             Errand::Discard(id) => staging.discard(id),
             Errand::SaveVote(member, vote) => match vote::save(dir, member, &vote) {
-                Ok(()) => shared.emit(origin, Event::VoteSaved),
+                Ok(()) => {
+                    shared.shown.mark.lock().note_vote(&vote);
+                    shared.emit(origin, Event::VoteSaved);
+                }
                 Err(error) => shared.fail(origin, error),
             },
             Errand::Stop => return shared.stats.lock().unstaged = None,

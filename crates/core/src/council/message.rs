@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::doubt::{Doubt, Run};
-use crate::control::Decree;
+use crate::control::{Decree, digest};
 
 /// Orders the attempts at one decree number. The default ballot is below every real one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Vote {
     /// It is saved with the vote, and never sent.
     #[serde(skip)]
     pub doubt: Doubt,
+    /// It is known to include all that the member's earlier runs said. Only the mark keeps that.
+    #[serde(skip)]
+    pub(super) is_whole: bool,
 }
 
 impl Vote {
@@ -31,6 +34,16 @@ impl Vote {
 
     pub fn accepted(&self) -> Option<&Decree> {
         self.accepted.as_ref().map(|(_, decree)| decree)
+    }
+
+    /// What the member's mark must say once this is saved.
+    pub fn for_mark(&self) -> Option<u64> {
+        self.is_whole.then(|| self.digest())
+    }
+
+    /// A ballot has only one value.
+    pub(super) fn digest(&self) -> u64 {
+        digest(&(self.slot, self.promised, self.accepted.as_ref().map(|(ballot, _)| ballot)))
     }
 
     /// Takes over `other` if it was accepted under a later ballot than ours.

@@ -25,6 +25,8 @@ enum Trust {
 #[derive(Debug)]
 pub(super) struct Voter {
     pub vote: Vote,
+    /// The digest of the vote that the disk had at the start.
+    loaded: Option<u64>,
     /// Whether nothing shows that the disk is the member's latest.
     pub may_be_old: bool,
     /// The runs that the disk knew of at the start.
@@ -42,7 +44,8 @@ pub(super) struct Voter {
 impl Voter {
     pub fn new(saved: Option<Vote>) -> Self {
         Self {
-            vote: saved.unwrap_or_default(),
+            loaded: saved.as_ref().map(Vote::digest),
+            vote: Vote { is_whole: false, ..saved.unwrap_or_default() },
             may_be_old: false,
             known_runs: Vec::new(),
             is_held: false,
@@ -55,6 +58,8 @@ impl Voter {
     }
 
     pub fn judge_disk(&mut self, assurance: &Assurance, ledger: &Ledger, out: &mut Outbox) {
+        self.vote.is_whole |= matches!(assurance, Assurance::Mark(mark)
+            if mark.is_reached_by(ledger) && self.loaded.is_some_and(|it| mark.has_vote(it)));
         self.change_doubt(|it| it.after_start(assurance, ledger), out);
         self.may_be_old |= self.vote.doubt.has_booted();
         self.known_runs = ledger.origins().keys().copied().collect();
@@ -83,7 +88,8 @@ impl Voter {
     /// Forgets the vote on a slot that the ledger has passed.
     pub fn enter(&mut self, slot: u64) {
         if self.vote.slot < slot {
-            self.vote = Vote { slot, doubt: self.vote.doubt, ..Vote::default() };
+            let Vote { doubt, is_whole, .. } = self.vote;
+            self.vote = Vote { slot, doubt, is_whole, ..Vote::default() };
             self.recovery = None;
         }
     }
@@ -137,6 +143,10 @@ impl Voter {
         self.ask_others(now, ledger, out);
         if self.trust == Trust::All {
             self.change_doubt(Doubt::after_recovery, out);
+            if !self.vote.is_whole && ledger.voters().contains(&out.me) {
+                self.vote.is_whole = true;
+                self.save(out);
+            }
         }
     }
 
@@ -148,6 +158,9 @@ impl Voter {
     /// every voter has answered or lost its disk. No better record of our votes is then left than our
     /// own disk and those answers. A lost disk does not count if we have moved: this disk may be an
     /// old clone, whose original has the votes and could go on voting.
+    ///
+    /// If our mark shows that we have lost no vote, any voter's answer counts. We still ask, since
+    /// the member may have run on another machine meanwhile.
     fn ask_others(&mut self, now: Micros, ledger: &Ledger, out: &mut Outbox) {
         let (slot, voters) = (ledger.decree_number() + 1, ledger.voters());
         if self.recovered() || slot != self.vote.slot || !voters.contains(&out.me) {
@@ -171,9 +184,12 @@ impl Voter {
             None => out.canvass(now, slot, Ballot::default(), None, others.clone()),
         };
         let may_be_clone = ledger.has_moved(out.me);
+        let is_intact = self.vote.is_whole && !may_be_clone;
         let is_enough = |canvass: &Canvass| {
             let answers = canvass.answers.iter();
-            answers.filter(|(id, answer)| answer.recovered || !voters.contains(id)).count()
+            answers
+                .filter(|(id, answer)| is_intact || answer.recovered || !voters.contains(id))
+                .count()
                 >= needed
                 || canvass.is_complete() && (!may_be_clone || canvass.answers.len() >= others.len())
         };

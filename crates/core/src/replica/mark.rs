@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::council::Vote;
 use crate::ids::{OriginId, Stamp, TxnId};
 use crate::ledger::Ledger;
 
@@ -19,6 +20,8 @@ pub struct Mark {
     members: u64,
     /// Each open origin's last write that is not sealed. Others' can make up the extent.
     writes: Vec<Stamp>,
+    /// Names the last saved vote, if that includes all that the member ever said as a voter.
+    vote: Option<u64>,
 }
 
 impl Mark {
@@ -32,7 +35,16 @@ impl Mark {
         let writes =
             ledger.origins().iter().map(|(&origin, it)| Stamp { time: it.wrote.time, origin });
         let writes = writes.filter(|write| write.time > ledger.prune_point()).collect();
-        Some(Self { last, extent, members, writes })
+        Some(Self { last, extent, members, writes, vote: before.and_then(|it| it.vote) })
+    }
+
+    /// Call it once the vote is synced, and before the engine is told.
+    pub fn note_vote(&mut self, vote: &Vote) {
+        self.vote = vote.for_mark();
+    }
+
+    pub(crate) fn has_vote(&self, digest: u64) -> bool {
+        self.vote == Some(digest)
     }
 
     /// Adds what the member's node has shown while it ran on another directory, as another member.

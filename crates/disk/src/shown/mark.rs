@@ -11,6 +11,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use meshrow_core::council::Vote;
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::mark::{Assurance, Mark};
@@ -75,18 +76,29 @@ impl MarkFile {
     pub fn advance(&mut self, ledger: &Ledger) {
         let Some(mark) = Mark::of(ledger, self.origin, self.mark.as_ref()) else { return };
         self.mark = Some(mark);
+        self.write();
+        if self.file.is_some() && !std::mem::replace(&mut self.is_named, true) {
+            for name in node_paths(&self.dir, self.member, ledger) {
+                let _ = fs::remove_file(&name);
+                let _ = fs::hard_link(mark_path(self.member), name);
+            }
+        }
+    }
+
+    /// The disk has synced this vote.
+    pub fn note_vote(&mut self, vote: &Vote) {
+        let Some(mark) = &mut self.mark else { return };
+        mark.note_vote(vote);
+        self.write();
+    }
+
+    fn write(&mut self) {
         let Some(file) = &self.file else { return };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
         let bytes = postcard::to_stdvec(&self.mark).expect("a mark always encodes");
         if file.write_all_at(&bytes, 0).is_err() {
             // No mark is safe, and an older one is not.
             let _ = file.set_len(0);
-        }
-        if !std::mem::replace(&mut self.is_named, true) {
-            for name in node_paths(&self.dir, self.member, ledger) {
-                let _ = fs::remove_file(&name);
-                let _ = fs::hard_link(mark_path(self.member), name);
-            }
         }
     }
 }

@@ -308,3 +308,18 @@ fn no_node_of_the_side_that_was_chosen_last_obeys_the_other_sides_earlier_order(
     bystander.await_health();
     assert_eq!(bystander.status()["member"], member);
 }
+
+#[test]
+fn voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let decide = |name: &str| {
+        let ddl = format!("CREATE TABLE IF NOT EXISTS {name} (id INTEGER PRIMARY KEY)");
+        eventually("the voters decide", || fleet.n(0).migrate(&ddl).status == 200);
+    };
+    decide("before");
+    fleet.kill("n0,n1,n2,n3,n4").and_then(|_| fleet.start("n0,n1,n2,n3")).unwrap();
+    decide("after");
+    fleet.add(1, None).unwrap();
+    fleet.n(5).await_health();
+}

@@ -10,6 +10,7 @@ use crate::network::Host;
 
 impl World {
     pub(super) fn note_vote(&mut self, host: Host, vote: &Vote) {
+        self.mark_vote(host, vote);
         let Some(decree) = vote.accepted().cloned() else { return };
         let (member, lineage) = (self.disk(host).member, self.disk(host).past.lineage);
         let acceptance = Acceptance { number: vote.slot(), decree, host, member, lineage };

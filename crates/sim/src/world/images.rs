@@ -1,5 +1,6 @@
 //! The marks in machines' memories, and checks on disks that start without one that fits.
 
+use meshrow_core::council::Vote;
 use meshrow_core::council::majority;
 use meshrow_core::engine::State;
 use meshrow_core::ids::{MemberId, OriginId};
@@ -50,6 +51,13 @@ impl World {
             let (held, decree) = (holdings(tables, End::First), ledger.decree_number());
             machine.marks.insert(*member, Marked { mark, held, decree });
             machine.ran_last = *member;
+        }
+    }
+
+    pub(super) fn mark_vote(&mut self, host: Host, vote: &Vote) {
+        let member = self.disk(host).member;
+        if let Some(marked) = self.machines[host].marks.get_mut(&member) {
+            marked.mark.note_vote(vote);
         }
     }
 

@@ -380,6 +380,50 @@ fn known_issue_a_booted_image_that_reaches_only_peers_as_old_shows_old_rows() {
 }
 
 #[test]
+fn voters_whose_processes_all_restart_decide_without_one_that_stays_down() {
+    for (size, booted) in [(4, 0), (5, 1), (7, 0), (7, 2)] {
+        play_with(size, &settings(false), |world| {
+            world.run(20 * SECOND)?;
+            // The first start is cut short, before anyone has recovered.
+            for pause in [SECOND / 100, 10 * SECOND] {
+                world.hosts().for_each(|host| world.kill(host));
+                (1..=booted).for_each(|host| world.reboot(host));
+                (0..size - 1).for_each(|host| world.boot(host));
+                world.run(pause)?;
+            }
+            world.must_change_schema(0)?;
+            let newcomer = world.add_host();
+            world.start(newcomer)
+        });
+    }
+}
+
+/// Three voters and n6 agree on a decree. n6 is then cut off with it, and those three go back to before.
+#[test]
+fn six_voters_of_which_three_are_old_images_do_not_decide_against_the_seventh() {
+    play(7, |world| {
+        world.run(30 * SECOND)?;
+        let images = [3, 4, 5].map(|host| (host, world.disk(host).clone()));
+        (0..3).for_each(|host| world.crash(host));
+        // Until the decree is published, only their votes tell these disks from their images.
+        let number = world.disk(6).ledger.decree_number();
+        world.change_schema(6);
+        world.just_until(|world| world.disk(6).ledger.decree_number() > number)?;
+        world.isolate(&[6]);
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+        }
+        for _ in 0..2 {
+            (0..6).for_each(|host| world.kill(host));
+            (0..6).for_each(|host| world.boot(host));
+            world.run(20 * SECOND)?;
+            assert!(!passes_a_schema_change(world, 0)?);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "six of seven cannot decide")]
 fn known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide() {
     play_with(7, &settings(true), |world| {

@@ -8,7 +8,11 @@
 
 **Fix.** A voter that has yet to recover its votes tells a moved disk that it is still starting. So the disk keeps its id, its health names `--trust-disk`, and one start with that flag brings the whole fleet back.
 
-**What is left.** The operator must still give that word, where the previous release needed none. Without it, the disk could be an old clone whose original has voted with an old image of another voter.
+**What is left.** The operator must still give that word, where the previous release needed none. The nodes cannot tell these histories apart:
+
+1. A, B and C lose power, and C boots at a new address. Deciding is safe.
+2. A loses power. B and C agree on a decree, and C is then cut off. B boots from an earlier image, and an earlier clone of C boots at a new address. Deciding forks the fleet.
+
 The other voters could recover from the moved disk's answer if they saw no [sign of a rollback](rolled_back_sole_voter_forks.md). But that original would still be running with its decree, so a mistake would be a fork and not a lost change.
 The voters that stayed cannot decide without it for the same reason as after [any power cut with one voter missing](power_cut_stops_decrees.md).
 

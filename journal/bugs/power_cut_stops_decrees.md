@@ -1,12 +1,25 @@
 # After a power cut from which one voter does not return, no decree passes
 
-**This is open.** It was found by independent tests of membership and of recorded histories, each run by a model, and the manual lists it.
+It was found by independent tests of membership and of recorded histories, each run by a model. They killed the processes, which is fixed. **A real boot is open.**
 
 **How it shows.** Six of seven voters return. They serve reads and writes, but joins and schema changes wait for the seventh, for an empty directory in its place, or for force.
 
-**Cause.** A voter that has yet to recover its votes counts for another only once every voter has answered.
+**Cause.** A voter that had yet to recover its votes counted for another only once every voter had answered.
 
-**Why it stays.** Six voters that have booted look like three intact ones and three old images. Those three may have agreed on a decree with the seventh, which is only cut off.
-[The mark](known_rolled_back_disk.md) could cover votes too, but a power cut removes it. Assuming that at most one disk is rolled back would end the wait, and [two at once have forked a fleet](../doubles.md#copies-of-two-voters).
+**Fix.** [The mark](known_rolled_back_disk.md) now names the last saved vote, for as long as that is known to be whole. A voter whose disk agrees with it counts any voter's answer.
+So a fleet of four or more decides after all its processes restart with one missing. Voters that have booted recover from those in turn.
 
-**Test.** `doubles::images::known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide` is expected to fail.
+It still asks as many voters as before, so a fleet of three still waits. A mark knows only its own machine, and the member may have voted on another since.
+
+**Why a boot stays open.** Six voters that have booted cannot tell these histories apart:
+
+1. All seven lose power, and six return. Deciding is safe.
+2. Three voters lose power. Three others agree on a decree with the seventh, which is then cut off. Those three boot from earlier images. Deciding forks the fleet.
+
+Assuming that at most two disks are rolled back would end the wait. But an operator who restores a fleet from snapshots rolls back all of them, and [two at once have forked one](../doubles.md#copies-of-two-voters).
+
+**Cost.** One write to shared memory for each saved vote, and one more save when a voter has recovered.
+
+**Tests.** In the simulator's `doubles::images`: `voters_whose_processes_all_restart_decide_without_one_that_stays_down`, and the second history as
+`six_voters_of_which_three_are_old_images_do_not_decide_against_the_seventh`, which forks if the mark's vote is not compared. On real processes,
+`voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down`. `known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide` is expected to fail.

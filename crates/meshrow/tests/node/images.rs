@@ -199,7 +199,10 @@ fn a_sole_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
 fn a_fleet_that_returns_from_a_power_cut_without_a_voter_says_so_until_its_place_is_filled() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
-    fleet.kill("n0,n1,n2,n3,n4").and_then(|_| fleet.start("n0,n1,n2,n3")).unwrap();
+    let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();
+    fleet.kill("n0,n1,n2,n3,n4").unwrap();
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    fleet.start("n0,n1,n2,n3").unwrap();
     await_warning(&fleet.n(0), "meshrow member retire n4 --force");
     fs::remove_dir_all(dir(&fleet, "n4")).unwrap();
     fleet.start("n4").unwrap();

@@ -72,12 +72,12 @@ pub fn check(model: &Model, finding: &mut Finding) {
 /// The asked node surely knows of a member once it has shown one of that member's writes.
 fn check_wait(model: &Model, wait: &Wait, finding: &mut Finding) {
     let name = format!("{}'s wait at {}", model.names[wait.node], seconds(wait.sent));
-    let held = wait.members.saturating_sub(wait.missing.len());
-    if wait.is_enough && held * 100 < wait.members * wait.percent {
-        finding.violation(format_args!(
-            "{name} took {held} of {} for {}%",
-            wait.members, wait.percent
-        ));
+    // A count that is too high would shrink the share of the missing. Each life is one member at most.
+    let lives = model.names.len() + model.timeline.losses.iter().map(Vec::len).sum::<usize>();
+    let members = if model.sees_faults { wait.members.min(lives) } else { wait.members };
+    let held = members.saturating_sub(wait.missing.len());
+    if wait.is_enough && held * 100 < members * wait.percent {
+        finding.violation(format_args!("{name} took {held} of {members} for {}%", wait.percent));
     }
     let before = model.view_before(wait.node, wait.sent);
     let before = before.filter(|it| model.timeline.life(wait.node, it.sent, wait.done).is_some());

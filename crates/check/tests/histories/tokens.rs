@@ -122,16 +122,18 @@ fn a_new_member_must_hold_what_every_majority_did_and_needs_one_in_reach() {
 
 #[test]
 fn a_wait_must_list_each_member_that_lacks_the_write_and_must_not_round_its_share() {
-    for (missing, percent, broken) in
-        [(&["n1"][..], 50, &NONE[..]), (&["n1"], 90, &[Forward]), (&[], 50, &[Forward])]
-    {
+    for (members, missing, percent, broken) in [
+        (3, &["n1"][..], 50, &NONE[..]),
+        (3, &["n1"], 90, &[Forward]),
+        (10, &["n1"], 90, &[Forward]),
+        (3, &[], 50, &[Forward]),
+    ] {
         let mut script = Script::new();
         let [known, token] = [1, 0].map(|node| script.write(node));
         script.read(0, &[known, token]);
         let ((sent, done), missing) =
             (script.span(), missing.iter().map(|&it| it.into()).collect());
-        let wait =
-            Wait { node: 0, token, percent, sent, done, is_enough: true, members: 3, missing };
+        let wait = Wait { node: 0, token, percent, sent, done, is_enough: true, members, missing };
         script.add(Event::Wait(wait));
         script.read(1, &[known]);
         assert_eq!(script.end(&[known, token]), broken);

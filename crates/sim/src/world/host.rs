@@ -309,7 +309,8 @@ impl World {
     fn assemble(&mut self, host: Host, id: TxnId) {
         let pieces = self.run_mut(host).staged.remove(&id).unwrap_or_default();
         let so_far = self.counts.get("pieces: staging failed").copied().unwrap_or(0);
-        let failed = self.rng.u8(..50) == 0 && so_far < self.settings.staging_failures;
+        let by_chance = self.rng.u8(..50) == 0;
+        let failed = self.settings.staging_failures.map_or(by_chance, |count| so_far < count);
         self.count(if failed { "pieces: staging failed" } else { "pieces: assembled" });
         let whole = pieces.into_values().map(|piece| piece.data).collect::<Vec<_>>().concat();
         let txn = Txn::decode(whole.into()).ok().filter(|_| !failed);

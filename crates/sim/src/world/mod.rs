@@ -52,8 +52,8 @@ pub struct Settings {
     /// The longest that making and installing a snapshot take.
     pub transfer: Micros,
     pub log_travels_with_snapshot: bool,
-    /// How often, at most, a node of the fleet loses the pieces that it has staged.
-    pub staging_failures: u64,
+    /// The first so many transactions in pieces are lost where they are staged. Otherwise one in fifty is.
+    pub staging_failures: Option<u64>,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
@@ -79,7 +79,7 @@ impl Default for Settings {
             sync: 5 * MILLI,
             transfer: 500 * MILLI,
             log_travels_with_snapshot: true,
-            staging_failures: u64::MAX,
+            staging_failures: None,
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,

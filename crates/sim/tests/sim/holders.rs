@@ -3,6 +3,7 @@
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::scenario;
+use meshrow_sim::verdict::Check;
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
@@ -59,30 +60,35 @@ fn a_moved_directory_waits_for_peers_that_pull_its_backlog_slowly() {
 
 #[test]
 fn a_directory_that_moves_twice_waits_for_peers_that_pull_a_few_large_writes() {
-    for is_retired in [false, true] {
-        play(4, |world| {
-            world.run(10 * SECOND)?;
-            let (cut, first) = (world.isolate(&[3]), world.disk(3).member);
-            world.write(3, vec![Upsert(1, 6), Pad(3_000_000)], Mode::Local);
-            world.run(SECOND)?;
-            move_directory(world, 3);
-            (0..3).for_each(|host| world.network.narrow(host, 150_000));
-            world.network.heal(cut);
-            world.start(3)?;
-            world.commit(3, Upsert(1, 7))?;
-            if is_retired {
-                world.must_retire(0, first)?;
-            }
-            move_directory(world, 3);
-            world.boot(3);
-            // Each loss of the staged pieces costs 20 s, so after two of them the time begins again.
-            world.until("everywhere", |world| {
-                world.counts.get("pieces: staging failed") >= Some(&2)
-                    || [6, 7].iter().all(|key| world.holders(*key) == world.living())
-            })?;
-            assert_everywhere(world, 7)?;
-            assert_everywhere(world, 6)
-        });
+    // The large write needs 20 s on these links, and so each loss of its staged pieces costs that.
+    let cases =
+        [(0, 30 * SECOND), (1, 60 * SECOND), (2, 60 * SECOND)].map(|it| [(false, it), (true, it)]);
+    for (is_retired, (losses, limit)) in cases.concat() {
+        play_with(
+            4,
+            &Settings { staging_failures: Some(losses), ..Settings::default() },
+            |world| {
+                world.run(10 * SECOND)?;
+                let (cut, first) = (world.isolate(&[3]), world.disk(3).member);
+                world.write(3, vec![Upsert(1, 6), Pad(3_000_000)], Mode::Local);
+                world.run(SECOND)?;
+                move_directory(world, 3);
+                (0..3).for_each(|host| world.network.narrow(host, 150_000));
+                world.network.heal(cut);
+                world.start(3)?;
+                world.commit(3, Upsert(1, 7))?;
+                if is_retired {
+                    world.must_retire(0, first)?;
+                }
+                move_directory(world, 3);
+                world.boot(3);
+                world.await_that(Check::Converges, limit, |world| {
+                    let lacked =
+                        [6, 7].into_iter().find(|key| world.holders(*key) != world.living());
+                    lacked.map(|key| format!("row {key} is not everywhere"))
+                })
+            },
+        );
     }
 }
 

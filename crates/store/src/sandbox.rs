@@ -1,7 +1,7 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -250,9 +250,11 @@ impl Visit<'_> {
             Ok(changed)
         };
         let size = size.unwrap_or_else(|| statement.size());
-        let stopped = OnceCell::new();
+        let (stopped, was_due) = (OnceCell::new(), Cell::new(false));
         let should_stop = || {
             let reason = watch.try_lock().and_then(|mut it| it.check(Duration::ZERO).err());
+            // A refused allocation ends even a reader's transaction, so `tick` gets its chance first.
+            let reason = reason.filter(|it| !matches!(it, Error::Slow) && was_due.replace(true));
             reason.map(|reason| stopped.get_or_init(|| reason)).is_some()
         };
         let result = budget::watched(&should_stop, || budget::bounded(self.conn, steps, size, run));

@@ -8,7 +8,7 @@ use meshrow_core::ledger::Member;
 use meshrow_core::replica::mark::{Assurance, Mark};
 
 use super::host::Run;
-use super::{Restore, World, address, trace};
+use super::{Machine, Restore, World, address, trace};
 use crate::disk::Disk;
 use crate::history::{End, Holdings, holdings, lacking};
 use crate::network::Host;
@@ -64,15 +64,17 @@ impl World {
     /// A mark must pass every intact disk, and none that lacks what was shown. Other checks rely on that.
     pub(super) fn check_mark(&mut self, host: Host) {
         let Disk { member, ledger, past, .. } = self.disk(host);
-        let Some(Marked { mark, held, decree }) = self.machines[host].marks.get(member) else {
-            return;
-        };
+        let Machine { marks, ran_last, .. } = &self.machines[host];
+        let Some(own @ Marked { mark, .. }) = marks.get(member) else { return };
         if !mark.is_reached_by(ledger) {
             if !past.tampered {
                 self.violate(Check::Saved, format!("n{host} is intact, and behind its mark"));
             }
             return;
         }
+        // A directory that is put back may also pass for holding what its node showed on another.
+        let is_level = !self.machines[host].is_trusted && self.assurance(host).covers(ledger);
+        let Marked { held, decree, .. } = marks.get(ran_last).filter(|_| is_level).unwrap_or(own);
         let mut shown = held.clone();
         self.history.drop_sealed_off(&mut shown, ledger.latest_digest());
         let lost_decree = (ledger.decree_number() < *decree).then(|| "it lacks a decree".into());
@@ -242,9 +244,11 @@ impl World {
             return false;
         }
         let Disk { member: me, ledger, past, .. } = self.disk(host);
+        // A successor that has yet to start has none of its seat's votes either.
         let is_lost = |id: &&MemberId| {
             !self.living().into_iter().any(|it| {
                 self.disk(it).member == **id
+                    && self.disk(it).ledger.has_started(**id)
                     && ledger.member(**id).is_some_and(|home| home.card.address == address(it))
                     && self.state(it) != Some(State::Outcast)
             })

@@ -127,4 +127,4 @@ Three runs at 69919bb on 32 cores, with modelled links. The host took 37%, 22% a
 ## Idle traffic after members are replaced
 
 After eight members of a fleet of four are replaced, its idle frames average 76 to 77 bytes, against 63 before. At 84830e1 they went from 60 to 62. The check allows a quarter more,
-and passed in eleven runs of eleven. Full-size probes were one cause, and are gone from idle paths. The rest of the growth is not traced.
+and passed in eleven runs of eleven. Full-size probes were one cause, and are gone from idle paths. [A later look](hidden-failures.md#tests-that-failed-now-and-then) did not see the growth again.

@@ -1,6 +1,7 @@
 //! Damage is found, stays on its node, and is repaired with no operator.
 
 mod salvage;
+mod unnoticed;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

@@ -48,3 +48,18 @@ fn a_region_takes_one_image_over_several_links_though_a_helper_is_killed() {
     fleet.converge();
     assert_eq!((0..8).map(|node| counter(&fleet.n(node), "snapshots_made")).sum::<u64>(), 1);
 }
+
+#[test]
+#[should_panic = "it lacks what its old disk showed"]
+fn known_issue_that_a_replaced_disk_lacks_a_write_whose_other_holders_are_cut_off() {
+    let fleet = TestFleet::up(5, 5);
+    await_voters(&fleet, 5);
+    fleet.partition("n3,n4").unwrap();
+    let token = fleet.n(4).write("INSERT INTO items VALUES (1, 1)").token();
+    fleet.n(3).rows_after(&token, "SELECT 1");
+    fleet.kill("n3,n4").unwrap();
+    fleet.heal().unwrap();
+    fleet.wipe("n3").unwrap();
+    fleet.n(3).await_health();
+    assert_eq!(fleet.n(3).count(), 1, "it lacks what its old disk showed");
+}

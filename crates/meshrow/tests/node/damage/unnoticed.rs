@@ -1,0 +1,51 @@
+//! Damage that a reader can meet before the node has found it, or that the node cannot place.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+
+use super::{dir_of, flip_in, stock_read};
+use crate::harness::{BINARY, TestFleet};
+
+const VALUE: &str = "SELECT value FROM items";
+
+/// A fleet of one that has stopped, with a bit flipped in its only value.
+fn stopped_with_a_flipped_value() -> TestFleet {
+    let fleet = TestFleet::up(1, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'a sound value')").ok();
+    fleet.stop("n0").unwrap();
+    flip_in(&dir_of(&fleet, "n0").join("data.db"), b"a sound value", 0, 2);
+    fleet
+}
+
+#[test]
+#[should_panic = "it read the flipped value"]
+fn known_issue_that_another_program_reads_a_flipped_value_until_the_node_finds_it() {
+    let read = stock_read(&stopped_with_a_flipped_value(), "n0", VALUE);
+    assert!(read.is_none_or(|it| it == "a sound value"), "it read the flipped value");
+}
+
+#[test]
+#[should_panic = "it imported the flipped value"]
+fn known_issue_that_the_rescue_of_a_damaged_file_imports_a_flipped_value() {
+    let (old, new) = (stopped_with_a_flipped_value(), TestFleet::up(1, 1));
+    let rescue = tempfile::tempdir().unwrap();
+    let file = rescue.path().join("data.db");
+    fs::copy(dir_of(&old, "n0").join("data.db"), &file).unwrap();
+    let mut import = Command::new(BINARY);
+    import.args(["import", "--table", "items", "--url", &new.node("n0").unwrap().http]).arg(file);
+    import.output().unwrap();
+    assert_ne!(new.n(0).rows(VALUE), json!([["c sound value"]]), "it imported the flipped value");
+}
+
+/// With one peer, the audit has no majority to go by.
+#[test]
+#[should_panic = "it answered with the wrong row"]
+fn known_issue_that_a_node_answers_with_a_row_that_was_wrong_when_it_was_written() {
+    let fleet = TestFleet::up(2, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
+    fleet.converge();
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
+    assert_eq!(fleet.n(1).rows(VALUE), json!([["right"]]), "it answered with the wrong row");
+}

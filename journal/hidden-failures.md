@@ -25,6 +25,9 @@ New seeds showed one gap in the model: it did not count a seat as lost whose suc
 Seed 2007000047 is open, and has not been staged on real processes. An operator vouches for a voter's clone, and the other side of a partition then changes the voters.
 Just after the heal, the clone gives a `stale_seconds` that is untrue of the new voters.
 
+Seed 3008000361 is open too, and not traced. A new member answers without a write of a neighbour that had itself joined 1.1 s before.
+Both seeds fail in the same way on the protocol as it was before this work.
+
 ## Tests that had been made milder
 
 | Test | The first failure | Outcome |

@@ -194,8 +194,13 @@ impl<'a> Runner<'a> {
         line.pin.during(|| {
             let Some(input) = &line.input else { return self.run(&statement, sink) };
             let (mut statement, mut changed) = (statement.into_owned(), 0);
+            let shared = match &line.statement.params {
+                Params::Positional(values) => &values[..],
+                _ => &[],
+            };
             for record in input.records() {
-                let (place, values) = record.map_err(Error::Client)?;
+                let (place, mut values) = record.map_err(Error::Client)?;
+                values.extend_from_slice(shared);
                 statement.params = Params::Positional(values);
                 changed += self.run(&statement, sink).map_err(|error| match error {
                     Error::Client(error) if error.code == Code::Constraint => {

@@ -22,7 +22,7 @@ pub struct Line {
     /// The schema that it was translated for. Without one it is as its client wrote it.
     pub made_for: Option<Arc<Schema>>,
     pub pin: Pin,
-    /// With this, the statement runs once for each record, which gives its parameters.
+    /// With this, the statement runs once for each record. Its own parameters follow the record's.
     pub input: Option<Box<dyn Input>>,
     /// It stores values from other rows than those that it writes, so it must store the same again.
     pub copies: bool,

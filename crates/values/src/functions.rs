@@ -424,17 +424,19 @@ pub fn is_long_number(text: &str) -> bool {
 
 /// Under a type that it does not know, SQLite makes a number of text that looks like one.
 fn storable_text(value: &Value) -> Result<Value> {
-    let changes = |text: &&str| {
-        let is_number = text.trim_ascii().parse::<f64>().is_ok() && text.contains(char::is_numeric);
-        is_number && !text.parse::<i64>().is_ok_and(|integer| integer.to_string() == *text)
-    };
-    match value.as_str().filter(changes) {
+    match value.as_str().filter(|text| becomes_another_number(text)) {
         None => Ok(value.clone()),
         Some(text) => Err(Error::unsupported(format_args!(
             "storing {text:.200} in a column that is not declared TEXT, where SQLite would make \
              another number of it,"
         ))),
     }
+}
+
+/// Whether a column that converts digits would give this text back otherwise, as `1` for `001`.
+pub fn becomes_another_number(text: &str) -> bool {
+    let is_number = text.trim_ascii().parse::<f64>().is_ok() && text.contains(char::is_numeric);
+    is_number && !text.parse::<i64>().is_ok_and(|integer| integer.to_string() == text)
 }
 
 /// A column declared `JSON` turns a bare number into one of SQLite's, which must print the same.

@@ -49,6 +49,13 @@ known_issues! {
         ["SELECT count(*) FROM t WHERE r = 0.1"] => "0";
     known_issue_that_an_integer_holds_64_bits:
         ["INSERT INTO t (id) VALUES (3000000000)"] => "22003";
+    known_issue_that_an_inet_key_from_sqlites_dialect_is_compared_as_text:
+        [
+            "SET meshrow.dialect = sqlite",
+            "CREATE TABLE hosts (k inet PRIMARY KEY)",
+            "RESET meshrow.dialect",
+            "INSERT INTO hosts VALUES ('10.0.0.1'), ('10.0.0.1/32')",
+        ] => "23505";
     known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero:
         ["SELECT ifnull(id, 0) / 0 FROM t"] => "42883";
 }

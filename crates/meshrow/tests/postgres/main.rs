@@ -6,6 +6,7 @@ mod commits;
 #[path = "../convergence/mod.rs"]
 mod convergence;
 mod copy;
+mod definitions;
 mod dialect;
 mod differential;
 mod exact;

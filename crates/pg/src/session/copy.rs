@@ -63,7 +63,10 @@ impl Session {
         }
         let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
         // A client that named no columns must not fail because one is renamed before its commit.
-        let list = if listed.is_empty() { String::new() } else { format!("({})", quoted(listed)) };
+        // But with no list, an `INSERT` would give values to generated columns too.
+        let width = self.schema().await?.catalog.table(table).map(|it| it.columns.len());
+        let is_whole = listed.is_empty() && width == Some(columns.len());
+        let list = if is_whole { String::new() } else { format!("({})", quoted(&columns)) };
         let insert =
             format!("INSERT INTO public.{} {list} VALUES ({})", quote(table), values.join(", "));
         let insert = self.prepare_own(&insert).await?;

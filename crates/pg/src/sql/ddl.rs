@@ -3,17 +3,18 @@
 //! SQLite reads a stored expression on every node, so it must mean the same there. Those of an index
 //! are let through, since they change no answer.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with, tokenize};
 use meshrow_schema::{Catalog, TypeName, View};
 
+use super::columns::settle_columns;
 use super::dialect::{plain, type_name};
 use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
 use crate::prepared::Request;
-use crate::translate::{Definitions, difference_in_query, needs_translation, query_of};
+use crate::translate::{Definitions, difference_in_query, is_opaque, needs_translation, query_of};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -43,7 +44,7 @@ const PSEUDO_CONSTANTS: &[&str] = &[
     "user",
 ];
 /// Words that start a table's constraint, and not a column.
-const CONSTRAINTS: &[&str] = &["CONSTRAINT", "PRIMARY", "CHECK", "UNIQUE", "FOREIGN"];
+pub(super) const CONSTRAINTS: &[&str] = &["CONSTRAINT", "PRIMARY", "CHECK", "UNIQUE", "FOREIGN"];
 /// Words of a table's definition that PostgreSQL would reject.
 const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL"];
 const BEFORE_NAME: &[&str] = &[".", "ADD", "AS", "COLUMN", "CONSTRAINT", "EXISTS", "TABLE", "VIEW"];
@@ -55,7 +56,9 @@ const LINKS: &[&str] =
 pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     let (tokens, catalog) = (request.tokens, &request.schema.catalog);
     let sql = plain(request.source, tokens);
-    if (1..tokens.len()).any(|at| is_sqlites_word(tokens, at) || is_sqlites(tokens, at)) {
+    let constraints = not_null_constraints(tokens);
+    let is_foreign = |at| is_sqlites(tokens, at) && !constraints.contains(&tokens[at].offset);
+    if (1..tokens.len()).any(|at| is_sqlites_word(tokens, at) || is_foreign(at)) {
         return Ok(sql);
     }
     let typed = typed_columns(tokens, catalog);
@@ -68,16 +71,80 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
         (0..expression.len()).find_map(|at| difference(expression, at, &kind_of))
     });
     let difference = by_words.or_else(|| difference_by_types(request));
+    let difference = difference.or_else(|| unguarded_division(tokens, catalog));
     match difference.map_or_else(|| needs_mark(request), Err) {
-        Ok(true) => Ok(View::marked(&sql)),
-        Ok(false) => Ok(sql),
+        Ok(true) => Ok(View::marked(&settle_columns(&sql, request.schema))),
+        Ok(false) => Ok(settle_columns(&sql, request.schema)),
         Err(what) => fail!(
             NOT_SUPPORTED,
-            "{what} is not supported in a view, check, default or generated column, which \
+            "{what} is not supported in a view, key, check, default or generated column, which \
              SQLite would read in its own way. To store it with SQLite's meaning, first SET \
              meshrow.dialect = sqlite"
         ),
     }
+}
+
+/// The table that a statement creates or adds to, and the columns and constraints that it defines.
+pub(super) fn definitions<'t>(tokens: &'t [Token<'t>]) -> Option<(String, Vec<&'t [Token<'t>]>)> {
+    let (at, items) = if starts_with(tokens, &["CREATE", "TABLE"]) {
+        let open = tokens.iter().position(|it| it.is("("))?;
+        (open, items(&tokens[open + 1..closing(tokens, open)?]))
+    } else if starts_with(tokens, &["ALTER", "TABLE"]) {
+        let (at, _) = outermost(tokens).find(|(_, it)| it.is("ADD"))?;
+        let item = &tokens[at + 1..];
+        (at, vec![&item[usize::from(starts_with(item, &["COLUMN"]))..]])
+    } else {
+        return None;
+    };
+    Some((tokens[at - 1].unquoted(), items))
+}
+
+/// The offset of each `NOT` that starts a constraint, and so is not SQLite's operator `NOT NULL`.
+/// One that follows the name has no type before it, which PostgreSQL would reject.
+fn not_null_constraints(tokens: &[Token]) -> HashSet<usize> {
+    let items = definitions(tokens).into_iter().flat_map(|(_, items)| items);
+    let words = items.flat_map(|item| outermost(item).filter(|(at, it)| *at > 1 && it.is("NOT")));
+    words.map(|(_, word)| word.offset).collect()
+}
+
+/// In a table's expressions, SQLite gives NULL for a division by zero, and PostgreSQL an error.
+/// A divisor passes if it is a constant or a `nullif`, or if the table tests it for zero.
+fn unguarded_division(tokens: &[Token], catalog: &Catalog) -> Option<String> {
+    let stored = catalog.table(&definitions(tokens)?.0).filter(|_| tokens[0].is("ALTER"));
+    let stored = stored.map(|table| tokenize(&table.sql)).unwrap_or_default();
+    let is_test = |rest: &[Token]| {
+        let [sign, limit, ..] = rest else { return false };
+        limit.text.parse::<f64>().is_ok_and(|limit| match limit == 0.0 {
+            true => sign.is_any(&["=", "<>", "!=", ">", "<", "<="]),
+            false => sign.is_any(&[">", ">=", "BETWEEN"]),
+        })
+    };
+    let is_tested = |divisor: &[Token], table: &[Token]| {
+        table.windows(divisor.len() + 2).any(|words| {
+            let mut pairs = words.iter().zip(divisor);
+            is_test(&words[divisor.len()..])
+                && pairs.all(|(a, b)| a.unquoted().eq_ignore_ascii_case(&b.unquoted()))
+        })
+    };
+    let is_safe = |rest: &[Token]| {
+        let rest = &rest[usize::from(starts_with(rest, &["-"]))..];
+        let open = rest.iter().take(2).position(|it| it.is("("));
+        let divisor = match open.and_then(|open| closing(rest, open)) {
+            Some(close) if open == Some(0) => &rest[1..close],
+            Some(close) => &rest[..=close],
+            None => &rest[..rest.len().min(1)],
+        };
+        let is_constant = |it: &Token| !it.is_name() && it.text.parse() != Ok(0.0);
+        divisor.iter().all(is_constant)
+            || starts_with(divisor, &["nullif", "("])
+            || is_tested(divisor, tokens)
+            || is_tested(divisor, &stored)
+    };
+    let is_unguarded = |words: &&[Token]| {
+        (0..words.len()).any(|at| words[at].is_any(&["/", "%"]) && !is_safe(&words[at + 1..]))
+    };
+    let what = "dividing by what may be zero, without nullif(divisor, 0),";
+    expressions(tokens).iter().any(is_unguarded).then(|| what.to_owned())
 }
 
 /// Whether it makes a view that [`needs_translation`].
@@ -111,36 +178,35 @@ fn difference_by_types(request: Request) -> Option<String> {
         let query = Some(&tokens[after(&["AS"])?..]).filter(|query| !query.is_empty())?;
         return difference_in_query(source, query, schema, reading);
     }
-    let (start, items) = if starts_with(tokens, &["CREATE", "TABLE"]) {
-        let open = tokens.iter().position(|it| it.is("("))?;
-        (open + 1, items(&tokens[open + 1..closing(tokens, open)?]))
-    } else {
-        let start = after(&["ADD"]).filter(|_| starts_with(tokens, &["ALTER", "TABLE"]))?;
-        let item = &tokens[start..];
-        (start, vec![&item[usize::from(starts_with(item, &["COLUMN"]))..]])
-    };
+    let (table, items) = definitions(tokens)?;
     let column = |item: &[Token]| {
         let (name, rest) = item.split_first().filter(|(name, _)| !name.is_any(CONSTRAINTS))?;
         let words = type_name(rest).map_or(&[][..], |(_, length)| &rest[..length]);
         Some((name.unquoted(), words.iter().map(|it| it.text).collect::<Vec<_>>().join(" ")))
     };
-    let table = tokens[start - 2].unquoted();
     let stored = schema.catalog.table(&table).filter(|_| tokens[0].is("ALTER"));
     let stored = stored.iter().flat_map(|table| &table.columns);
     let stored = stored.map(|it| (it.name.clone(), it.declared_type.clone()));
     let columns = stored.chain(items.iter().filter_map(|item| column(item))).collect();
     let definitions = Definitions { table, columns, source, schema, reading };
-    let keys = items.iter().filter(|item| item.iter().any(|it| it.is("PRIMARY")));
-    let is_key = |name: &str| {
-        keys.clone().copied().flatten().any(|it| it.unquoted().eq_ignore_ascii_case(name))
-    };
+    let key = items.iter().find(|item| item.iter().any(|it| it.is("PRIMARY")));
+    let key = key.map_or(&[][..], |item| match item[0].is_any(CONSTRAINTS) {
+        true => &item[item.iter().position(|it| it.is("(")).unwrap_or(0)..],
+        false => &item[..1],
+    });
     items.iter().find_map(|item| {
         let (name, declared) = column(item).unzip();
+        let is_key =
+            name.is_some_and(|name| key.iter().any(|it| it.unquoted().eq_ignore_ascii_case(&name)));
+        // SQLite would take two spellings of one value for two keys.
+        if let Some(declared) = declared.as_ref().filter(|it| is_key && is_opaque(it)) {
+            return Some(format!("a key of type {declared}, which is compared as TEXT is,"));
+        }
         // Where NULL is not allowed, an insert that leaves the column out is refused.
         let is_serial =
             declared.as_ref().is_some_and(|it| it.to_ascii_lowercase().contains("serial"));
         let is_required = item.windows(2).any(|it| starts_with(it, &["NOT", "NULL"]));
-        if is_serial && !is_required && !name.is_some_and(|name| is_key(&name)) {
+        if is_serial && !is_required && !is_key {
             return Some("the default of a SERIAL column".to_owned());
         }
         difference_in_item(item, declared.as_deref(), &definitions)

@@ -1,5 +1,6 @@
 //! What can be told from a statement's tokens.
 
+mod columns;
 mod command;
 mod constants;
 mod copy;

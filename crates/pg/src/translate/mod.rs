@@ -36,7 +36,7 @@ use self::term::Kind;
 pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
     parser::{check_syntax, string_value},
-    sources::column_type,
+    sources::{column_type, is_opaque},
 };
 use crate::error::{Error, state};
 use crate::parameter::Parameter;

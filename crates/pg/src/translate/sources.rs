@@ -125,6 +125,11 @@ pub(crate) fn column_type(declared: &str) -> Option<Type> {
     column_kind(declared).0.known()
 }
 
+/// Whether a column that is declared so can only be stored and shown.
+pub(crate) fn is_opaque(declared: &str) -> bool {
+    column_kind(declared).0 == Kind::Opaque
+}
+
 /// Reads a stored column. `is_regular` says that a constraint holds it to its type's one form.
 pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
     let (kind, sizes) = column_kind(declared);

@@ -12,8 +12,9 @@ use sqlparser::ast::{Expr, FunctionArguments, Statement};
 use super::casts::Context;
 use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
-use super::sources::{Column, Scope, column_type, stored};
+use super::sources::{Column, Scope, column_kind, stored};
 use super::term::{Kind, Origin, Term};
+use super::writes::keeps_text;
 use super::{Result, Stop, Translator, parser, query_of, refuse_any, unsupported};
 use crate::schema::Schema;
 use crate::settings::Reading;
@@ -37,6 +38,8 @@ pub(super) struct Audit {
     has_quotient: bool,
     /// It calls one of the functions that are [`ALIKE`], whose result has no known type.
     has_untyped: bool,
+    /// It is a table's expression, which unlike a view is never translated.
+    is_tables: bool,
 }
 
 /// The columns of a table, as names and declared types.
@@ -53,6 +56,7 @@ impl Definitions<'_> {
     pub fn difference(&self, expression: &[Token], declared: Option<&str>) -> Option<String> {
         let reading = Reading { sees_public: true, ..self.reading.clone() };
         let mut translator = Translator::auditor(self.source, self.schema, &reading);
+        translator.audit = Some(Audit { is_tables: true, ..Audit::default() });
         let column = |(name, declared): &(String, String)| {
             let term = stored(meshrow_schema::quote("column"), declared, true, false);
             Column { name: name.clone(), term }
@@ -61,7 +65,7 @@ impl Definitions<'_> {
         translator.scopes.push(Scope::named(self.table.clone(), columns));
         let outcome = parser::with_expression(self.source, expression, |expr| {
             let term = translator.term(expr)?;
-            declared.and_then(column_type).inspect(|&to| translator.audit_assignment(&term, to));
+            declared.inspect(|declared| translator.audit_assignment(&term, declared));
             Ok(())
         });
         translator.verdict(outcome)
@@ -219,8 +223,15 @@ impl<'a> Translator<'a> {
         let Some(audit) = &mut self.audit else { return };
         let is_whole = |term: &Term| term.kind.known().is_some_and(Type::is_integer);
         let is_truncated = |term: &Term| is_whole(term) || is_sum(term);
+        let is_float = |term: &Term| term.kind.known().is_some_and(Type::is_float);
+        let rounds = |one, other| is_inexact(one) && !is_float(other);
         match sign {
             _ if is_whole(left) && is_whole(right) => {}
+            "+" | "-" | "*" | "/"
+                if audit.is_tables && (rounds(left, right) || rounds(right, left)) =>
+            {
+                self.differs(|| "arithmetic on a decimal that a float cannot hold exactly".into());
+            }
             "%" => self.differs(|| "% of a fraction".into()),
             "/" if is_truncated(left) && is_truncated(right) => {
                 self.differs(|| "dividing the sum of a bigint, without a 1.0 * before it,".into());
@@ -246,19 +257,32 @@ impl<'a> Translator<'a> {
 
     /// A default or a generated value. SQLite rounds nothing, and decodes no `bytea`. The schema's
     /// own rules see to times, UUIDs and booleans, in UTC.
-    fn audit_assignment(&mut self, term: &Term, to: Type) {
-        let in_zone = |text, reading: &Reading| meshrow_values::parse(text, to, &reading.zone).ok();
-        let differs = match (term.kind, term.text()) {
-            (Kind::Unknown, Some(text)) => {
-                to == Type::Bytes
-                    || in_zone(text, self.reading) != in_zone(text, &Reading::default())
+    fn audit_assignment(&mut self, term: &Term, declared: &str) {
+        let differs = match (column_kind(declared).0, term.kind, term.text()) {
+            (Kind::Known(to), Kind::Unknown, Some(text)) => {
+                let in_zone = |it: &Reading| meshrow_values::parse(text, to, &it.zone).ok();
+                to == Type::Bytes || in_zone(self.reading) != in_zone(&Reading::default())
             }
-            (Kind::Known(from), _) if to.is_integer() => from.is_number() && !from.is_integer(),
-            (Kind::Known(from), _) => to == Type::Text && (from == Type::Bool || from.is_float()),
+            (Kind::Known(to), Kind::Known(from), _) if to.is_integer() => {
+                from.is_number() && !from.is_integer()
+            }
+            (Kind::Known(Type::Text), Kind::Known(from), text) => {
+                let is_kept = |text: &str| {
+                    text.len() <= 15
+                        && text.parse::<f64>().is_ok_and(|it| format!("{it:?}") == text)
+                };
+                from == Type::Bool
+                    || from.is_float()
+                    || from == Type::Numeric && !text.is_some_and(is_kept)
+            }
+            (Kind::Opaque, Kind::Known(from), _) => from.is_time(),
+            (Kind::Opaque, Kind::Unknown, Some(text)) => {
+                !keeps_text(declared) && meshrow_values::becomes_another_number(text)
+            }
             _ => false,
         };
         if differs {
-            self.differs(|| format!("giving this value to a column of type {}", to.name()));
+            self.differs(|| format!("giving this value to a column of type {declared}"));
         }
     }
 }
@@ -279,6 +303,13 @@ impl Audit {
 fn has_fraction(term: &Term) -> bool {
     let mut triples = term.sql.as_bytes().windows(3);
     triples.any(|it| it[1] == b'.' && it[0].is_ascii_digit() && it[2].is_ascii_digit())
+}
+
+/// Whether it is a decimal that a float holds only roughly, as with `0.1` or a quotient.
+fn is_inexact(term: &Term) -> bool {
+    let mut numbers = term.sql.split(|it: char| !it.is_ascii_digit() && it != '.');
+    let is_rounded = |text: &str| text.parse::<f64>().is_ok_and(|it| (it * 1024.0).fract() != 0.0);
+    term.is(Type::Numeric) && (term.sql.contains("'/'") || numbers.any(is_rounded))
 }
 
 /// Whether it is `numeric` to PostgreSQL and may be an integer to SQLite, as the sum of a `bigint` is.

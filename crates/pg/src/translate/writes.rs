@@ -9,7 +9,7 @@ use sqlparser::ast::{
 
 use super::casts::{Context, as_sqlite_value, rounded};
 use super::padding::Padding;
-use super::sources::{Scope, column_kind};
+use super::sources::{Scope, column_kind, column_type};
 use super::spellings::OldKey;
 use super::term::{Kind, Term};
 use super::upserts::{holding_once, without_repeats};
@@ -32,10 +32,8 @@ impl<'t> Target<'t> {
 
     /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
     fn as_text(&self, sql: String) -> String {
-        let declared = self.column.declared_type.to_ascii_uppercase();
-        let is_text = ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word));
         match Padding::of(&self.column.declared_type) {
-            _ if !is_text => format!("pg_text_storable({sql})"),
+            _ if !keeps_text(&self.column.declared_type) => format!("pg_text_storable({sql})"),
             Padding::Fixed(length) => format!("pg_fit({sql}, {length}, 1)"),
             Padding::Varying(Some(length)) => format!("pg_fit({sql}, {length}, 0)"),
             _ => sql,
@@ -49,6 +47,12 @@ impl<'t> Target<'t> {
             None => rejected("42703", format!("table {} has no column named {name}", table.name)),
         }
     }
+}
+
+/// Whether SQLite leaves digits as they are in a column that is declared so.
+pub(super) fn keeps_text(declared: &str) -> bool {
+    let declared = declared.to_ascii_uppercase();
+    ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word))
 }
 
 /// The write in `WITH … INSERT` and its like.
@@ -103,6 +107,10 @@ impl<'a> Translator<'a> {
 
     fn store(&mut self, term: Term, target: &Target) -> Result<String> {
         let Kind::Known(kind) = target.kind else {
+            if target.kind == Kind::Opaque && term.kind.known().is_some_and(Type::is_time) {
+                let (from, to) = (term.kind.name(), &target.column.declared_type);
+                return unsupported(format_args!("storing a {from} in a column of type {to}"));
+            }
             let sql = as_sqlite_value(term).sql;
             return Ok(if target.kind == Kind::Opaque { target.as_text(sql) } else { sql });
         };
@@ -123,20 +131,24 @@ impl<'a> Translator<'a> {
         self.store(term, target)
     }
 
-    /// What a column takes from the clock by default, if SQLite would take it in the wrong zone.
+    /// What a column takes from the clock by default, if SQLite would take it in the wrong zone or
+    /// in whole seconds.
     fn local_default(&self, column: &meshrow_schema::Column) -> Option<Type> {
-        let default = column.default.as_deref().filter(|_| self.reading.zone_name != "UTC")?;
-        let (table, word) = (
-            self.schema.catalog.table(self.writes.as_ref()?)?,
-            default.trim_matches(['(', ' ', ')']),
-        );
-        // The columns of version 0.1.0 have always had UTC.
-        let (_, kind) = table.regular_columns().into_iter().find(|(it, _)| it.id == column.id)?;
+        let word = column.default.as_deref()?.trim_matches(['(', ' ', ')']);
+        let kind = column_type(&column.declared_type).filter(|kind| kind.is_time())?;
         match &*word.to_ascii_uppercase() {
-            "CURRENT_DATE" if kind.is_time() => Some(Type::Date),
-            "CURRENT_TIMESTAMP" if kind == Type::Timestamp => Some(kind),
+            "CURRENT_DATE" if self.is_in_zone(column) => Some(Type::Date),
+            "CURRENT_TIMESTAMP" if kind != Type::Date => Some(kind),
             _ => None,
         }
+    }
+
+    /// Whether its default follows a zone other than UTC. That of a column of version 0.1.0 never has.
+    fn is_in_zone(&self, column: &meshrow_schema::Column) -> bool {
+        let is_regular =
+            |table: &Table| table.regular_columns().iter().any(|(it, _)| it.id == column.id);
+        let table = self.writes.as_ref().and_then(|name| self.schema.catalog.table(name));
+        self.reading.zone_name != "UTC" && table.is_some_and(is_regular)
     }
 
     /// Adds the columns that are left out, and that have such a default.
@@ -153,8 +165,11 @@ impl<'a> Translator<'a> {
             let default = target.column.default.as_deref().unwrap_or("NULL");
             return self.charge(default.len()).map(|()| format!("({default})"));
         };
-        let now = Term::new("CURRENT_TIMESTAMP".to_owned(), Type::Timestamptz);
-        let term = self.convert(now, kind, Context::Explicit)?;
+        let now = self.now();
+        let term = match self.is_in_zone(target.column) {
+            true => self.convert(now, kind, Context::Explicit)?,
+            false => Term::new(now.sql, kind),
+        };
         self.store(term, target)
     }
 

@@ -8,6 +8,5 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB made a node drop its peers' frames. | |
-| Hang | With one voter down, an abandoned schema change that waits for a large write blocks other schema changes. | [ordering](write_during_vote_shows_after_migration.md) |
 | Hang | A write of 20 MB took 32 s over a chain of six hops at 40 Mbit/s. | |
 | Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |

@@ -1,25 +1,30 @@
 # Peers could show a migration before its node's earlier write
 
-Found by a model's reading of the code, and then staged on real processes. Two of its three forms are fixed.
+Found by a model's reading of the code, and then staged on real processes.
 
 **Cause.** Any voter finishes and publishes a decree whose proposer is slow or silent. So its place in the proposer's log orders nothing. It follows only
 the writes that it names, and those cannot change once a voter has accepted it.
 
-| Form | How it showed | State |
+| Form | How it showed | Fix |
 |---|---|---|
-| DDL alone, after an acknowledged write | On 4 Mbit/s links a node filled a new column, in a transaction of 12 MB, and then dropped the old one. After 3 s a peer had dropped it, with the new one still empty. It took no fault | Fixed. The decree names its node's last writes, unless they are sealed |
-| A write during the vote on DDL with rows | The node was cut off during the vote, and took a write to another table. It showed only the write, and a peer only the migration | Fixed. The [fence](known_migration_lost_update.md) holds every write of that node, whatever its table |
-| A write during the vote on DDL alone | Peers can show the new schema before the write. No row comes out of order, and the write merges like any that was made under an older schema | Open |
+| DDL alone, after an acknowledged write | On 4 Mbit/s links a node filled a new column, in a transaction of 12 MB, and then dropped the old one. After 3 s a peer had dropped it, with the new one still empty. It took no fault | The decree names its node's last writes, unless they are sealed |
+| A write during the vote on DDL with rows | The node was cut off during the vote, and took a write to another table. It showed only the write, and a peer only the migration | The [fence](known_migration_lost_update.md) holds every write of that node, whatever its table |
+| A write during the vote on DDL alone | The same | Every schema change raises the fence |
 
 **Why something must wait.** A node that is cut off during its vote cannot know whether the decree has passed. If it shows a write, the voters must not show the decree without
-that write. So either the node takes no write, or the voters wait for the node.
+that write. So either the node takes no write, or the voters wait for the node. We left the last form open at first, since the fence costs every schema change something. Three rules keep that small:
 
-**Why the last is open.** The fence would close it. But every schema change would then stop its node's writes for a round of votes, or for a whole partition, to order two requests
-that overlap in time.
+- The fence goes up only once a majority of the voters has answered, and holds the writes that the change follows.
+- If the change has not been offered 1.25 s later, the fence comes down and the change begins again, with twice that time.
+- A fence holds nothing once the writer has applied its change. Otherwise writes that had queued while an index was built would be refused.
 
-**Cost.** While a transaction of DDL and rows commits, all writes on its node wait. A node that is cut off during that vote takes none until it reaches the voters. The checker's
-promise of local answers now allows that refusal, until the node has taken a write again. A schema change waits until most voters hold its node's earlier writes: 30 s in the case above, where it took 0.2 s.
-If they do not get those in time, or lack the room for them, it ends with `unknown_outcome`. Another node can still make the change.
+**A regression of the first fix.** A change that waited for a large write was already accepted by its own node's voter. With one voter of three down, no other decree could pass
+until that write had spread. The first rule ends this: such a change is never offered, and is refused for certain.
 
-**Tests.** `no_peer_shows_a_schema_change_before_its_nodes_earlier_write` in the node's suite, and `a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows` in the
-PostgreSQL suite. `known_issue_that_a_write_during_a_vote_on_ddl_alone_may_show_after_it` in the disk's is expected to fail.
+**Cost.** A schema change takes one or two more round trips to the voters and a synced file, and waits for a slow write that is running on its node. That node's writes wait for the vote.
+They are refused if it takes over 2 s, as for a large change over slow links, and until it reaches the voters if it is cut off between the offer and the answers. The checker's promise of local answers allows
+that refusal, until the node has taken a write again. After a large write, a change waits until most voters hold it: 30 s in the first case above, where it took 0.2 s.
+
+**Tests.** In the node's suite, `no_peer_shows_a_schema_change_before_its_nodes_earlier_write`, `no_peer_shows_a_schema_change_before_a_write_that_its_node_took_during_the_vote`
+and `a_schema_change_that_waits_for_a_large_write_holds_up_no_write_and_no_other_change`. `a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows` in the
+PostgreSQL suite, and `a_fence_holds_no_write_once_its_migration_is_applied` in the disk's.

@@ -261,7 +261,7 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
-        let write = fence::admit(self.shared, write)?;
+        let write = fence::admit(self.shared, self.replica.ledger.schema_number(), write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 

@@ -1,7 +1,7 @@
-//! Keeps this node's writes in series with the rows of a migration.
+//! Keeps this node's writes in series with its migrations.
 //!
-//! Those rows are made before the vote and applied after it, perhaps from another node's log. A write
-//! that came between would be overwritten, or would show on peers after them. So every write waits, as
+//! A migration is made before the vote and applied after it, perhaps from another node's log. A write
+//! that came between could be overwritten, or show on peers after it. So every write waits, as
 //! it would for a lock, and is refused if the voters take long. A decree that has been offered may
 //! pass after its client has given up, or after a restart, so its fence is kept in a file until the
 //! outcome is known.
@@ -30,10 +30,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct State {
-    /// When its rows were made, and the wait for other nodes began.
+    /// When its migration was made, and the wait for other nodes began.
     drafted: OnceLock<Duration>,
     /// Once it may have been offered to the voters: the number of the schema that it changes.
     base: OnceLock<u64>,
+}
+
+impl State {
+    fn is_passed_by(&self, schema_number: u64) -> bool {
+        self.base.get().is_some_and(|base| *base < schema_number)
+    }
 }
 
 /// The fences that are up.
@@ -79,7 +85,7 @@ impl Fence {
         self.shared.wake.notify_one();
     }
 
-    /// Call it before the voters hear of a migration with rows, whose base this is. It blocks.
+    /// Call it before the voters hear of a migration, whose base this is. It blocks.
     pub fn offer(self, base: u64) -> Result<Self, ApiError> {
         self.state.base.get_or_init(|| base);
         let Err(error) = save(&self.shared) else { return Ok(self) };
@@ -90,7 +96,7 @@ impl Fence {
 
     /// Whether a node whose schema has this number knows the outcome from that alone.
     pub fn is_passed_by(&self, schema_number: u64) -> bool {
-        self.state.base.get().is_none_or(|base| *base < schema_number)
+        self.state.base.get().is_none() || self.state.is_passed_by(schema_number)
     }
 
     /// Takes it down, once this node has applied its migration or that can no longer pass. It blocks.
@@ -158,8 +164,9 @@ pub fn restore(shared: &Shared) {
     }
 }
 
-/// Gives the write back, unless a fence makes it wait or refuses it.
-pub fn admit(shared: &Shared, write: Write) -> Option<Write> {
+/// Gives the write back, unless a fence makes it wait or refuses it. One that the writer's schema has
+/// passed does neither: the write may have waited only for the migration to be applied.
+pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write> {
     let is_fenced = !shared.queue.lock().fences.up.is_empty()
         && match &write.work {
             Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
@@ -172,13 +179,14 @@ pub fn admit(shared: &Shared, write: Write) -> Option<Write> {
         return Some(write);
     }
     let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
-    if fences.up.is_empty() {
+    let open = || fences.up.iter().filter(|state| !state.is_passed_by(schema_number));
+    if open().next().is_none() {
         return Some(write);
     }
-    if let Some(drafted) = fences.up.iter().filter_map(|state| state.drafted.get()).min() {
+    if let Some(drafted) = open().filter_map(|state| state.drafted.get()).min() {
         if queue::now() >= write.since.max(*drafted) + PATIENCE {
-            let error = "this node waits for the voters to decide on a transaction that changes the \
-                         schema and rows together; nothing was written, so try again";
+            let error = "this node waits for the voters to decide on its schema change; \
+                         nothing was written, so try again";
             let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));
             return None;
         }

@@ -116,6 +116,11 @@ impl Disk {
         migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
+    /// Holds this node's writes for a migration that has no rows. This blocks.
+    pub fn fence(&self) -> Result<Fence, ApiError> {
+        Fence::raise(&self.shared).inspect(Fence::note_drafted)
+    }
+
     /// Waits for the fence of a migration whose outcome is unknown, since its client gave up or the
     /// node was restarted. The caller must find that out, and [settle](Fence::settle) it.
     pub async fn undecided(&self) -> Fence {

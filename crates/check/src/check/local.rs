@@ -2,7 +2,7 @@
 //!
 //! Once a node has answered, it must go on answering until its own process is disturbed or it is retired,
 //! whatever happens to the network and to other nodes. `overloaded` is a quick refusal that the manual allows.
-//! So is a write's `no_majority`, while its own node may not know the outcome of a migration with rows.
+//! So is a write's `no_majority`, while its own node may not know the outcome of a migration.
 //!
 //! Waiting shows as time. A cut-off node that waited for a peer would wait until some time limit, so no
 //! request may take [`SLOW`], and the typical request on a cut-off node may not be [`MARGIN`] slower than
@@ -80,7 +80,7 @@ fn may_await_vote(model: &Model, node: NodeId, sent: Time, done: Time) -> bool {
     model.migrations.iter().any(|it| {
         let is_unknown = it.reply.as_ref().is_err_and(Failure::may_have_committed);
         let is_open = || it.done >= sent || is_unknown && !has_learnt(model, it, sent, done);
-        it.node == node && it.with_row && it.sent <= done && is_open()
+        it.node == node && it.sent <= done && is_open()
     })
 }
 

@@ -34,12 +34,13 @@ fn only_a_blocks_first_conflicts_end_a_request_and_only_with_peers_in_reach() {
 }
 
 #[test]
-fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration_with_rows() {
-    let cases: [(_, _, _, _, &[Promise]); 5] = [
+fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration() {
+    let cases: [(_, _, _, _, &[Promise]); 6] = [
         (0, true, "unknown_outcome", "no_majority", &NONE),
         (0, true, "unknown_outcome", "not_ready", &[Local]),
         (0, true, "no_majority", "no_majority", &[Local]),
-        (0, false, "unknown_outcome", "no_majority", &[Local]),
+        (0, false, "unknown_outcome", "no_majority", &NONE),
+        (0, false, "no_majority", "no_majority", &[Local]),
         (1, true, "unknown_outcome", "no_majority", &[Local]),
     ];
     for (node, with_row, outcome, refusal, broken) in cases {

@@ -75,6 +75,8 @@ struct Request {
     decree: Decree,
     began: Micros,
     expires: Micros,
+    /// When it expires, unless it has been offered.
+    offer_by: Micros,
     forced: bool,
     /// It is stale in any slot before which this is false of the ledger.
     condition: fn(&Ledger, &Decree) -> bool,
@@ -82,6 +84,12 @@ struct Request {
     offered: bool,
     /// A forced request has seen that there is no majority. If one comes back, it uses that.
     justified: bool,
+}
+
+impl Request {
+    fn expiry(&self) -> Micros {
+        if self.offered { self.expires } else { self.expires.min(self.offer_by) }
+    }
 }
 
 /// One node's part in agreeing on decrees.
@@ -223,6 +231,14 @@ impl Council {
             .for_each(|it| it.condition = condition);
     }
 
+    /// From `deadline` on, a request is refused whenever it is not out for acceptance.
+    pub fn offer_by(&mut self, request: u64, deadline: Micros) {
+        self.requests
+            .iter_mut()
+            .filter(|it| it.id == request)
+            .for_each(|it| it.offer_by = deadline);
+    }
+
     /// Waits until this node holds every decree that has been agreed by now. Exactly one
     /// [`Output::Done`] follows within `timeout`, with the number of the latest.
     pub fn catch_up(&mut self, now: Micros, request: u64, timeout: Micros) {
@@ -288,7 +304,7 @@ impl Council {
             Some(attempt) => Some(attempt.canvass.resend_at),
             None => self.next_attempt(),
         };
-        let expiries = self.requests.iter().map(|request| request.expires);
+        let expiries = self.requests.iter().map(Request::expiry);
         let barriers = self.barriers.iter().map(Barrier::deadline);
         expiries.chain(barriers).chain(work).chain(self.voter.deadline()).min()
     }
@@ -307,6 +323,7 @@ impl Council {
             decree,
             began,
             expires,
+            offer_by: Micros::MAX,
             forced,
             condition: |_, _| true,
             offered: false,
@@ -369,7 +386,7 @@ impl Council {
             }
         };
         self.end_requests(|request| {
-            let expired = now >= request.expires;
+            let expired = now >= request.expiry();
             if request.offered {
                 expired.then_some(Err(Refusal::Undecided))
             } else if !ledger.allows(&request.decree)

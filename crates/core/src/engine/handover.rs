@@ -334,16 +334,6 @@ impl Engine {
         true
     }
 
-    /// How many other members seem to be running.
-    pub fn live_members(&self) -> usize {
-        let addresses: BTreeSet<_> =
-            self.durable.members().map(|(_, it)| it.card.address).collect();
-        addresses
-            .into_iter()
-            .filter(|it| *it != self.card.address && self.overlay.is_alive(*it))
-            .count()
-    }
-
     /// Whether a member seems to be running. Of those at one address, only the last to start can be.
     pub fn is_running(&self, id: MemberId) -> bool {
         self.durable.member(id).is_some_and(|member| {

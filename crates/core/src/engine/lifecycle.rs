@@ -69,6 +69,11 @@ impl Timers {
 }
 
 impl Engine {
+    /// Gives up on a proposal at `deadline`, unless the voters may already have accepted it.
+    pub fn offer_by(&mut self, request: u64, deadline: Micros) {
+        self.council.offer_by(request, deadline);
+    }
+
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {

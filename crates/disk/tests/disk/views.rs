@@ -192,16 +192,17 @@ fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {
     assert!(settle() >= written.token.time);
 }
 
-/// A voter publishes a decree whose proposer has gone quiet. Only one with rows holds writes back.
+/// The write may have queued for seconds while an index was built, and must not be refused for that.
 #[test]
-#[should_panic(expected = "the peer shows the migration first")]
-fn known_issue_that_a_write_during_a_vote_on_ddl_alone_may_show_after_it() {
-    let Pair { here, peer, _dirs } = Pair::new();
+fn a_fence_holds_no_write_once_its_migration_is_applied() {
+    let Pair { here, peer: _peer, _dirs } = Pair::new();
     let ddl = ["CREATE INDEX by_v ON t (v)"];
     let change = meshrow_schema::plan(here.readers().schema().unwrap().catalog(), &ddl).unwrap();
     let (number, base) = here.disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
-    let earlier = here.write("INSERT INTO t VALUES (1, 1)").unwrap().token;
+    let _fence = here.disk.fence().unwrap().offer(base).unwrap();
+    let write = || here.write("INSERT INTO t VALUES (1, 1)");
+    assert_eq!(write().unwrap_err().code, meshrow_api::Code::NoMajority);
     let migration = Migration { base, change: change.encode().into(), key: None, rows: None };
-    peer.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
-    assert!(peer.disk.holds(earlier), "the peer shows the migration first");
+    here.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
+    write().unwrap();
 }

@@ -1,9 +1,11 @@
 //! Keyed writes, and queries and subscriptions over HTTP, across changes to the schema.
 
+use std::time::Duration;
+
 use meshrow_fleet::LinkSettings;
 use serde_json::json;
 
-use crate::harness::{TestFleet, eventually, numbers};
+use crate::harness::{Http, TestFleet, eventually, numbers};
 use crate::live::open;
 
 fn tiers(limit: u32) -> String {
@@ -96,6 +98,58 @@ fn no_peer_shows_a_schema_change_before_its_nodes_earlier_write() {
             });
         }
     });
+}
+
+/// The node is cut off at a later moment of each vote, until the others have finished one for it.
+#[test]
+fn no_peer_shows_a_schema_change_before_a_write_that_its_node_took_during_the_vote() {
+    let fleet = TestFleet::up(3, 3);
+    fleet.set_links(LinkSettings { delay_scale: Some(2.0), ..LinkSettings::default() }).unwrap();
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    let ddl = |name: &str| json!([format!("CREATE TABLE {name} (k INT PRIMARY KEY)")]);
+    let has = |node: &Http, name: &str| node.query("", &format!("SELECT * FROM {name}")).status;
+    let (mut early, mut late) = (Duration::ZERO, Duration::from_secs(2));
+    for step in 0..30 {
+        let (name, moment) = (format!("step_{step}"), (early + late) / 2);
+        eventually("the node can decide", || node.migrate("DROP TABLE IF EXISTS no").status == 200);
+        let write = std::thread::scope(|scope| {
+            scope.spawn(|| node.post("/v1/migrations?timeout=3", ddl(&name)));
+            std::thread::sleep(moment);
+            fleet.partition("n0").unwrap();
+            node.write(&format!("INSERT INTO items (id) VALUES ({step})"))
+        });
+        let other = ddl(&format!("after_{step}"));
+        eventually("the others decide", || peer.post("/v1/migrations", &other).status == 200);
+        match [&node, &peer].map(|it| has(it, &name) == 200) {
+            [false, true] => return drop(write.refused(503, "no_majority", "schema change")),
+            [true, _] => (early, late) = (early * 9 / 10, moment),
+            [false, false] => (early, late) = (moment, late * 11 / 10),
+        }
+        fleet.heal().unwrap();
+    }
+    panic!("no cut fell between an offer and its answers");
+}
+
+/// With one voter down, a change that only its own node had accepted would have to pass first.
+#[test]
+fn a_schema_change_that_waits_for_a_large_write_holds_up_no_write_and_no_other_change() {
+    let fleet = TestFleet::up(3, 3);
+    fleet.set_links(LinkSettings { wan_mbit: Some(1.0), ..LinkSettings::default() }).unwrap();
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    node.migrate("CREATE TABLE first (k INT PRIMARY KEY)").ok();
+    fleet.kill("n2").unwrap();
+    node.write("INSERT INTO items VALUES (0, randomblob(12000000))").ok();
+    let ddl = json!(["ALTER TABLE items ADD COLUMN later"]);
+    std::thread::scope(|scope| {
+        let change = scope.spawn(|| node.post("/v1/migrations?timeout=4", ddl));
+        while !change.is_finished() {
+            node.write("REPLACE INTO first VALUES (1)").ok();
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        change.join().unwrap().refused(429, "overloaded", "too few voters hold");
+    });
+    peer.post("/v1/migrations?timeout=30", json!(["CREATE TABLE other (k INT PRIMARY KEY)"])).ok();
+    assert_eq!(peer.count(), 0, "it waited for the large write");
 }
 
 /// No seal passes while a member is down, so a token names every origin that has written since.

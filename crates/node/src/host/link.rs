@@ -8,7 +8,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
-use meshrow_core::token::Position;
+use meshrow_core::token::{Position, Token};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Notice;
 use tokio::sync::oneshot;
@@ -81,6 +81,32 @@ impl Link {
             running.handle(Event::Await { request, goal, timeout });
         })
         .await
+    }
+
+    /// Whether a majority of the voters came to hold the token in time.
+    pub async fn reach_voters(&self, token: Token, timeout: Duration) -> bool {
+        let timeout = timeout.as_micros() as Micros;
+        let reached = self.ask(move |running, reply| {
+            let request = running.reaching.add(reply);
+            running.engine.await_voters(running.clock.now().steady, request, token, timeout);
+        });
+        reached.await.is_some_and(|it| it.is_enough)
+    }
+
+    /// Like [`Self::propose`], but refused if the voters have not been offered it after `patience`.
+    pub async fn propose_promptly(
+        &self,
+        decree: Decree,
+        patience: Duration,
+        timeout: Duration,
+    ) -> Result<u64, Refusal> {
+        let (patience, timeout) = (patience.as_micros() as Micros, timeout.as_micros() as Micros);
+        let outcome = self.ask(move |running, reply| {
+            let request = running.deciding.add(reply);
+            running.handle(Event::Propose { request, decree, timeout });
+            running.engine.offer_by(request, running.clock.now().steady + patience);
+        });
+        outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
 
     pub async fn propose(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {

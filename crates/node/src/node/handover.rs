@@ -1,6 +1,6 @@
-//! Giving peers what this node holds, before it stops or relies on their having it.
+//! Giving peers what this node holds, before it stops.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshrow_api::words::count;
 use meshrow_core::engine::{HandedOver, owes_nothing};
@@ -13,37 +13,11 @@ use super::Node;
 /// the time that the systemd unit allows.
 const STOP_TIME: Duration = Duration::from_secs(45);
 const STOP_STEP: Duration = Duration::from_millis(20);
-/// How long [`Node::spread`] waits for more copies, once some peer has one.
-const SPARE_COPY_TIME: Duration = Duration::from_secs(2);
-/// Peers that are alive are counted again after each round. Rounds double up to the second length.
-const ROUND: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 
 pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
      directory and will spread when it starts again: do not retire it or delete the directory first";
 
 impl Node {
-    /// Waits until two peers, or all that are alive, hold every row change that this node does.
-    /// Gives how many do. Once one does, it waits only briefly for another.
-    pub(super) async fn spread(&self, mut deadline: Instant) -> usize {
-        let position = self.0.disk.with_ledger(Ledger::position);
-        let (mut round, mut most) = (ROUND.0, 0);
-        loop {
-            let live = self.0.engine.inspect(|running| running.engine.live_members()).await;
-            if live.is_none_or(|live| live <= most) || deadline <= Instant::now() {
-                return most;
-            }
-            let asked = self.0.engine.confirm(None, Some(position.clone()), false, round);
-            let (confirmed, holders) = asked.await.unwrap_or_default();
-            if confirmed {
-                return holders;
-            }
-            if holders > 0 {
-                deadline = deadline.min(Instant::now() + SPARE_COPY_TIME);
-            }
-            (round, most) = (ROUND.1.min(2 * round), most.max(holders));
-        }
-    }
-
     /// Tells peers, while `work` goes on, that this node is stopping and may still write.
     pub(crate) async fn announce_stop_during<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::council::Refusal;
-use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
@@ -28,6 +27,10 @@ use crate::gate::Gate;
 /// one for each schema change would lengthen them for as long as a member is down.
 const OF_NO_ROWS: OriginId = OriginId(1);
 
+/// How long a change at first holds this node's writes, before the voters are offered it. It then lets
+/// them pass, since they would soon be refused, and tries again for twice as long.
+const FIRST_HOLD: Duration = Duration::from_millis(1250);
+
 /// DDL, and the terms on which it is to be made.
 struct Order {
     ddl: Arc<[String]>,
@@ -35,6 +38,14 @@ struct Order {
     if_version: Option<u64>,
     /// For the voters. It is set once the wait for `after` is over.
     deadline: Instant,
+}
+
+/// The writes that a change must follow, if any.
+#[derive(Default)]
+struct Causes {
+    token: Option<Token>,
+    /// Only a decree's rows can follow other writes, so this is an empty set of those.
+    rows: Option<MigrationRows>,
 }
 
 /// What an order comes to on the schema that decree number `base` left.
@@ -115,11 +126,9 @@ impl Node {
         };
         let slot = self.strict_slot(options)?;
         let turn = cancel.unless(self.turn_to_propose(order.deadline)).await??;
-        // A vote cannot be cancelled, and other writes may wait for it. So there must be voters to hold one.
-        if script.is_some() {
-            cancel.unless(self.catch_up_on_decrees(order.deadline)).await??;
-        }
         let script = script.filter(|script| script.lines().next().is_some());
+        let follows_all = script.is_some() || !options.after.is_empty();
+        let mut hold = FIRST_HOLD;
         let (schema_number, mut reply) = loop {
             let (base, change) = match cancel.unless(self.plan(&order)).await?? {
                 Plan::Repeated(schema_number) => break (schema_number, WriteReply::default()),
@@ -135,38 +144,43 @@ impl Node {
                 let script = cancel.unless(self.without_stages(script, options)).await??;
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
+            // A vote cannot be cancelled, and writes wait for it. So the voters must be ready for one.
+            let causes = self.causes(&change, follows_all).await?;
+            cancel.unless(self.await_voters(&causes, order.deadline)).await??;
+            if self.schema_number() != base {
+                order.check_time()?;
+                continue;
+            }
             let began = Instant::now();
-            let drafted = match &script {
-                Some(script) => {
-                    cancel.unless(self.draft(&change, script, options)).await?.map(Some)
-                }
-                None => Ok(None),
-            };
+            let drafted = cancel.unless(self.draft(&change, script.as_ref(), options)).await?;
             if drafted.is_err() && self.schema_number() != base {
                 order.check_time()?;
                 continue;
             }
             order.deadline += began.elapsed();
-            let (results, rows, fence) = match drafted? {
-                Some(Draft { results, rows, fence }) => (results, rows, Some(fence)),
-                None => Default::default(),
+            let Draft { results, rows, fence } = drafted?;
+            let offer_by = order.deadline.min(Instant::now() + hold);
+            let latest = self.causes(&change, follows_all).await?;
+            let is_held = latest.token == causes.token
+                || cancel.unless(self.reach_voters(&latest, offer_by)).await?;
+            let outcome = if is_held {
+                let vote = self.vote(&order, base, &change, rows.or(latest.rows), offer_by);
+                behind(fence, base, vote).await?
+            } else {
+                Err(Refusal::Busy)
             };
-            let has_effects = rows.is_some();
-            let follows = !options.after.is_empty() && !change.is_empty();
-            let mut rows = rows.or_else(|| follows.then(|| self.no_rows(Ledger::frontier)));
-            if rows.is_some() {
-                cancel.unless(self.spread_causes(order.deadline)).await??;
-            } else if !change.is_empty() {
-                rows = self.after_own_writes().await?;
-            }
-            let enacting = self.enact(&order, base, &change, rows);
-            let enacted = match fence {
-                Some(fence) if has_effects => behind(fence, base, enacting).await,
-                _ => enacting.await,
-            };
-            if let Some(number) = enacted? {
-                let reply = WriteReply { results, notes, ..WriteReply::default() };
-                break (if change.is_empty() { base } else { number }, reply);
+            match outcome {
+                Err(Refusal::Stale) => order.check_time()?,
+                Err(Refusal::Busy | Refusal::NoMajority { .. })
+                    if Instant::now() < order.deadline =>
+                {
+                    hold *= 2;
+                }
+                outcome => {
+                    let number = self.decided(outcome)?;
+                    let reply = WriteReply { results, notes, ..WriteReply::default() };
+                    break (if change.is_empty() { base } else { number }, reply);
+                }
             }
         };
         drop(turn);
@@ -180,19 +194,25 @@ impl Node {
         Ok(WriteReply { time: started.elapsed().as_secs_f64(), token: token.to_string(), ..reply })
     }
 
-    /// Finds what the script does after the change.
+    /// Raises a fence, and finds what the script does after the change.
     async fn draft(
         &self,
         change: &Change,
-        script: &Script,
+        script: Option<&Script>,
         options: &WriteOptions,
     ) -> Result<Draft, ApiError> {
         let (disk, change) = (self.0.disk.clone(), change.clone());
-        let (again, run_time) = (script.clone(), options.timeout.unwrap_or(Duration::MAX));
-        let drafting = unblock(move || disk.draft(&change, again, run_time));
+        let (again, run_time) = (script.cloned(), options.timeout.unwrap_or(Duration::MAX));
+        let drafting = unblock(move || match again {
+            Some(script) => disk.draft(&change, script, run_time),
+            None => Ok(Draft { results: Vec::new(), rows: None, fence: disk.fence()? }),
+        });
         // The fence waits for the writer, and that counts too.
         let draft = timeout(run_time, drafting).await.unwrap_or_else(|_| Err(timed_out()))?;
-        self.confirm_earlier_stages(script, options).await.map(|()| draft)
+        if let Some(script) = script {
+            self.confirm_earlier_stages(script, options).await?;
+        }
+        Ok(draft)
     }
 
     async fn confirm_earlier_stages(
@@ -223,45 +243,46 @@ impl Node {
         Ok(Script { steps: Arc::new(steps.cloned().collect()), ..script.clone() })
     }
 
-    /// Only a decree's rows can follow other writes, so one that must follow some gets an empty set.
-    fn no_rows(&self, deps: impl FnOnce(&Ledger) -> Vec<Stamp>) -> MigrationRows {
-        self.0.disk.with_ledger(|ledger| MigrationRows {
-            stamp: Stamp { time: ledger.clock() + 1, origin: OF_NO_ROWS },
-            settled: ledger.report().settled.max(ledger.prune_point()),
-            deps: deps(ledger),
-            effects: Default::default(),
-        })
-    }
-
     /// Any voter may publish a decree, so its place in this node's log does not put it after the
-    /// writes that came first there.
-    async fn after_own_writes(&self) -> Result<Option<MigrationRows>, ApiError> {
+    /// writes that came first there. It names this node's own, or all that the node holds.
+    async fn causes(&self, change: &Change, follows_all: bool) -> Result<Causes, ApiError> {
         let member = self.0.engine.inspect(|running| running.member).await;
         let member = member.ok_or_else(|| self.not_ready())?;
-        let rows = self.no_rows(|ledger| {
+        Ok(self.0.disk.with_ledger(|ledger| {
             let is_own = |dep: &Stamp| {
                 ledger.origins().get(&dep.origin).is_some_and(|it| it.member == member)
             };
-            ledger.frontier().into_iter().filter(is_own).collect()
-        });
-        Ok(Some(rows).filter(|rows| !rows.deps.is_empty()))
+            let mut deps = ledger.frontier();
+            deps.retain(|dep| !change.is_empty() && (follows_all || is_own(dep)));
+            if deps.is_empty() {
+                return Causes::default();
+            }
+            // A run follows its member's earlier ones.
+            let last = Token { write: deps.iter().max().copied(), found: None };
+            let rows = MigrationRows {
+                stamp: Stamp { time: ledger.clock() + 1, origin: OF_NO_ROWS },
+                settled: ledger.report().settled.max(ledger.prune_point()),
+                deps,
+                effects: Default::default(),
+            };
+            let token = if follows_all { ledger.position().into() } else { last };
+            Causes { token: Some(token), rows: Some(rows) }
+        }))
     }
 
-    /// A voter accepts a decree only once it holds the writes that its rows follow. While those
-    /// cannot spread, a refusal here is certain, whereas a vote would end with an unknown outcome.
-    async fn spread_causes(&self, deadline: Instant) -> Result<(), ApiError> {
-        loop {
-            let holders = self.spread(deadline).await;
-            let live = self.0.engine.inspect(|running| running.engine.live_members()).await;
-            if holders >= live.ok_or_else(|| self.not_ready())?.min(STRICT_COPIES) {
-                return Ok(());
-            }
-            if deadline <= Instant::now() {
-                let error = "nothing changed: too few peers hold the writes that this transaction \
-                             follows; try again once they have caught up";
-                return Err(ApiError::new(Code::Overloaded, error));
-            }
-        }
+    /// A voter accepts a decree only once it holds the writes that it follows. While those cannot
+    /// spread, a refusal here is certain. A vote would have an unknown outcome, and block others.
+    async fn await_voters(&self, causes: &Causes, deadline: Instant) -> Result<(), ApiError> {
+        let (caught_up, is_held) =
+            tokio::join!(self.catch_up_on_decrees(deadline), self.reach_voters(causes, deadline));
+        let error = "nothing changed: too few voters hold the writes that this change follows; \
+                     try again once they have caught up";
+        caught_up.and(is_held.then_some(()).ok_or_else(|| ApiError::new(Code::Overloaded, error)))
+    }
+
+    async fn reach_voters(&self, causes: &Causes, deadline: Instant) -> bool {
+        let Some(token) = causes.token.clone() else { return true };
+        self.0.engine.reach_voters(token, deadline.saturating_duration_since(Instant::now())).await
     }
 
     /// Voters refuse a change that was planned on an old schema. An outcome that needs no vote, a
@@ -308,21 +329,20 @@ impl Node {
         Ok(Plan::Change { base, change })
     }
 
-    /// Gives the decree's number, or `None` if another came first and the order must be planned again.
-    async fn enact(
+    /// Gives the decree's number.
+    async fn vote(
         &self,
         order: &Order,
         base: u64,
         change: &Change,
         rows: Option<MigrationRows>,
-    ) -> Result<Option<u64>, ApiError> {
+        offer_by: Instant,
+    ) -> Result<u64, Refusal> {
         let change = if change.is_empty() { Default::default() } else { change.encode().into() };
         let decree = Decree::Migration(Box::new(Migration { base, change, key: order.key, rows }));
-        let left = order.deadline.saturating_duration_since(Instant::now());
-        match self.0.engine.propose(decree, left).await {
-            Err(Refusal::Stale) => order.check_time().map(|()| None),
-            outcome => self.decided(outcome).map(Some),
-        }
+        let [patience, left] =
+            [offer_by, order.deadline].map(|at| at.saturating_duration_since(Instant::now()));
+        self.0.engine.propose_promptly(decree, patience, left).await
     }
 
     /// It names the decree, and not the transaction in which this node published it.

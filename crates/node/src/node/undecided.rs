@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_api::ApiError;
 use meshrow_core::control::{Decree, Migration};
+use meshrow_core::council::Refusal;
 use meshrow_disk::Fence;
 
 use super::decree::DECREE_TIME;
@@ -14,17 +15,17 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Holds the `vote` on a migration of the schema numbered `base`. The fence outlasts it if the
 /// outcome is unknown, or the future is dropped.
-pub(super) async fn behind<T>(
+pub(super) async fn behind(
     fence: Fence,
     base: u64,
-    vote: impl Future<Output = Result<T, ApiError>>,
-) -> Result<T, ApiError> {
+    vote: impl Future<Output = Result<u64, Refusal>>,
+) -> Result<Result<u64, Refusal>, ApiError> {
     let fence = unblock(move || fence.offer(base)).await?;
     let outcome = vote.await;
-    if !outcome.as_ref().is_err_and(|error| error.code == Code::UnknownOutcome) {
+    if outcome != Err(Refusal::Undecided) {
         settle(fence).await;
     }
-    outcome
+    Ok(outcome)
 }
 
 async fn settle(fence: Fence) {

@@ -79,6 +79,7 @@ pub struct Reach {
 struct Wait {
     request: u64,
     goal: Goal,
+    counts_only_voters: bool,
     subject: Subject,
     held: BTreeSet<MemberId>,
     /// Of the members as they were at the last round.
@@ -132,12 +133,24 @@ impl Question {
 
 impl Engine {
     pub(super) fn await_reach(&mut self, now: Micros, request: u64, goal: Goal, timeout: Micros) {
+        self.begin_wait(now, request, (goal, false), timeout);
+    }
+
+    /// Learns when a majority of the voters holds `token`; answered by [`Action::Reached`].
+    pub fn await_voters(&mut self, now: Micros, request: u64, token: Token, timeout: Micros) {
+        let goal = Goal { token, millionths: 500_001, except: BTreeSet::new() };
+        self.begin_wait(now, request, (goal, true), timeout);
+    }
+
+    fn begin_wait(&mut self, now: Micros, request: u64, goal: (Goal, bool), timeout: Micros) {
+        let (goal, counts_only_voters) = goal;
         let (held, missing) = Default::default();
         let (ticket, expires) = (self.origin.0.wrapping_add(request), now.saturating_add(timeout));
         let wait = Wait {
             request,
             subject: Subject::new(ticket, &goal.token),
             goal,
+            counts_only_voters,
             held,
             missing,
             members: 0,
@@ -167,7 +180,8 @@ impl Engine {
         let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
         let counted =
             self.durable.answerable().filter(|it| !wait.goal.except.contains(&it.1.card.name));
-        let counted: Vec<_> = counted.map(|(id, _)| id).collect();
+        let counts = |id: &_| !wait.counts_only_voters || self.durable.voters().contains(id);
+        let counted: Vec<_> = counted.map(|(id, _)| id).filter(counts).collect();
         wait.members = counted.len();
         wait.missing = counted.into_iter().filter(|id| !wait.held.contains(id)).collect();
         let is_enough = wait.is_enough() && wait.admission <= self.durable.decree_number();

@@ -11,11 +11,14 @@ write. Reports depend on the end of each ended origin in the same way.
 
 **Fix.** The dependencies stay, and the chores wait. While a neighbour's summary lacks 2 MiB of a voter's transactions of over 64 KiB, that
 voter proposes no seal, and the turn passes to the next. While one lacks as much of an ended origin, a node puts off its report. Neither waits for over 30 s.
+If the large write commits during the vote, the proposer does not publish the agreed seal. Another voter finishes it, as if the proposer had died. If none has after 6 s, the proposer does.
 
 **Considered.** A write could depend on the pruned deletes in place of the seal, but that is a dependency on every origin that has deleted.
 
-**Cost.** Pruning can come up to 30 s later. A seal whose vote has begun when the large write commits is still published behind it, and so
-is any other decree of that node. Small writes then wait as before, until the large one has spread.
+**Cost.** Pruning can come up to 30 s later. A seal that is left to another voter holds other decrees up for 2 to 4 s.
 
-**Test.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` in `crates/sim/tests/sim/relays.rs`. The open case is
-`known_issue_a_large_write_during_its_nodes_vote_on_a_seal_holds_up_other_nodes` there, in which a small write takes 26 s.
+**What may be left.** By reading, a seal still lies behind a large write that is in the writer's hands when the vote ends, and any other decree of that node does too.
+We tried to stage each in the simulator, the second with a retirement, and small writes stayed under 3 s.
+
+**Tests.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` and `a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node` in
+`crates/sim/tests/sim/relays.rs`. Before the second fix, a small write took 26 s in the latter.

@@ -276,6 +276,11 @@ impl Council {
         self.tick(now, ledger);
     }
 
+    /// Gives other voters the time to finish and publish the decree that this node was to publish.
+    pub fn stand_back(&mut self, now: Micros) {
+        self.rest_until = now + 3 * ORPHAN;
+    }
+
     pub fn on_vote_saved(&mut self) {
         self.voter.on_saved(&mut self.out);
     }

@@ -575,6 +575,11 @@ impl Engine {
                 // It would overtake the image, as another's would. The council offers it again.
                 council::Output::Publish { decree: Decree::Seal(_), .. }
                     if self.repair.is_snapshot_running() => {}
+                council::Output::Publish { number, decree }
+                    if self.leaves_to_others(now, number, &decree) =>
+                {
+                    self.council.stand_back(now)
+                }
                 council::Output::Publish { number, decree } => {
                     self.out.act(Action::Author(Control::Decree { number, decree }));
                 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Engine;
+use crate::control::Decree;
 use crate::ids::{Micros, OriginId, SECOND, TxnId};
 use crate::txn::{PIECE_BYTES, Txn};
 
@@ -21,6 +22,8 @@ pub struct Spreading {
     recent: VecDeque<(Micros, TxnId, usize)>,
     seal: Delay,
     report: Delay,
+    /// The number of the latest seal that this node left to others to publish.
+    left: u64,
 }
 
 /// Since when a chore has had a reason to wait.
@@ -60,6 +63,15 @@ impl Engine {
     pub(super) fn puts_off_seal(&mut self, now: Micros) -> bool {
         let has_reason = self.unspread(now).contains(&self.origin);
         self.spreading.seal.goes_on(now, has_reason)
+    }
+
+    /// Whether another voter should publish an agreed seal, since a large write has committed here
+    /// during the vote. If none does, this node does so the next time.
+    pub(super) fn leaves_to_others(&mut self, now: Micros, number: u64, decree: &Decree) -> bool {
+        matches!(decree, Decree::Seal(_))
+            && self.durable.voters().len() > 1
+            && self.puts_off_seal(now)
+            && std::mem::replace(&mut self.spreading.left, number) != number
     }
 
     /// An unclaimed origin spreads only through a report, so that one does not wait.

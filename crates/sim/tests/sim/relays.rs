@@ -229,8 +229,7 @@ fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a small write took")]
-fn known_issue_a_large_write_during_its_nodes_vote_on_a_seal_holds_up_other_nodes() {
+fn a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node() {
     play((6, 2), MB as u64, |world| {
         let [sealer, light, far] = seal_beside_thin_links(world)?;
         world.commit(light, Upsert(1, 1))?;

@@ -64,6 +64,12 @@ const WILDCARDS: Cases = &[
          SELECT * FROM v ORDER BY c",
         "k|a|c: 1|2|3,1|2|6",
     ),
+    (
+        "CREATE TABLE q (k int PRIMARY KEY); CREATE TABLE r (k int PRIMARY KEY, b int);
+         CREATE VIEW v AS SELECT * FROM q FULL JOIN r USING (k);
+         ALTER TABLE r RENAME b TO c; INSERT INTO r VALUES (1, 2); SELECT * FROM v",
+        "k|b: 1|2",
+    ),
 ];
 
 const NAMES: Cases = &[

@@ -62,7 +62,8 @@ fn expand_wildcards(rewrite: &mut Rewrite, start: usize, schema: &Schema) -> Opt
         let names = column_names(&format!("{with} SELECT {table}* FROM {}", render(from)), schema)?;
         // Two tables' columns of one name cannot be told apart by it.
         let distinct: HashSet<_> = names.iter().map(|it| it.to_ascii_lowercase()).collect();
-        let list: Vec<_> = names.iter().map(|name| format!("{table}{}", quote(name))).collect();
+        // Without `AS`, SQLite would keep the quotes in the name of a full join's shared column.
+        let list: Vec<_> = names.iter().map(|it| format!("{table}{0} AS {0}", quote(it))).collect();
         (distinct.len() == list.len()).then(|| (start + first..start + at + 1, list.join(", ")))
     };
     let lists: Option<Vec<_>> = outermost(query).filter(is_wildcard).map(expand).collect();

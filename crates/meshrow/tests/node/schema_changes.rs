@@ -100,34 +100,41 @@ fn no_peer_shows_a_schema_change_before_its_nodes_earlier_write() {
     });
 }
 
-/// The node is cut off at a later moment of each vote, until the others have finished one for it.
+/// The node dies once a voter has accepted its change, and returns cut off. The others finish the vote.
 #[test]
 fn no_peer_shows_a_schema_change_before_a_write_that_its_node_took_during_the_vote() {
     let fleet = TestFleet::up(3, 3);
-    fleet.set_links(LinkSettings { delay_scale: Some(2.0), ..LinkSettings::default() }).unwrap();
+    fleet.set_links(LinkSettings { delay_scale: Some(3.0), ..LinkSettings::default() }).unwrap();
     let (node, peer) = (fleet.n(0), fleet.n(1));
     let ddl = |name: &str| json!([format!("CREATE TABLE {name} (k INT PRIMARY KEY)")]);
     let has = |node: &Http, name: &str| node.query("", &format!("SELECT * FROM {name}")).status;
-    let (mut early, mut late) = (Duration::ZERO, Duration::from_secs(2));
-    for step in 0..30 {
-        let (name, moment) = (format!("step_{step}"), (early + late) / 2);
+    let votes = ["n1", "n2"].map(|name| fleet.node(name).unwrap().dir.join("vote"));
+    // An answer may reach the node before the kill does.
+    for step in 0..10 {
+        let name = format!("step_{step}");
+        let is_accepted =
+            |vote| std::fs::read(vote).is_ok_and(|it| String::from_utf8_lossy(&it).contains(&name));
         eventually("the node can decide", || node.migrate("DROP TABLE IF EXISTS no").status == 200);
-        let write = std::thread::scope(|scope| {
-            scope.spawn(|| node.post("/v1/migrations?timeout=3", ddl(&name)));
-            std::thread::sleep(moment);
-            fleet.partition("n0").unwrap();
-            node.write(&format!("INSERT INTO items (id) VALUES ({step})"))
+        std::thread::scope(|scope| {
+            let change = scope.spawn(|| node.post("/v1/migrations?timeout=60", ddl(&name)));
+            while !votes.iter().any(is_accepted) && !change.is_finished() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            fleet.kill("n0").unwrap();
         });
+        fleet.partition("n0").and_then(|_| fleet.start("n0")).unwrap();
+        node.await_health();
+        let write = node.write(&format!("INSERT INTO items (id) VALUES ({step})"));
         let other = ddl(&format!("after_{step}"));
         eventually("the others decide", || peer.post("/v1/migrations", &other).status == 200);
-        match [&node, &peer].map(|it| has(it, &name) == 200) {
-            [false, true] => return drop(write.refused(503, "no_majority", "schema change")),
-            [true, _] => (early, late) = (early * 9 / 10, moment),
-            [false, false] => (early, late) = (moment, late * 11 / 10),
+        if [&node, &peer].map(|it| has(it, &name) == 200) == [false, true] {
+            write.refused(503, "no_majority", "schema change");
+            fleet.heal().unwrap();
+            return eventually("it writes again", || node.write("DELETE FROM items").status == 200);
         }
         fleet.heal().unwrap();
     }
-    panic!("no cut fell between an offer and its answers");
+    panic!("no kill fell between an offer and its answers");
 }
 
 /// With one voter down, a change that only its own node had accepted would have to pass first.

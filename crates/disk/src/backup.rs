@@ -76,9 +76,9 @@ pub fn check_backup(file: &File) -> io::Result<u64> {
     if len % 512 != TRAILER_BYTES && found[0] != *MAGIC {
         let is_ours = header[APPLICATION_ID_AT..].starts_with(b"MROW");
         return match is_ours && word(&header, FORMAT_AT) > Some(LAST_PLAIN_FORMAT) {
-            true => {
-                refuse("it has no checksum: it was cut short, or `meshrow backup` did not make it")
-            }
+            true => refuse(
+                "it has no checksum: it was cut short or written to, or `meshrow backup` did not make it",
+            ),
             false => Ok(len),
         };
     }

@@ -4,6 +4,7 @@ mod changes;
 mod source;
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ use crate::terminal::{remark, say};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_TRIES: u32 = 300;
+/// Fields of a SQLite file's header.
+const JOURNAL_MODE_AT: usize = 18;
+const CHANGE_COUNT_AT: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,8 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let total = source.tables.iter().map(|table| table.rows).sum();
         let bar =
             meshrow_progress::stage(format!("Importing {}", count(total, "row")), Some(total));
+        let (mut copied, mut faults) = (0, Vec::new());
         for table in &source.tables {
             bar.set_message(table.name.clone());
+            let before = copied;
             let columns: Vec<_> = table.columns.iter().map(|name| quote(name)).collect();
             let head = format!("INSERT INTO {} ({})", quote(&table.name), columns.join(", "));
             let tail = live.table(&table.name).map(|it| overwriting(table, it));
@@ -66,12 +72,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 insert(&client, Statement::new(format!("{head} VALUES {tuples}{tail}"), params))
                     .await?;
                 bar.inc(rows);
+                copied += rows;
                 Ok(())
             });
             copy.await.with_context(|| {
                 let (name, done) = (&table.name, bar.position());
                 format!("stopped in {name} after {done} rows in all; mend the cause, and go on with --replace")
             })?;
+            let fault = source.fault_in(table, copied - before);
+            faults.extend(fault.map(|fault| format!("{}: {fault}", table.name)));
         }
         drop(bar);
         if !source.left_out.is_empty() {
@@ -79,17 +88,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         say(format!(
             "Imported {} into {}",
-            count(total, "row"),
+            count(copied, "row"),
             count(source.tables.len() as u64, "table")
         ))?;
+        ensure!(
+            faults.is_empty(),
+            "the file is damaged, so rows of these tables may be missing:\n  {}",
+            faults.join("\n  ")
+        );
         Ok(())
     })
 }
 
-/// Any other SQLite file is a whole number of pages. A backup ends in its checksum.
+/// A backup ends in its checksum, where any other SQLite file is a whole number of pages. A write cuts
+/// that off. It then differs from a node's own file by having no WAL, and from a copy by `VACUUM INTO`
+/// in its count of changes.
 fn check_backup(path: &Path) -> anyhow::Result<()> {
-    let file = File::open(path)?;
-    if file.metadata()?.len() % 512 != 0
+    let (file, mut header) = (File::open(path)?, [0; 28]);
+    let is_changed = file.read_exact_at(&mut header, 0).is_ok()
+        && header[JOURNAL_MODE_AT] == 1
+        && header[CHANGE_COUNT_AT..] != 1u32.to_be_bytes();
+    if (is_changed || file.metadata()?.len() % 512 != 0)
         && let Err(error) = meshrow_node::check_backup(&file)
     {
         bail!("{error}. Pass --ignore-checksum to import what it holds all the same");

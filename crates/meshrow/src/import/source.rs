@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use meshrow_client::api::Value;
 use meshrow_schema::{Catalog, quote};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
@@ -120,6 +120,22 @@ impl Source {
         let sql =
             format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), quote(&table.name));
         Ok(self.conn.prepare(&sql)?)
+    }
+
+    /// Why the `read` rows may not be all of the table. SQLite steps over some damage in silence.
+    pub fn fault_in(&self, table: &Table, read: u64) -> Option<String> {
+        if read != table.rows {
+            return Some(format!("{read} rows could be read, of {} by its count", table.rows));
+        }
+        // Other findings are about values, and other errors about functions that only its program has.
+        let check = format!("PRAGMA quick_check({})", quote(&table.name));
+        match self.conn.query_row(&check, [], |row| row.get::<_, String>(0)) {
+            Ok(found) => {
+                found.strip_prefix("*** in database main ***\n")?.lines().next().map(Into::into)
+            }
+            Err(error) => (error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
+                .then(|| error.to_string()),
+        }
     }
 
     pub async fn for_each_batch(

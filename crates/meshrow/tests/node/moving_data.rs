@@ -119,6 +119,7 @@ fn import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns() {
     node.write("UPDATE routes SET host = 'API', config = '{}', blocked = 1 WHERE host = 'api'")
         .ok();
     node.write("DELETE FROM routes WHERE host = 'web'").ok();
+    let live = node.status()["db_path"].as_str().unwrap().to_owned();
     let import = |words| {
         meshrow(dir, &format!("import {words} --table routes --replace --url {}", node.url))
     };
@@ -130,6 +131,14 @@ fn import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns() {
     assert!(import("damaged.db").unwrap_err().contains("does not match its checksum"));
     assert_eq!(read(), json!([["API", "'{}'"]]));
     import("damaged.db --ignore-checksum").unwrap();
+
+    // A write cuts the checksum off. A copy by `VACUUM INTO` never had one.
+    fs::copy(dir.join("saved.db"), dir.join("changed.db")).unwrap();
+    let copy = format!("ANALYZE; VACUUM INTO '{}'", dir.join("copy.db").display());
+    Connection::open(dir.join("changed.db")).unwrap().execute_batch(&copy).unwrap();
+    assert!(import("changed.db").unwrap_err().contains("written to"));
+    import("changed.db --ignore-checksum").and_then(|_| import("copy.db")).unwrap();
+    import(&live).unwrap();
 
     import("saved.db").unwrap();
     assert_eq!(read(), before);
@@ -234,4 +243,26 @@ fn import_is_strict_on_a_strict_node() {
     let import = format!("import old.db --url {}", fleet.n(0).url);
     let error = meshrow(temp.path(), &import).unwrap_err();
     assert!(error.contains("committed here"), "{error}");
+}
+
+#[test]
+fn import_fails_after_copying_what_it_can_if_damage_hides_rows() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    for (table, index) in [("counted", "CREATE INDEX by_n ON counted (n)"), ("plain", "")] {
+        let path = temp.path().join(table);
+        let fill = format!(
+            "CREATE TABLE {table} (id INTEGER PRIMARY KEY, n, v); {index};
+             {} INSERT INTO {table} SELECT i, i, 'row-' || i || hex(zeroblob(30)) FROM n",
+            numbers(999)
+        );
+        Connection::open(&path).unwrap().execute_batch(&fill).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let page = bytes.windows(7).position(|it| it == b"row-555").unwrap() / 4096;
+        // The low byte of the leaf's count of cells.
+        bytes[page * 4096 + 4] -= 16;
+        fs::write(&path, bytes).unwrap();
+        let error = meshrow(temp.path(), &format!("import {table} --url {}", fleet.n(0).url));
+        assert!(error.unwrap_err().contains(&format!("may be missing:\n  {table}")));
+        assert_eq!(fleet.n(0).rows(&format!("SELECT count(*) FROM {table}")), json!([[983]]));
+    }
 }

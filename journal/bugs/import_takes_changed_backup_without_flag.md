@@ -1,0 +1,17 @@
+# `import` took a changed backup without its flag
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** SQLite wrote to a backup, and a value in it was then damaged. `import --replace` put that value over the good one.
+
+**Cause.** A write cuts the checksum off, and `import` took any file of whole pages for one that never had any.
+
+**Fix.** A Meshrow file with no WAL mode in its header needs its checksum, unless it is a fresh copy by `VACUUM INTO`. A node's own file has that mode, so the rescue needs no flag.
+
+**Not chosen.** A mark in new backups would miss those of the previous release.
+
+**Cost.** A copy by `VACUUM INTO` that was written to afterwards needs the flag too.
+
+**Limits.** A backup that someone has switched to WAL mode looks like a node's own file.
+
+**Test.** `import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns` fails without the fix.

@@ -16,4 +16,4 @@ A simulated fleet of 100 that was stopped within a second of its last writes too
 Each voter answers every node that stops.
 
 **Tests.** `stops::a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch` and `stops::seven_nodes_that_stop_before_they_notice_a_cut_do_not_vouch_for_each_other`,
-in the simulator's suite, each fail without their fix. They once demanded that none of the seven be spared. But after 200 ms most lack the write, and owe nothing of it, so they now judge its holders.
+in the simulator's suite, each fail without their fix. They once demanded that none of the seven be spared. But after 200 ms some may lack the write, and owe nothing of it, so they now judge its holders. From 1 s on, that must be all seven.

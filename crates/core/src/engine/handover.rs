@@ -53,6 +53,8 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, Summary)>,
+    /// The members at whose addresses another directory has run since they last spoke.
+    emptied: BTreeSet<MemberId>,
     /// The time of the newest rows that it held while most voters were in reach.
     in_touch_until: Micros,
     /// What that becomes if they stay in reach, and when.
@@ -87,9 +89,11 @@ struct Owed {
 }
 
 /// Whether a seal shows that enough members hold all the rows and the schema that a ledger does.
-pub fn owes_nothing(ledger: &Ledger) -> bool {
+/// It shows nothing of those whose directories may have been `emptied` since.
+pub fn owes_nothing(ledger: &Ledger, emptied: &BTreeSet<MemberId>) -> bool {
     // One that has yet to start came after the seal, and may still be fetching.
-    let started = ledger.members().filter(|it| it.1.started.is_some()).count();
+    let started =
+        ledger.members().filter(|it| it.1.started.is_some() && !emptied.contains(&it.0)).count();
     let has_reported_schema =
         ledger.members().all(|it| it.1.report().decree >= ledger.schema_number());
     ledger.position().is_sealed()
@@ -129,11 +133,15 @@ impl Handover {
     /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
     pub fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
         self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
+        self.emptied.retain(|id| ledger.member(*id).is_some());
+        self.emptied
+            .extend(ledger.members().filter(|it| it.1.card.address == address).map(|it| it.0));
     }
 
     pub fn on_summary(&mut self, member: MemberId, summary: &Summary, ledger: &Ledger) {
         self.seen.retain(|(other, _)| *other != member);
         if summary.standing != Standing::Outsider {
+            self.emptied.remove(&member);
             self.seen.push_front((member, summary.clone()));
             let mut rank = 0;
             self.seen.retain(|(id, _)| {
@@ -313,7 +321,7 @@ impl Engine {
             () => usize::MAX,
         };
         let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
-        let is_spread = places.len() >= needed || owes_nothing(ledger);
+        let is_spread = places.len() >= needed || owes_nothing(ledger, &self.handover.emptied);
         stop.progress.is_safe = is_spread || has_taker;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {

@@ -72,7 +72,8 @@ impl Node {
                 // With its storage down, the node can give peers nothing more.
                 let needs_no_peer = |ledger: &Ledger| {
                     !ledger.is_empty()
-                        && (ledger.members().nth(1).is_none() || owes_nothing(ledger))
+                        && (ledger.members().nth(1).is_none()
+                            || owes_nothing(ledger, &Default::default()))
                 };
                 HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), is_over: true }
             }

@@ -67,7 +67,7 @@ fn stop_after_a_cut(pause: Micros) {
         world.run(pause)?;
         // One that has yet to get the write owes nothing of it.
         let holders = world.holders(7);
-        assert!(pause < 10 * SECOND || holders.len() == hosts.len());
+        assert!(pause < SECOND || holders.len() == hosts.len());
         let spared = stop(world, &hosts)?;
         assert!(spared.iter().all(|it| !holders.contains(it)), "only they hold the write");
         Ok(())
@@ -117,6 +117,27 @@ fn a_peer_that_has_come_back_empty_is_no_longer_a_copy() {
             hosts[..4].iter().for_each(|host| world.boot(*host));
             world.run(pause)?;
             assert_eq!(stop(world, &[hosts[4]])?, []);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_seal_is_no_proof_for_members_that_have_come_back_empty() {
+    for (size, pause) in [(2, 0), (3, 0), (3, 4 * SECOND), (5, 0), (5, 4 * SECOND)] {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.prune(0)?;
+            world.settings.transfer = 60 * SECOND;
+            for host in 1..size {
+                assert_eq!(stop(world, &[host])?, [host]);
+                world.wipe(host);
+            }
+            (1..size).for_each(|host| world.boot(host));
+            world.run(pause)?;
+            let spared = stop(world, &[0])?;
+            assert!(spared.is_empty() || world.holders(7).len() > 1, "only it has the row");
+            world.settings.transfer = SECOND;
             Ok(())
         });
     }

@@ -32,6 +32,7 @@ pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error};
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};
 pub use released::ReleasedSpelling;
+pub use syntax::target_of;
 
 /// Names that start with this belong to Meshrow.
 pub const RESERVED_PREFIX: &str = "_meshrow_";

@@ -43,6 +43,14 @@ impl Cursor<'_> {
     }
 }
 
+/// The name of the table, index or view that a statement alters or drops.
+pub fn target_of(sql: &str) -> Option<String> {
+    let tokens = tokenize(sql);
+    let mut cursor = Cursor { rest: tokens.get(2..)? };
+    cursor.eat(&["IF", "EXISTS"]);
+    cursor.name().ok().filter(|_| tokens[0].is_any(&["ALTER", "DROP"]))
+}
+
 /// A `CREATE TABLE` statement in parts.
 pub(crate) struct TableSyntax<'t> {
     /// Up to the opening parenthesis.

@@ -92,11 +92,26 @@ impl Schema {
             Some(old) if old == self || old.agrees_with(&self.catalog, &statement.sql) => {
                 Ok(Cow::Borrowed(statement))
             }
-            Some(_) => Err(ApiError {
-                statement: Some(0),
-                ..ApiError::new(Code::Conflict, SCHEMA_CHANGED)
-            }),
+            Some(_) => Err(changed()),
         }
+    }
+
+    /// Refuses DDL that a transaction ran on this schema, if on `new` it would reach something else.
+    pub fn check_ddl(&self, new: &Catalog, ddl: &[String]) -> Result<(), ApiError> {
+        let old = &*self.catalog;
+        let holder = |catalog: &Catalog, name: &str| {
+            let index = catalog.indexes.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            let table = index.and_then(|it| catalog.table(&it.table)).map(|it| it.id);
+            (catalog.has_name(name), index.map(|it| it.sql.clone()), table)
+        };
+        // `agrees_with` knows no index, and no name that was free, as `IF EXISTS` may have found it.
+        let keeps_target = |sql: &String| {
+            meshrow_schema::target_of(sql).is_none_or(|it| holder(old, &it) == holder(new, &it))
+        };
+        // One statement may name a table, and a later one its column under the table's new name.
+        let holds = old.version == new.version
+            || self.agrees_with(new, &ddl.join("\n;")) && ddl.iter().all(keeps_target);
+        holds.then_some(()).ok_or_else(changed)
     }
 
     /// Whether `sql` means under `new` what it means under this schema.
@@ -135,6 +150,10 @@ impl Schema {
             && old.columns.iter().chain(&new.columns).all(keeps_meaning)
             && (!goes_by_place || keeps_places())
     }
+}
+
+fn changed() -> ApiError {
+    ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) }
 }
 
 /// How a statement may refer to tables and columns.

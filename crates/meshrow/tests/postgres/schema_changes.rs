@@ -48,6 +48,60 @@ async fn a_commit_fails_exactly_if_a_schema_change_gave_its_statements_another_m
 }
 
 #[tokio::test]
+async fn ddl_commits_only_if_its_names_still_mean_what_they_did_when_it_ran() {
+    let cluster = Cluster::empty(1, &[]);
+    let (client, other) = (cluster.connect("n0").await, cluster.connect("n0").await);
+    let start = "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS u;
+        DROP TABLE IF EXISTS free; CREATE TABLE t (k int PRIMARY KEY, a int, b int, c int);
+        CREATE INDEX i ON t (c); CREATE VIEW v AS SELECT 1 AS one";
+    let table = "DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY, a int, b int, c int)";
+    let column = "ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a";
+    let free = "CREATE TABLE IF NOT EXISTS free (k int PRIMARY KEY, a int)";
+    for (mine, theirs, commits) in [
+        ("DROP TABLE t", table, false),
+        ("ALTER TABLE t RENAME TO u", table, false),
+        ("ALTER TABLE t ADD z int", table, false),
+        ("ALTER TABLE t DROP a", column, false),
+        ("ALTER TABLE t RENAME a TO z", column, false),
+        ("ALTER TABLE t RENAME TO u; ALTER TABLE u DROP a", column, false),
+        ("CREATE INDEX j ON t (a)", column, false),
+        ("DROP VIEW v; CREATE VIEW v AS SELECT a FROM t", column, false),
+        ("DROP INDEX i", "DROP INDEX i; CREATE INDEX i ON t (a)", false),
+        ("DROP VIEW v", "DROP VIEW v; CREATE VIEW v AS SELECT 2 AS two", false),
+        ("DROP TABLE IF EXISTS public.free", free, false),
+        ("DROP INDEX IF EXISTS j", "CREATE INDEX j ON t (a)", false),
+        (&format!("{free}; ALTER TABLE free DROP a"), free, false),
+        (&format!("{free}; INSERT INTO free VALUES (1, 2)"), free, true),
+        ("ALTER TABLE t DROP a", "ALTER TABLE t ADD z int", true),
+        ("DROP INDEX i; DROP VIEW v; DROP TABLE t", free, true),
+    ] {
+        other.batch_execute(start).await.unwrap();
+        send(&client, &format!("BEGIN; {mine}")).await;
+        other.batch_execute(theirs).await.unwrap();
+        let schema = "SELECT sql FROM sqlite_schema ORDER BY name";
+        let before = text(&other, schema).await;
+        let outcome = client.batch_execute("COMMIT").await;
+        assert_eq!(outcome.is_ok(), commits, "{mine}, beside {theirs}: {outcome:?}");
+        if !commits {
+            assert_eq!(state(outcome), "40001", "{mine}, beside {theirs}");
+            assert_eq!(text(&other, schema).await, before);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_replace_a_table_in_one_query_string_do_not_conflict() {
+    let cluster = Cluster::empty(1, &[]);
+    let replace = || async {
+        let client = cluster.connect("n0").await;
+        for _ in 0..20 {
+            client.batch_execute(ROUTES).await.unwrap();
+        }
+    };
+    tokio::join!(replace(), replace());
+}
+
+#[tokio::test]
 async fn a_copy_stores_nothing_if_its_columns_move_while_it_is_sent() {
     let (cluster, client) = Cluster::start(1).await;
     let other = cluster.connect("n0").await;

@@ -12,7 +12,7 @@ use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::{Script, Step, budget, timed_out};
+use meshrow_store::{Schema, Script, Step, budget, timed_out};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -36,6 +36,8 @@ struct Order {
     ddl: Arc<[String]>,
     key: Option<MigrationKey>,
     if_version: Option<u64>,
+    /// The schema on which a transaction has already run it.
+    ran_on: Option<Arc<Schema>>,
     /// For the voters. It is set once the wait for `after` is over.
     deadline: Instant,
 }
@@ -94,16 +96,19 @@ impl Node {
     }
 
     /// Applies DDL and then a script, so that every node shows both or neither. Until the vote
-    /// begins, waking the waiters of `cancel` gives it up.
+    /// begins, waking the waiters of `cancel` gives it up. The DDL's names must still mean what they
+    /// did in the schema that it `ran_on`.
     pub async fn migrate_and_commit(
         &self,
         ddl: Vec<String>,
+        ran_on: Option<Arc<Schema>>,
         script: Script,
         options: &WriteOptions,
         cancel: &Notify,
     ) -> Result<WriteReply, ApiError> {
         let mut cancel = Cancel::new(cancel, &script);
-        self.carry_out(Order::new(ddl)?, Some(script), options, &mut cancel).await
+        self.carry_out(Order { ran_on, ..Order::new(ddl)? }, Some(script), options, &mut cancel)
+            .await
     }
 
     async fn carry_out(
@@ -324,6 +329,7 @@ impl Node {
             );
             return Err(ApiError::new(Code::Conflict, error));
         }
+        order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
         let mut change = plan(catalog, order.ddl.clone()).await?;
         change.nonce = fastrand::u64(..);
         Ok(Plan::Change { base, change })
@@ -359,7 +365,13 @@ impl Order {
                 "a migration needs at least one statement",
             ));
         }
-        Ok(Self { ddl: ddl.into(), key: None, if_version: None, deadline: Instant::now() })
+        Ok(Self {
+            ddl: ddl.into(),
+            key: None,
+            if_version: None,
+            ran_on: None,
+            deadline: Instant::now(),
+        })
     }
 
     fn check_time(&self) -> Result<(), ApiError> {

@@ -256,6 +256,7 @@ impl Session {
             );
         }
         let live = self.live_schema().await?.clone();
+        self.begin().has_answered_ddl |= !self.commit_follows;
         self.begin().add_ddl(&live, sql)
     }
 

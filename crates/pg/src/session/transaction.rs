@@ -55,6 +55,8 @@ pub(super) struct Transaction {
     reads: usize,
     bytes: usize,
     pub ddl: Vec<String>,
+    /// The client had an answer to some of those before it asked for the commit.
+    pub has_answered_ddl: bool,
     /// What came before each of those.
     before_ddl: Vec<Place>,
     draft: Option<Drafted>,
@@ -122,6 +124,7 @@ impl Transaction {
             reads: 0,
             bytes: 0,
             ddl: Vec::new(),
+            has_answered_ddl: false,
             before_ddl: Vec::new(),
             draft: None,
             savepoints: Vec::new(),
@@ -252,6 +255,11 @@ impl Transaction {
     /// The schema with this transaction's DDL, if it has any.
     pub fn schema(&self) -> Option<&Arc<Schema>> {
         self.draft.as_ref().map(|drafted| &drafted.schema)
+    }
+
+    /// The schema that its DDL ran on, if the client may rely on what it reached there.
+    pub fn base(&self) -> Option<Arc<meshrow_store::Schema>> {
+        self.draft.as_ref().filter(|_| self.has_answered_ddl).map(|it| it.base.stored.clone())
     }
 
     /// The change that a rehearsal must make first.

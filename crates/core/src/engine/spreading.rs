@@ -74,10 +74,15 @@ impl Engine {
             && std::mem::replace(&mut self.spreading.left, number) != number
     }
 
-    /// An unclaimed origin spreads only through a report, so that one does not wait.
+    /// An unclaimed origin spreads only through a report, so that one does not wait. Nor does it if
+    /// the claim may be among later transactions that are unclaimed themselves.
     pub(super) fn puts_off_report(&mut self, now: Micros) -> bool {
         let (unspread, held) = (self.unspread(now), self.inbox.admitted());
-        let is_named = |origin: &OriginId| held.is_ended(*origin) && !held.is_unclaimed(*origin);
+        let is_named = |origin: &OriginId| {
+            let end = held.origins().get(origin).map_or(0, |it| it.time);
+            let mut from_there_on = held.origins().iter().filter(|(_, it)| it.time >= end);
+            held.is_ended(*origin) && !from_there_on.any(|(id, _)| held.is_unclaimed(*id))
+        };
         self.spreading.report.goes_on(now, unspread.iter().any(is_named))
     }
 }

@@ -403,3 +403,21 @@ fn a_retired_disk_goes_on_showing_the_write_of_a_member_that_is_down() {
         });
     }
 }
+
+#[test]
+fn the_last_holder_of_a_retired_members_large_write_and_later_run_reports_at_once() {
+    play(6, |world| {
+        world.run(10 * SECOND)?;
+        let (cut, author) = (world.isolate(&[4, 5]), world.disk(4).member);
+        world.must_retire(0, author)?;
+        world.write(4, vec![Upsert(1, 6), Pad(3_000_000)], Mode::Local);
+        world.until("copied", |world| world.holders(6) == [4, 5])?;
+        world.kill(4);
+        world.start(4)?;
+        world.commit(4, Upsert(1, 7))?;
+        world.until("copied", |world| world.holders(7) == [4, 5])?;
+        world.destroy(4);
+        world.network.heal(cut);
+        world.await_that(Check::Converges, 12 * SECOND, World::divergence)
+    });
+}

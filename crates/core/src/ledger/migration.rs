@@ -2,7 +2,7 @@
 
 use super::{End, Ledger};
 use crate::control::{Decree, Migration, MigrationKey, Report};
-use crate::ids::{Micros, Stamp};
+use crate::ids::{MemberId, Micros, Stamp};
 
 /// How many migrations' idempotency keys are remembered.
 pub const MIGRATION_KEYS: usize = 1000;
@@ -13,6 +13,17 @@ impl Ledger {
     /// The migration that used a key of this name, with the schema number that it left.
     pub fn migration_by_key(&self, name: u64) -> Option<(MigrationKey, u64)> {
         self.decreed.migration_keys.iter().find(|(key, _)| key.name == name).copied()
+    }
+
+    /// What a change must depend on in order to follow every write of a member's directory. That may
+    /// have written as another member, and a start follows all that its directory came with.
+    pub fn frontier_of(&self, member: MemberId) -> Vec<Stamp> {
+        let is_own =
+            |write: &Stamp| self.origins.get(&write.origin).is_some_and(|it| it.member == member);
+        let (own, others): (Vec<_>, Vec<_>) = self.frontier().into_iter().partition(is_own);
+        let start = self.members.get(&member).and_then(|it| it.started);
+        let start = start.filter(|start| others.iter().any(|write| write.time < start.time));
+        if own.is_empty() { start.into_iter().collect() } else { own }
     }
 
     pub(super) fn allows_migration(&self, migration: &Migration) -> bool {

@@ -254,12 +254,8 @@ impl Node {
         let member = self.0.engine.inspect(|running| running.member).await;
         let member = member.ok_or_else(|| self.not_ready())?;
         Ok(self.0.disk.with_ledger(|ledger| {
-            let is_own = |dep: &Stamp| {
-                ledger.origins().get(&dep.origin).is_some_and(|it| it.member == member)
-            };
-            let mut deps = ledger.frontier();
-            deps.retain(|dep| !change.is_empty() && (follows_all || is_own(dep)));
-            if deps.is_empty() {
+            let deps = if follows_all { ledger.frontier() } else { ledger.frontier_of(member) };
+            if deps.is_empty() || change.is_empty() {
                 return Causes::default();
             }
             // A run follows its member's earlier ones.

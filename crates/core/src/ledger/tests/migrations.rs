@@ -47,3 +47,21 @@ fn a_write_waits_for_the_schema_that_it_was_made_under() {
     writer.learn(&proposer.log);
     assert_eq!(late.ledger.check(&writer.write(&[])), Verdict::Early);
 }
+
+#[test]
+fn a_schema_change_follows_what_its_directory_wrote_as_another_member() {
+    let [mut peer, mut old] = fleet();
+    let unsent = old.write(&[]);
+    let mut moved = Node { ledger: old.ledger.clone(), ..Node::empty(9) };
+    peer.decree(Decree::Admit(vec![peer.ledger.admission(&moved.candidate()).unwrap()]));
+    moved.learn(&peer.log);
+    moved.start();
+    let deps = moved.ledger.frontier_of(moved.id);
+    let may_show = |peer: &Node| deps.iter().all(|dep| peer.ledger.satisfies(*dep));
+    peer.learn(&moved.log);
+    assert!(!may_show(&peer));
+    peer.commit(unsent);
+    peer.learn(&moved.log);
+    assert!(may_show(&peer));
+    assert_eq!(peer.ledger.frontier_of(peer.id), []);
+}

@@ -25,12 +25,19 @@ pub struct Author {
     declared: BTreeMap<OriginId, Micros>,
     /// How far the node's tables were pruned when it last wrote rows.
     pruned: Micros,
+    /// The run before this one, if the disk is known to have lost nothing of it.
+    whole_run: Option<OriginId>,
 }
 
 impl Author {
     /// `origin` must be random and never used before.
     pub fn new(origin: OriginId) -> Self {
-        Self { origin, declared: BTreeMap::new(), pruned: 0 }
+        Self { origin, declared: BTreeMap::new(), pruned: 0, whole_run: None }
+    }
+
+    /// Has its start say that nothing of this earlier run is missing.
+    pub fn after(self, whole_run: Option<OriginId>) -> Self {
+        Self { whole_run, ..self }
     }
 
     /// The first transaction of a new fleet, for an empty ledger.
@@ -116,8 +123,11 @@ impl Author {
             return None;
         }
         deps.retain(|dep| dep.time > 0);
-        if let Control::Report(_) = control {
-            deps = self.undeclared(ledger, deps);
+        match (&control, self.whole_run) {
+            (Control::Report(_), _) => deps = self.undeclared(ledger, deps),
+            // Every release takes a dependency on time zero as met. In last place it would be a tag.
+            (Control::Start { .. }, Some(origin)) => deps.insert(0, Stamp { time: 0, origin }),
+            _ => {}
         }
         let txn = Txn::of_control(self.next_id(ledger), stamp.time, deps, control);
         (ledger.check(&txn) == Verdict::Ready).then_some(txn)

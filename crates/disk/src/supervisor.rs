@@ -128,7 +128,7 @@ fn serve(
     let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
     let context = Context { dir, run: &run, log: &log };
     stranded::infer_basis(dir, &replica);
-    let mut writer = Writer::new(dir, shared, member, origin, replica);
+    let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
     writer.publish_state();
     stranded::count(dir, shared);
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::author::Author;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
+use meshrow_core::replica::mark::Assurance;
 
 use crate::batch::Batch;
 use crate::identity::Identity;
@@ -53,9 +54,10 @@ impl<'a> Writer<'a> {
         member: MemberId,
         origin: OriginId,
         replica: Replica,
+        assurance: &Assurance,
     ) -> Self {
         shared.stats.lock().stuck = None;
-        let (author, prune_at) = (Author::new(origin), Instant::now());
+        let author = Author::new(origin).after(assurance.whole_run(&replica.ledger));
         Self {
             dir,
             shared,
@@ -68,7 +70,7 @@ impl<'a> Writer<'a> {
             author,
             save_at: None,
             prunable: 0,
-            prune_at,
+            prune_at: Instant::now(),
         }
     }
 

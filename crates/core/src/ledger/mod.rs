@@ -54,7 +54,8 @@ pub struct Origin {
     /// The time of `version`.
     pub time: Micros,
     pub wrote: LastWrite,
-    /// The latest time of this origin that a start or a report depends on.
+    /// The latest time of this origin that a start or a report depends on. It is one more if a
+    /// start has said that the origin went no further.
     claimed: Micros,
     /// The newest format that its program has said that it understands; zero until it has.
     understands: u32,
@@ -427,7 +428,8 @@ impl Ledger {
     fn claim(&mut self, deps: &[Stamp]) {
         for dep in deps {
             if let Some(origin) = self.origins.get_mut(&dep.origin) {
-                origin.claimed = origin.claimed.max(dep.time);
+                let is_whole = deps[0] == Stamp { time: 0, ..*dep };
+                origin.claimed = origin.claimed.max(dep.time + Micros::from(is_whole));
             }
         }
     }

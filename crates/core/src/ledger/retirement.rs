@@ -5,6 +5,9 @@
 //! the fleet has the write, which came before that report. If a holder has reported since the author
 //! left, the fleet has it too, since the report depends on all that it held of the author's.
 //! So a write is in danger only if three members left without word from them in between.
+//!
+//! A member that started with no mark may have come back on an older image, so its word says nothing
+//! of what its earlier run held. It counts as one of the three, beside two that were silent meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -20,13 +23,25 @@ impl Ledger {
         let gone: Vec<_> = self.members.iter().filter(is_gone).collect();
         let may_be_author = |(author, its): (&MemberId, &Member)| {
             let together = gone.iter().filter(|(other, _)| self.left_together(*author, **other));
-            // The directories of one node are one copy.
-            let cards = together.map(|(_, it)| &it.card).chain([&its.card]);
-            cards.map(|card| (&card.name, card.address)).collect::<BTreeSet<_>>().len()
-                > STRICT_COPIES
+            are_enough_for_strict(together.map(|(_, it)| *it).chain([its]))
         };
         let others = gone.iter().copied().filter(|(other, _)| self.left_together(member, **other));
-        !others.chain([(id, record)]).any(may_be_author)
+        let may_have_forgotten = |booted: &Member| {
+            let silent = others.clone().map(|(_, it)| it).filter(|it| missed_start(it, booted));
+            missed_start(record, booted) && are_enough_for_strict(silent.chain([record, booted]))
+        };
+        !others.clone().chain([(id, record)]).any(may_be_author)
+            && !self.booted().any(may_have_forgotten)
+    }
+
+    /// The members with an earlier run that is neither closed nor known to be whole.
+    fn booted(&self) -> impl Iterator<Item = &Member> {
+        self.origins.iter().filter(|(_, held)| held.claimed <= held.time).filter_map(
+            |(origin, held)| {
+                let member = self.members.get(&held.member)?;
+                member.started.is_some_and(|start| start.origin != *origin).then_some(member)
+            },
+        )
     }
 
     /// Whether every remaining member has reported since `member` left. Until then, those that are
@@ -79,4 +94,17 @@ impl Ledger {
         let began = self.admitted(member).filter(|it| !it.again).map_or(0, |it| it.number);
         self.members.get(&member).map_or(0, |it| it.report().decree).max(began)
     }
+}
+
+/// Whether these could be all the holders of a strict write. The directories of one node are one copy.
+fn are_enough_for_strict<'a>(members: impl Iterator<Item = &'a Member>) -> bool {
+    let nodes: BTreeSet<_> = members.map(|it| (&it.card.name, it.card.address)).collect();
+    nodes.len() > STRICT_COPIES
+}
+
+/// Whether `member` was there before the latest start of `booted`, and no report shows that it
+/// knows of that start.
+fn missed_start(member: &Member, booted: &Member) -> bool {
+    let knows = member.joined.time.max(member.report().heard);
+    member.started.is_some() && booted.started.is_some_and(|start| knows < start.time)
 }

@@ -22,6 +22,9 @@ pub struct Mark {
     writes: Vec<Stamp>,
     /// Names the last saved vote, if that includes all that the member ever said as a voter.
     vote: Option<u64>,
+    /// What it was before those of the node's other directories were added.
+    #[serde(skip)]
+    own: Option<Box<Self>>,
 }
 
 impl Mark {
@@ -35,7 +38,7 @@ impl Mark {
         let writes =
             ledger.origins().iter().map(|(&origin, it)| Stamp { time: it.wrote.time, origin });
         let writes = writes.filter(|write| write.time > ledger.prune_point()).collect();
-        Some(Self { last, extent, members, writes, vote: before.and_then(|it| it.vote) })
+        Some(Self { last, extent, members, writes, vote: before.and_then(|it| it.vote), own: None })
     }
 
     /// Call it once the vote is synced, and before the engine is told.
@@ -49,6 +52,9 @@ impl Mark {
 
     /// Adds what the member's node has shown while it ran on another directory, as another member.
     pub fn and(mut self, other: &Self) -> Self {
+        if self.own.is_none() {
+            self.own = Some(Box::new(self.clone()));
+        }
         if other.extent > self.extent {
             (self.extent, self.members) = (other.extent, other.members);
         }
@@ -95,6 +101,12 @@ impl Assurance {
             Self::Mark(mark) => mark.is_reached_by(ledger),
             Self::Operator => true,
         }
+    }
+
+    /// The member's last run, if a disk with this ledger is known to hold all that it did.
+    pub fn whole_run(&self, ledger: &Ledger) -> Option<OriginId> {
+        let Self::Mark(mark) = self else { return None };
+        mark.own.as_deref().unwrap_or(mark).is_reached_by(ledger).then_some(mark.last.origin)
     }
 }
 

@@ -81,10 +81,11 @@ impl World {
             former_member,
             seed: self.rng.u64(..),
         };
+        let author = Author::new(origin).after(boot.assurance.whole_run(&boot.ledger));
         self.machines[host].run = Some(Run {
             origin,
             engine: Engine::new(boot, Now { steady: 0, wall: self.wall(host) }),
-            author: Author::new(origin),
+            author,
             state: State::Waiting,
             timeline: Timeline::default(),
             jobs: Jobs::default(),

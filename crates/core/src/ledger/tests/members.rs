@@ -235,3 +235,18 @@ fn the_grace_of_a_replaced_member_begins_again_whenever_it_is_heard_from() {
     a.commit(old.write(&[]));
     assert_eq!([left_at(70, &a.ledger), left_at(90, &a.ledger)], [[100], [80]]);
 }
+
+#[test]
+fn two_members_that_were_silent_while_a_third_booted_are_not_both_spared() {
+    for (has_mark, they_report) in [(true, false), (false, false), (false, true)] {
+        let mut nodes = fleet::<4>();
+        let [.., b, c] = nodes.each_ref().map(|node| node.id);
+        nodes[1].author = Author::new(OriginId(201)).after(has_mark.then_some(OriginId(200)));
+        nodes[1].start();
+        report(&mut nodes[..if they_report { 4 } else { 2 }], 3);
+        assert!(nodes[0].ledger.can_spare(b));
+        retire(&mut nodes[..2], b);
+        report(&mut nodes[..2], 2);
+        assert_eq!(nodes[0].ledger.can_spare(c), has_mark || they_report);
+    }
+}

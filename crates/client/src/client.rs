@@ -319,6 +319,13 @@ impl Client {
         self.call(self.http.post(url), SLOW).await
     }
 
+    /// Retires a member with force, and says which others are gone for good too. Without a majority,
+    /// force is refused while any member is silent that is neither a voter nor one of those.
+    pub async fn retire_among(&self, member: &str, gone: &[String]) -> Result<Retired, Error> {
+        let settings = [flag("force", true), ("gone", Some(gone.join(",")))];
+        self.call(self.http.post(self.url(&["members", member, "retire"], &settings)), SLOW).await
+    }
+
     /// The writes that this node held and the fleet closed out.
     pub async fn stranded(&self) -> Result<Stranded, Error> {
         self.get("stranded", SLOW).await

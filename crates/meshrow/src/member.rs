@@ -29,7 +29,7 @@ enum Verb {
         #[arg(required = true, value_name = "MEMBER")]
         members: Vec<String>,
         /// Go ahead even if that may lose writes: it is running, it may hold the last copy of a
-        /// strict write, or most voters are gone for good
+        /// strict write, or most voters are gone for good. Then name all the members that are gone
         #[arg(long)]
         force: bool,
     },
@@ -47,8 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(printer.finish(list.members.into_iter().map(row))?)
         }
         Verb::Retire { members, force } => {
-            for member in members {
-                let retired = client.retire(&member, force).await?;
+            for member in &members {
+                let retired = match force && members.len() > 1 {
+                    true => client.retire_among(member, &members).await?,
+                    false => client.retire(member, force).await?,
+                };
                 match args.json {
                     true => print_json(&retired)?,
                     false => say(format!("retired {} ({})", retired.name, retired.id))?,

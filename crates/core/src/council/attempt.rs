@@ -18,8 +18,8 @@ pub(super) const SURVEY: Micros = 3 * SECOND;
 
 #[derive(Debug)]
 enum Phase {
-    /// Forced attempts only: find out who is left.
-    Survey,
+    /// Forced attempts only: find out who is left. These members must be among them.
+    Survey(BTreeSet<MemberId>),
     Prepare,
     /// Ask the promisers again. If each is still in the run that promised, all the promises
     /// stood at one moment, and a voter that is rolled back later will recover its own.
@@ -40,6 +40,8 @@ pub(super) enum Progress {
     NothingToDo,
     /// A forced attempt found a working majority.
     MajorityAnswers,
+    /// A forced attempt did not hear from these members, which may hold a later decree.
+    Unheard(Vec<MemberId>),
 }
 
 #[derive(Debug)]
@@ -87,12 +89,13 @@ impl Attempt {
         slot: u64,
         voters: BTreeSet<MemberId>,
         members: BTreeSet<MemberId>,
+        awaited: BTreeSet<MemberId>,
         out: &mut Outbox,
     ) -> Self {
         let canvass = out.canvass(now, slot, Ballot::default(), None, &members | &voters);
         let quorum = majority(voters.len());
         Self {
-            phase: Phase::Survey,
+            phase: Phase::Survey(awaited),
             canvass,
             acceptors: voters,
             quorum,
@@ -121,7 +124,7 @@ impl Attempt {
         out: &mut Outbox,
     ) -> Progress {
         let progress = match self.phase {
-            Phase::Survey => self.survey(now, ledger, out),
+            Phase::Survey(_) => self.survey(now, ledger, out),
             _ => self.vote(now, own, ledger, out),
         };
         if matches!(progress, Progress::Waiting | Progress::Offered(_)) {
@@ -146,6 +149,11 @@ impl Attempt {
         }
         let heard: BTreeSet<_> =
             canvass.answers.keys().chain(canvass.elsewhere.keys()).copied().collect();
+        if let Phase::Survey(awaited) = &self.phase
+            && !awaited.is_subset(&heard)
+        {
+            return Progress::Unheard(awaited.difference(&heard).copied().collect());
+        }
         let mut survivors = &heard & &self.acceptors;
         let lagging = survivors.iter().any(|id| canvass.elsewhere.contains_key(id));
         if survivors.is_empty() {
@@ -242,7 +250,7 @@ impl Attempt {
     fn is_aye(&self, id: &MemberId, answer: &Answer) -> bool {
         let ballot = self.canvass.question.ballot;
         let agrees = match &self.phase {
-            Phase::Survey => false,
+            Phase::Survey(_) => false,
             Phase::Prepare => answer.vote.promised == ballot,
             Phase::Confirm(runs) => {
                 answer.vote.promised == ballot && runs.get(id) == Some(&answer.run)

@@ -78,6 +78,8 @@ struct Request {
     /// When it expires, unless it has been offered.
     offer_by: Micros,
     forced: bool,
+    /// The members that a forced request takes to be gone, besides the voters that are silent.
+    gone: Vec<MemberId>,
     /// It is stale in any slot before which this is false of the ledger.
     condition: fn(&Ledger, &Decree) -> bool,
     /// The decree went out for acceptance in the current slot.
@@ -89,6 +91,16 @@ struct Request {
 impl Request {
     fn expiry(&self) -> Micros {
         if self.offered { self.expires } else { self.expires.min(self.offer_by) }
+    }
+}
+
+impl Request {
+    /// The members that must answer before force goes ahead. Once it has, there is no way back.
+    fn awaited(&self, ledger: &Ledger) -> BTreeSet<MemberId> {
+        let is_excused = |id: &MemberId| {
+            self.justified || self.gone.contains(id) || ledger.voters().contains(id)
+        };
+        ledger.members().map(|(id, _)| id).filter(|id| !is_excused(id)).collect()
     }
 }
 
@@ -251,11 +263,22 @@ impl Council {
     /// Passes a decree with the voters that are left, when most are gone for good. The decree
     /// should unseat those. It is refused while a majority answers, and it first waits for any
     /// newer decree that a member holds and finishes any value that a survivor accepted.
+    /// So it is also refused while any member is silent that is neither a voter nor among the `gone`.
     ///
     /// If the missing voters are only cut off, they can decide the same number differently. The
     /// two sides then ignore each other until one retires the other's members.
-    pub fn force(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
+    pub fn force(
+        &mut self,
+        now: Micros,
+        request: u64,
+        decree: Decree,
+        gone: Vec<MemberId>,
+        timeout: Micros,
+    ) {
         self.enqueue(request, decree, now, timeout, true);
+        if let Some(queued) = self.requests.front_mut().filter(|it| it.id == request) {
+            queued.gone = gone;
+        }
     }
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
@@ -330,6 +353,7 @@ impl Council {
             expires,
             offer_by: Micros::MAX,
             forced,
+            gone: Vec::new(),
             condition: |_, _| true,
             offered: false,
             justified: false,
@@ -486,7 +510,8 @@ impl Council {
         let justified = self.requests.front().is_some_and(|request| request.justified);
         self.attempt = Some(if forcing && (self.blocked || !(justified && restored)) {
             let members = ledger.unretired().map(|(id, _)| id).collect();
-            Attempt::forced(now, self.slot, voters.clone(), members, &mut self.out)
+            let awaited = own.map(|it| it.awaited(ledger)).unwrap_or_default();
+            Attempt::forced(now, self.slot, voters.clone(), members, awaited, &mut self.out)
         } else {
             let above = self.highest.max(vote.promised);
             Attempt::new(now, self.slot, above, voters.clone(), successors, &mut self.out)
@@ -531,14 +556,16 @@ impl Council {
                 self.failures += 1;
             }
             Progress::NothingToDo => self.rest_until = now + ORPHAN,
-            Progress::MajorityAnswers => {
-                if let Some(request) = self.requests.pop_front_if(|request| !request.justified) {
-                    let result = Err(Refusal::MajorityAnswers);
-                    self.out.push(Output::Done { request: request.id, result });
-                }
-            }
+            Progress::MajorityAnswers => self.refuse_force(Refusal::MajorityAnswers),
+            Progress::Unheard(members) => self.refuse_force(Refusal::Unheard(members)),
         }
         self.attempt = None;
+    }
+
+    fn refuse_force(&mut self, refusal: Refusal) {
+        if let Some(request) = self.requests.pop_front_if(|request| !request.justified) {
+            self.out.push(Output::Done { request: request.id, result: Err(refusal) });
+        }
     }
 }
 

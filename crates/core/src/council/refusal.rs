@@ -23,6 +23,8 @@ pub enum Refusal {
     Running(MemberId),
     #[error("nothing changed: a majority of the voters answers, so there is no need for force")]
     MajorityAnswers,
+    #[error("nothing changed: members that are not voters are silent too: {0:?}")]
+    Unheard(Vec<MemberId>),
     #[error(
         "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]

@@ -126,9 +126,13 @@ impl Fleet {
     fn ask(&mut self, node: usize, decree: Decree, forced: bool) -> usize {
         let request = self.requests.len();
         self.requests.push((decree.clone(), None));
-        if let Some(council) = &mut self.nodes[node].council {
-            let ask = if forced { Council::force } else { Council::propose };
-            ask(council, self.now, request as u64, decree, TIMEOUT);
+        let gone = self.nodes[node].disk.ledger.members().map(|(id, _)| id).collect();
+        match &mut self.nodes[node].council {
+            Some(council) if forced => {
+                council.force(self.now, request as u64, decree, gone, TIMEOUT)
+            }
+            Some(council) => council.propose(self.now, request as u64, decree, TIMEOUT),
+            None => {}
         }
         request
     }

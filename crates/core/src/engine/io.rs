@@ -203,6 +203,7 @@ pub enum Event {
     Force {
         request: u64,
         decree: Decree,
+        gone: Vec<MemberId>,
         timeout: Micros,
     },
     /// Send bytes to a peer's host, where they come out as [`Action::Deliver`].

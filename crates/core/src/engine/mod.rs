@@ -327,9 +327,9 @@ impl Engine {
                 self.propose_if_silent(steady, request, (decree, vec![member]), timeout);
             }
             Event::Barrier { request, timeout } => self.council.catch_up(steady, request, timeout),
-            Event::Force { request, decree, timeout } => {
+            Event::Force { request, decree, gone, timeout } => {
                 self.double.stop_asking();
-                self.council.force(steady, request, decree, timeout);
+                self.council.force(steady, request, decree, gone, timeout);
             }
             Event::Carry { to, lane, channel, payload } => {
                 self.out.send_on(lane, to, Message::Host(channel, payload));

@@ -8,6 +8,7 @@ use meshrow_fleet::Verb;
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, TestFleet, eventually};
+use crate::joining::{dir, launch, mark_of, take_image};
 use crate::members::await_voters;
 
 const GRACE: Duration = Duration::from_secs(1);
@@ -111,4 +112,58 @@ fn force_does_not_take_a_lost_members_name_for_its_replacement() {
     node.post("/v1/members/n2/retire?force=true", "").refused(409, "conflict", &choice);
     node.post(&format!("/v1/members/{lost}/retire?force=true"), "").ok();
     assert_eq!(fleet.n(2).status()["member"], replacement);
+}
+
+#[test]
+fn a_strict_write_whose_author_was_rolled_back_keeps_its_last_holder_from_retirement() {
+    let fleet = TestFleet::up(7, 1);
+    await_voters(&fleet, 7);
+    let (home, image) = (dir(&fleet, "n6"), fleet.dir().join("image"));
+    let (node, mark) = (fleet.n(0), mark_of(&fleet.n(6)));
+    take_image(&fleet, "n6", &image);
+    fleet.partition(&THREE.join(",")).unwrap();
+    fleet.n(6).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
+    fleet.kill(&THREE.join(",")).and_then(|_| fleet.heal()).unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    fs::remove_file(mark).unwrap();
+    fleet.start("n6").unwrap();
+    eventually("n4 is retired", || node.post("/v1/members/n4/retire", "").status == 200);
+    node.post("/v1/members/n5/retire", "").refused(409, "conflict", "while a third booted");
+    launch(&fleet, "n4,n5");
+    eventually("the write spreads", || node.count() == 1);
+}
+
+#[test]
+fn two_dead_members_need_no_force_after_a_process_has_restarted() {
+    let fleet = TestFleet::up(7, 1);
+    await_voters(&fleet, 7);
+    let node = fleet.n(0);
+    await_pruning(&node);
+    fleet.kill(&THREE.join(",")).and_then(|_| fleet.start("n6")).unwrap();
+    for name in ["n4", "n5"] {
+        node.post(&format!("/v1/members/{name}/retire"), "").ok();
+    }
+}
+
+#[test]
+fn force_without_a_majority_names_the_silent_members_that_it_was_not_told_of() {
+    let fleet = TestFleet::up(9, 1);
+    await_voters(&fleet, 7);
+    let members = fleet.n(0).members();
+    let named = |votes: bool| -> Vec<_> {
+        let some = members.iter().filter(|it| it["voter"] == votes);
+        some.map(|it| it["name"].as_str().unwrap()).collect()
+    };
+    let (voters, others) = (named(true), named(false));
+    let node = Http::new(&fleet.node(voters[6]).unwrap().http);
+    fleet.kill(&[&voters[..4], &others].concat().join(",")).unwrap();
+    let path = format!("/v1/members/{}/retire?force=true", voters[0]);
+    let one_left = format!("are silent: {}.", others[1]);
+    node.post(&format!("{path}&gone={}", others[0]), "").refused(409, "conflict", &one_left);
+
+    let refusal = node.post(&path, "").refused(409, "conflict", "are silent").to_string();
+    let command = refusal.split('`').nth(1).unwrap().split(' ').skip(1);
+    let status = Command::new(BINARY).args(command).env("MESHROW_URL", &node.url).status();
+    assert!(status.unwrap().success());
+    assert_eq!(node.members().len(), 6);
 }

@@ -113,8 +113,14 @@ impl Link {
         self.decide(timeout, |request, timeout| Event::Propose { request, decree, timeout }).await
     }
 
-    pub async fn force(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
-        self.decide(timeout, |request, timeout| Event::Force { request, decree, timeout }).await
+    pub async fn force(
+        &self,
+        decree: Decree,
+        gone: Vec<MemberId>,
+        timeout: Duration,
+    ) -> Result<u64, Refusal> {
+        self.decide(timeout, |request, timeout| Event::Force { request, decree, gone, timeout })
+            .await
     }
 
     /// Retires a member, unless that might strand a strict write.

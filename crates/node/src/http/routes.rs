@@ -186,8 +186,10 @@ async fn members(State(app): State<App>) -> Reply {
 }
 
 async fn retire(State(app): State<App>, Path(who): Path<String>, uri: Uri) -> Reply {
-    let force = Params::of(&uri, &["force"])?.flag("force")?.unwrap_or(false);
-    Ok(json(&app.node.retire(&who, force).await?))
+    let params = Params::of(&uri, &["force", "gone"])?;
+    let (force, gone) =
+        (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
+    Ok(json(&app.node.retire(&who, force, &gone).await?))
 }
 
 async fn stranded(State(app): State<App>) -> Reply {

@@ -8,7 +8,7 @@ use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::control::Decree;
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::ledger::{Ledger, Member};
 
 use super::Node;
 use crate::gate::Gate;
@@ -20,8 +20,9 @@ const SILENCE_TIME: Duration = Duration::from_secs(6);
 
 impl Node {
     /// Retires the member with this name or id. With `force` it does so even if that may lose
-    /// writes, and first makes this node the only voter if no majority answers.
-    pub async fn retire(&self, who: &str, force: bool) -> Result<Retired, ApiError> {
+    /// writes, and first makes this node the only voter if no majority answers. For that, every
+    /// other silent member must be a voter, or have its name or id among the `gone`.
+    pub async fn retire(&self, who: &str, force: bool, gone: &[&str]) -> Result<Retired, ApiError> {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
@@ -35,7 +36,7 @@ impl Node {
         }
         if force {
             let home = self.0.disk.with_ledger(|it| it.member(id).map(|it| it.card.address));
-            self.retire_by_force(id, me).await?;
+            self.retire_by_force(id, me, gone).await?;
             let address = self.other_side().await.get(&id).copied().or(home);
             address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
         } else {
@@ -106,11 +107,24 @@ impl Node {
         Ok(())
     }
 
-    async fn retire_by_force(&self, member: MemberId, me: MemberId) -> Result<(), ApiError> {
+    async fn retire_by_force(
+        &self,
+        member: MemberId,
+        me: MemberId,
+        gone: &[&str],
+    ) -> Result<(), ApiError> {
         let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
-        match self.0.engine.force(Decree::Voters(vec![me]), timeout).await {
+        let is_gone = |(id, it): &(MemberId, &Member)| {
+            *id == member || gone.contains(&&*it.card.name) || gone.contains(&&*id.to_string())
+        };
+        let gone: Vec<_> =
+            self.0.disk.with_ledger(|it| it.members().filter(is_gone).map(|it| it.0).collect());
+        match self.0.engine.force(Decree::Voters(vec![me]), gone.clone(), timeout).await {
             Err(Refusal::MajorityAnswers) => {}
+            Err(Refusal::Unheard(silent)) => {
+                return Err(self.0.disk.with_ledger(|ledger| unheard(ledger, &gone, &silent)));
+            }
             outcome => _ = self.decided(outcome)?,
         }
         let decree = Decree::Retire { member, heir: me };
@@ -130,8 +144,9 @@ impl Node {
             return self.decided(outcome).map(drop);
         }
         let message = format!(
-            "nothing changed: {name} and two retired or replaced members fell silent together, and may be the \
-             only holders of an acknowledged strict write. Start {name} again from its directory. \
+            "nothing changed: {name} fell silent together with two members that were retired or replaced, \
+             or with one while a third booted. They may be the only holders of an acknowledged \
+             strict write. Start {name} again from its directory. \
              If that is gone for good, use --force"
         );
         Err(ApiError::new(Code::Conflict, message))
@@ -183,6 +198,7 @@ impl Node {
             | Refusal::Running(_)
             | Refusal::TooFewLeft
             | Refusal::MajorityAnswers
+            | Refusal::Unheard(_)
             | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };
@@ -194,6 +210,21 @@ impl Node {
 fn still_running(name: &str) -> ApiError {
     let message = format!(
         "nothing changed: {name} is running, and would lose its last writes. Stop it first, or use --force"
+    );
+    ApiError::new(Code::Conflict, message)
+}
+
+/// A member that is only down may hold decrees that the lost voters passed, and writes that follow them.
+fn unheard(ledger: &Ledger, gone: &[MemberId], silent: &[MemberId]) -> ApiError {
+    let names: Vec<_> =
+        silent.iter().filter_map(|id| Some(&*ledger.member(*id)?.card.name)).collect();
+    let ids: Vec<_> = gone.iter().chain(silent).map(MemberId::to_string).collect();
+    let message = format!(
+        "nothing changed: besides voters, these members are silent: {}. They may hold the only copies of \
+         a schema change and of the writes after it. Start those that still exist, and try again. If all \
+         are gone for good, run `meshrow member retire {} --force`",
+        names.join(", "),
+        ids.join(" ")
     );
     ApiError::new(Code::Conflict, message)
 }

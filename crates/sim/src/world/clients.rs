@@ -202,7 +202,7 @@ impl World {
         self.propose(
             host,
             Decree::Migration(Box::new(Migration { base, change, key: None, rows })),
-            false,
+            None,
         )
     }
 
@@ -234,7 +234,7 @@ impl World {
     pub fn retire(&mut self, host: Host, member: MemberId) -> Option<u64> {
         self.history.dismissed.insert(member);
         let disk = self.machines[host].disk.as_ref()?;
-        self.propose(host, disk.ledger.retirement(member, disk.member)?, false)
+        self.propose(host, disk.ledger.retirement(member, disk.member)?, None)
     }
 
     /// Asks as an operator does who gives no `--force`.
@@ -248,12 +248,19 @@ impl World {
         Some(request)
     }
 
-    /// Makes the host the only voter, without a majority.
+    /// Makes the host the only voter, without a majority, and whoever else is silent.
     pub fn force(&mut self, host: Host) -> Option<u64> {
-        self.propose(host, Decree::Voters(vec![self.disk(host).member]), true)
+        self.force_without(host, self.disk(host).ledger.members().map(|(id, _)| id).collect())
     }
 
-    fn propose(&mut self, host: Host, decree: Decree, forced: bool) -> Option<u64> {
+    /// The same, if no member is silent but voters and the `gone`.
+    pub fn force_without(&mut self, host: Host, gone: Vec<MemberId>) -> Option<u64> {
+        self.propose(host, Decree::Voters(vec![self.disk(host).member]), Some(gone))
+    }
+
+    /// With `gone`, it uses force.
+    fn propose(&mut self, host: Host, decree: Decree, gone: Option<Vec<MemberId>>) -> Option<u64> {
+        let forced = gone.is_some();
         if !self.answers(host) {
             return None;
         }
@@ -266,8 +273,8 @@ impl World {
         let request = self.next_serial();
         self.run_mut(host).proposals.insert(request, decree.clone());
         self.run_mut(host).forcing |= forced;
-        let event = if forced {
-            Event::Force { request, decree, timeout: FORCE_TIMEOUT }
+        let event = if let Some(gone) = gone {
+            Event::Force { request, decree, gone, timeout: FORCE_TIMEOUT }
         } else {
             Event::Propose { request, decree, timeout: DECREE_TIMEOUT }
         };
@@ -294,6 +301,7 @@ impl World {
             Err(Refusal::Stale) => "reply: stale",
             Err(Refusal::Running(_)) => "reply: the member is running",
             Err(Refusal::MajorityAnswers) => "reply: force refused",
+            Err(Refusal::Unheard(_)) => "reply: members unheard",
             Err(Refusal::Undecided) => "reply: undecided",
         });
         match &result {

@@ -93,3 +93,30 @@ fn both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead(
         });
     }
 }
+
+#[test]
+fn force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_decree() {
+    play(9, |world| {
+        world.until("seated", |world| world.disk(0).ledger.voters().len() == 7)?;
+        world.run(10 * SECOND)?;
+        let votes = |host: &Host| world.disk(0).ledger.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let (lost, asked) = (&voters[..4], voters[6]);
+        let [holder, gone] = [others[0], others[1]].map(|host| world.disk(host).member);
+        let cut = world.isolate(&[lost, &others].concat());
+        world.must_change_schema(lost[0])?;
+        let write = world.commit(lost[0], Upsert(1, 7))?;
+        world.until("held", |world| world.disk(others[0]).ledger.holds(write))?;
+        lost.iter().chain(&others[1..]).for_each(|host| drop(world.destroy(*host)));
+        world.kill(others[0]);
+        world.run(SECOND)?;
+        world.network.heal(cut);
+
+        let request = world.force_without(asked, vec![gone]);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Unheard(vec![holder]))));
+        world.start(others[0])?;
+        let request = world.force_without(asked, vec![gone]);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.until("everywhere", |world| world.holders(7) == world.living())
+    });
+}

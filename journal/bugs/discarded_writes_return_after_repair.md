@@ -13,6 +13,6 @@ and would depend on a file that may be damaged or deleted.
 
 **Cost.** Such a node can no longer rebuild from its log alone, or bring an older backup forward. It takes a peer's tables, and strands what only the log has.
 
-**Limits.** A log whose node was replaced under an earlier release has no such note. A backup that itself holds the write [brought it back](backup_revives_discarded_write.md).
+**Limits.** A log whose node was replaced under an earlier release [had no such note](write_discarded_before_upgrade_returns_after_repair.md). A backup that itself holds the write [brought it back](backup_revives_discarded_write.md).
 
 **Test.** `discarded_writes_stay_discarded_through_a_repair_before_any_seal`.

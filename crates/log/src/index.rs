@@ -1,6 +1,7 @@
 //! Where each origin's versions lie: four bytes of memory for each record.
 
 use std::collections::HashMap;
+use std::iter::repeat;
 use std::sync::Arc;
 
 use meshrow_core::engine::Want;
@@ -71,6 +72,15 @@ impl Part {
 
     pub fn last_versions(&self) -> impl Iterator<Item = (OriginId, u64)> {
         self.runs.keys().filter_map(|origin| Some((*origin, self.last_version(*origin)?)))
+    }
+
+    /// Where the last record is of each run of versions that goes beyond what `held` gives.
+    pub fn ends_beyond(&self, held: impl Fn(OriginId) -> u64) -> Vec<Position> {
+        let runs =
+            self.runs.iter().flat_map(|(origin, runs)| runs.iter().zip(repeat(held(*origin))));
+        let ends =
+            runs.filter(|(run, held)| run.last() > *held).filter_map(|it| it.0.offsets.last());
+        ends.map(|offset| self.segment.start + u64::from(*offset)).collect()
     }
 
     pub fn last_version(&self, origin: OriginId) -> Option<u64> {

@@ -71,6 +71,16 @@ impl Reader {
         parts.iter().find(is_beyond).map(|part| part.segment.start)
     }
 
+    /// The last record of each run of versions that goes beyond what `held` gives, with the position
+    /// after it. It leaves out those that are given up or damaged.
+    pub fn last_beyond(
+        &self,
+        held: impl Fn(OriginId) -> u64,
+    ) -> impl Iterator<Item = (Position, Record)> {
+        let ends = Vec::from_iter(self.parts().iter().flat_map(|part| part.ends_beyond(&held)));
+        ends.into_iter().filter_map(|at| self.replay(at).ok()?.next()?.ok())
+    }
+
     /// Reads wanted records until their payloads reach `budget` bytes.
     ///
     /// Returns `None` if any wanted version is gone: trimmed, never logged here, or damaged.

@@ -288,7 +288,12 @@ impl Log {
     /// From the next `open`, no replay passes through the records so far. They can still be read.
     pub fn give_up(&mut self) -> Result<(), Error> {
         self.sync()?;
-        Ok(floor::write(&self.dir, self.id(), self.end())?)
+        self.give_up_to(self.end())
+    }
+
+    /// Does the same for the synced records before `position`.
+    pub fn give_up_to(&self, position: Position) -> Result<(), Error> {
+        Ok(floor::write(&self.dir, self.id(), position)?)
     }
 
     /// The position up to which `trim` must go for the log to have at most about `max_bytes`, if

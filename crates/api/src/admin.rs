@@ -309,6 +309,10 @@ pub struct StrandedOutcome {
     /// The oldest 10,000 of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reasons: Vec<SkippedTransaction>,
+    /// How many discarded ones the fleet has yet to close out. Those still take effect if another
+    /// member holds them.
+    #[serde(default)]
+    pub may_arrive: u64,
 }
 
 /// A stranded transaction that was not replayed.

@@ -209,8 +209,8 @@ impl Disk {
         self.with_stranded(|stranded| stranded.replay(force))
     }
 
-    /// Forgets all stranded transactions, and gives their number. This blocks.
-    pub fn discard_stranded(&self) -> Result<u64, ApiError> {
+    /// Forgets all stranded transactions. This blocks.
+    pub fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.with_stranded(|stranded| Ok(stranded.discard()?))
     }
 

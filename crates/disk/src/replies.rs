@@ -170,7 +170,8 @@ impl Key {
             let error = format!(
                 "the write with the Idempotency-Key {:?} is not part of the fleet's history, \
                  because this node started again as a new member: see `meshrow stranded list`, \
-                 or send it with a new key",
+                 or send it with a new key. If it was read from a damaged file and replayed by \
+                 force, look first at what has arrived of it",
                 self.text
             );
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));

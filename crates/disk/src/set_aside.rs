@@ -228,7 +228,8 @@ pub fn salvage(dir: &Directory, fleet: &Ledger) {
                     "{} may hold writes that the fleet lacks, so it is kept",
                     folder.display()
                 );
-                fs::write(folder.join(SALVAGED), "")
+                let noted = stranded::give_up_unlisted(dir, fleet).map_err(io::Error::other);
+                noted.and_then(|()| fs::write(folder.join(SALVAGED), ""))
             }
         };
         if let Err(error) = tidied {

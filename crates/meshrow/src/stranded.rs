@@ -29,7 +29,7 @@ enum Verb {
         #[arg(long)]
         force: bool,
     },
-    /// Forget them for good
+    /// Drop this node's copy of them
     Discard,
 }
 
@@ -47,6 +47,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
         for skipped in &outcome.reasons {
             say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
+        }
+        if outcome.may_arrive > 0 {
+            say(format!(
+                "{} may still take effect, if another member holds a copy. That ends once every \
+                 member has been heard from or retired: see `meshrow status`",
+                count(outcome.may_arrive, "transaction")
+            ))?;
         }
         if outcome.skipped > 0 {
             let left = count(outcome.skipped, "transaction");

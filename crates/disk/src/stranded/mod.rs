@@ -14,8 +14,9 @@ mod rivals;
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::SystemTime;
 
-use meshrow_api::StrandedTransaction;
+use meshrow_api::{StrandedOutcome, StrandedTransaction};
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{self, Effect, EffectReader};
@@ -32,6 +33,8 @@ use crate::snapshot::Context;
 use crate::{Directory, Error, random_id, set_aside};
 
 const FILE: &str = "stranded.db";
+/// Begins the name of such a file that was found damaged when more was to be kept.
+const DAMAGED: &str = "stranded-damaged-";
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS effects (
         time INTEGER NOT NULL, origin INTEGER NOT NULL, sql TEXT NOT NULL, effect BLOB NOT NULL);
@@ -42,6 +45,7 @@ const SCHEMA: &str = "
         PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
+const RESCUE: &str = "read what you can from its column `sql`, then delete it and restart the node";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
 const SHOWN: i64 = 10;
@@ -130,9 +134,11 @@ fn keep(
     let path = dir.path().join(FILE);
     if path.exists() && !is_sound(&path)? {
         // It must not keep the node from starting again.
-        let kept = dir.path().join(format!("stranded-damaged-{:016x}.db", random_id()?));
+        let kept = dir.path().join(format!("{DAMAGED}{:016x}.db", random_id()?));
         std::fs::rename(&path, &kept)?;
         tracing::warn!("{FILE} is damaged, and is kept as {}", kept.display());
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        give_up_until(dir, now.as_micros() as Micros)?;
     }
     let mut conn = open(&path)?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
@@ -185,12 +191,21 @@ pub fn keep_from_replica(
     give_up_until(dir, first.map_or(pruned, |txn| pruned.min(txn.stamp().time - 1)))
 }
 
-/// No replay can bring back the writes up to `time` that are not listed, so they count as discarded.
+/// No replay can bring back the writes up to `time` that are not listed, so their retries are refused
+/// like those of discarded ones.
 fn give_up_until(dir: &Directory, time: Micros) -> Result<(), Error> {
     let conn = open(&dir.path().join(FILE))?;
     conn.execute("REPLACE INTO settled VALUES (?, 0, true)", [time.cast_signed()])
         .map_err(plain)?;
     Ok(())
+}
+
+/// Notes that files which were set aside may have had writes that could not be listed.
+pub fn give_up_unlisted(dir: &Directory, fleet: &Ledger) -> Result<(), Error> {
+    let latest = "SELECT coalesce(max(time), 0) FROM effects";
+    let listed = open(&dir.path().join(FILE))?.query_row(latest, [], |row| row.get(0));
+    let times = fleet.origins().values().map(|it| it.time);
+    give_up_until(dir, times.fold(listed.map(i64::cast_unsigned).map_err(plain)?, Micros::max))
 }
 
 pub fn keep_from_file(
@@ -261,7 +276,10 @@ pub fn awaits_salvage(dir: &Directory) -> bool {
 pub fn salvage(context: &Context) {
     let (dir, shared) = (context.dir, &context.run.shared);
     let fleet = shared.committed.lock().ledger.clone();
+    // No replay may take a part of the list for all of it.
+    let turn = shared.stranded.lock();
     set_aside::salvage(dir, &fleet);
+    drop(turn);
     count(dir, shared);
 }
 
@@ -275,11 +293,18 @@ pub fn count(dir: &Directory, shared: &Shared) {
         Ok(()) if set_aside => {
             Some("the files in set-aside/ may hold writes that the fleet lacks".into())
         }
-        Ok(()) => cuts::warning(dir),
+        Ok(()) => warning_of_damaged(dir).or_else(|| cuts::warning(dir)),
     };
     if stats.stranded > 0 {
         tracing::warn!("{} transactions are stranded: see `meshrow stranded list`", stats.stranded);
     }
+}
+
+fn warning_of_damaged(dir: &Directory) -> Option<String> {
+    let mut names =
+        dir.path().read_dir().ok()?.flatten().filter_map(|it| it.file_name().into_string().ok());
+    let name = names.find(|it| it.starts_with(DAMAGED))?;
+    Some(format!("{name} has stranded writes that no replay can take: {RESCUE}"))
 }
 
 /// Why a transaction is stranded no longer.
@@ -299,12 +324,16 @@ pub struct Stranded<'a> {
 }
 
 impl<'a> Stranded<'a> {
-    /// Opens the file, if there is one. A node that answers clients also forgets what has reached
-    /// the fleet by another way. Any other may be about to give up the state that its ledger is of.
+    /// Opens the file, if there is one, and refuses it if it is damaged. A node that answers clients
+    /// also forgets what has reached the fleet by another way. Any other may be about to give up the
+    /// state that its ledger is of.
     pub fn open(shared: &'a Shared) -> Result<Option<Self>, Error> {
         let turn = shared.stranded.lock();
         if !path(shared).exists() {
             return Ok(None);
+        }
+        if !is_sound(&path(shared))? {
+            return Err(Error::Storage(format!("{FILE} is damaged: {RESCUE}")));
         }
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
         // In this order, a transaction that has just been kept never meets the ledger that it left.
@@ -361,9 +390,12 @@ impl<'a> Stranded<'a> {
         stamps.and_then(|stamps| stamps.into_iter().map(describe).collect()).map_err(plain)
     }
 
-    pub fn discard(self) -> Result<u64, Error> {
+    pub fn discard(self) -> Result<StrandedOutcome, Error> {
         let stamps = stamps(&self.conn, -1).map_err(plain)?;
         self.forget(&stamps, Fate::Discarded).map_err(plain)?;
-        Ok(stamps.len() as u64)
+        let fleet = self.shared.committed.lock().ledger.clone();
+        let is_open = |it: &&Stamp| !fleet.is_closed(it.origin) && it.time > fleet.prune_point();
+        let may_arrive = stamps.iter().filter(is_open).count() as u64;
+        Ok(StrandedOutcome { transactions: stamps.len() as u64, may_arrive, ..Default::default() })
     }
 }

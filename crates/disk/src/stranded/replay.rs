@@ -12,10 +12,11 @@ use meshrow_core::txn::MAX_ROWS_BYTES;
 use meshrow_schema::Catalog;
 use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
+use rusqlite::Row;
 
 use super::basis::{Basis, Fitter, Source};
 use super::rivals::Rivals;
-use super::{Fate, LISTED, Stranded, columns, is_sound, path, plain, stamps};
+use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
 use crate::queue::{Terms, Work};
 use crate::replies::Key;
 use crate::{Error, Written};
@@ -90,11 +91,6 @@ impl Stranded<'_> {
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
     pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
-        if !is_sound(&path(self.shared))? {
-            let error = "stranded.db is damaged, so nothing was replayed: read what you can from its \
-                         column `sql`, and then delete it";
-            return Err(ApiError::new(Code::Internal, error));
-        }
         let all = stamps(&self.conn, -1).map_err(plain)?;
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let are_joined = self.count_whole().map_err(plain)? < all.len();
@@ -137,6 +133,9 @@ impl Stranded<'_> {
                     Err(error) => return Err(error),
                 }
             }
+            if are_joined && outcome.skipped == 0 {
+                self.note_replayed_until(span.0, &bases)?;
+            }
             if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
                 let nothing = Replay { written: all[0], ..Replay::default() };
                 self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
@@ -145,6 +144,26 @@ impl Stranded<'_> {
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
+    }
+
+    /// The key of a joined replay leaves out all up to `time`, so each of those gets its own. One that
+    /// was read from a damaged file gets none, since a part of it may be missing.
+    fn note_replayed_until(&self, time: Micros, bases: &Bases) -> Result<(), ApiError> {
+        let sql = "SELECT DISTINCT time, origin, basis FROM effects WHERE time <= ?";
+        let mut select = self.conn.prepare(sql).map_err(plain)?;
+        let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Option<i64>>(2)?));
+        let listed = select.query_map([time.cast_signed()], read).and_then(Iterator::collect);
+        let mut listed: Vec<_> = listed.map_err(plain)?;
+        listed.retain(|(_, id)| !id.and_then(|id| bases.get(&id)).is_some_and(|it| it.is_unproven));
+        for group in listed.chunks(GROUP.0) {
+            let note = |&(written, _): &_| {
+                self.submit(Replay { written, ..Replay::default() }, Key::of_replay(written)?)
+            };
+            for answer in group.iter().map(note).collect::<Result<Vec<_>, _>>()? {
+                answer()?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a call that waits for the outcome.

@@ -479,3 +479,27 @@ fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_be
     upgrade(&fleet);
     assert_eq!(replay(&fleet.n(2), true).0, 1, "the write was skipped");
 }
+
+#[test]
+fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
+    let discard = |node: Http| node.post("/v1/stranded/discard", "").ok()["may_arrive"].clone();
+    let fleet = with_n2_cut_off();
+    fleet.n(2).write("DELETE FROM items").ok();
+    strand(&fleet, 1);
+    assert_eq!(discard(fleet.n(2)), 0);
+
+    let fleet = TestFleet::up(5, 1);
+    let token = fleet.n(0).write("INSERT INTO items VALUES (1, 0)").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    fleet.partition("n2,n3").unwrap();
+    let token = fleet.n(2).write("DELETE FROM items").token();
+    fleet.n(3).rows_after(&token, "SELECT 1");
+    fleet.kill("n3").unwrap();
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || fleet.n(2).status()["stranded"] == 1);
+    fleet.n(2).await_health();
+    assert_eq!(discard(fleet.n(2)), 1);
+    fleet.start("n3").unwrap();
+    eventually("what a member holds is kept", || fleet.n(0).count() == 0);
+}

@@ -46,9 +46,6 @@ impl Node {
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
         let disk = self.0.disk.clone();
-        Ok(StrandedOutcome {
-            transactions: unblock(move || disk.discard_stranded()).await?,
-            ..Default::default()
-        })
+        unblock(move || disk.discard_stranded()).await
     }
 }

@@ -289,3 +289,139 @@ fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup()
     let listed = alone.http.get("/v1/stranded").body;
     assert!(listed.contains("after the snapshot"), "{listed}");
 }
+
+/// Five nodes of which `n4` is down, so that nothing is sealed. `n2` has discarded a stranded delete,
+/// and is stopped. Its log has no note of that, as an earlier release left it.
+fn fleet_with_a_discard_of_an_earlier_release() -> TestFleet {
+    let fleet = TestFleet::up(5, 1);
+    let node = fleet.n(2);
+    node.write("INSERT INTO items VALUES (1, 'wanted')").ok();
+    fleet.converge();
+    fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
+    node.write("DELETE FROM items").ok();
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    node.post("/v1/stranded/discard", "").ok();
+    fleet.stop("n2").unwrap();
+    for file in dir_of(&fleet, "n2").join("log").read_dir().unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("given-up-") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    fleet
+}
+
+fn assert_that_a_repair_keeps_the_row(fleet: &TestFleet) {
+    fs::write(dir_of(fleet, "n2").join("data.db"), [7; 9000]).unwrap();
+    come_back(fleet);
+    let rows = fleet.n(2).rows("SELECT id FROM items");
+    assert_eq!(rows, json!([[1]]), "the discarded write is back");
+}
+
+#[test]
+fn a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_after_the_upgrade() {
+    let fleet = fleet_with_a_discard_of_an_earlier_release();
+    come_back(&fleet);
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir_of(&fleet, "n2").join("stranded.db")).unwrap();
+    assert_that_a_repair_keeps_the_row(&fleet);
+}
+
+#[test]
+#[should_panic = "the discarded write is back"]
+fn a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_at_the_upgrade() {
+    assert_that_a_repair_keeps_the_row(&fleet_with_a_discard_of_an_earlier_release());
+}
+
+#[test]
+fn a_flipped_bit_in_the_index_of_stranded_writes_erases_none_of_them() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, path) = (fleet.n(2), dir_of(&fleet, "n2").join("stranded.db"));
+    node.write_with("strict=true", "INSERT INTO items VALUES (0, 0)").ok();
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    strand(&fleet);
+    let time = node.get("/v1/stranded").ok()["transactions"][0]["time"].as_u64().unwrap();
+    let index = "SELECT rootpage FROM sqlite_schema WHERE name = 'effects_by_stamp'";
+    let page = rusqlite::Connection::open(&path).unwrap().query_row(index, [], |row| row.get(0));
+    let (mut bytes, page): (_, u32) = (fs::read(&path).unwrap(), page.unwrap());
+    let page = &mut bytes[(page as usize - 1) * 4096..];
+    // It then seems older than the last write that the fleet has of its origin.
+    let at = page.windows(8).position(|it| it == time.to_be_bytes()).unwrap() + 1;
+    page[at] &= page[at] - 1;
+    fs::write(&path, &bytes).unwrap();
+
+    node.get("/v1/stranded").refused(500, "internal", "stranded.db is damaged");
+    node.post("/v1/stranded/replay", "").refused(500, "internal", "stranded.db is damaged");
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn a_damaged_file_of_stranded_writes_that_was_moved_aside_is_not_forgotten() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    let [lost, kept] =
+        ["(1, 'damaged')", "(2, 0)"].map(|it| format!("INSERT INTO items VALUES {it}"));
+    fleet.partition("n2").unwrap();
+    node.write_keyed("lost", "", &lost).ok();
+    strand(&fleet);
+    flip_in(&dir.join("stranded.db"), b"damaged", 0, 1);
+    fleet.partition("n2").unwrap();
+    node.write_keyed("kept", "", &kept).ok();
+    let member = node.status()["member"].clone();
+    strand(&fleet);
+    eventually("it is a new member", || node.status()["member"] != member);
+    node.await_health();
+
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+    assert!(node.status()["warnings"].to_string().contains("stranded-damaged-"));
+    node.write_keyed("kept", "", &kept).ok();
+    node.write_keyed("lost", "", &lost).refused(409, "conflict", "not part of the fleet");
+    assert_eq!(fleet.stop("n2").unwrap().clean_stops, 0);
+}
+
+#[test]
+fn after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destroyed() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    let fill = |count| {
+        (0..count).for_each(|_| {
+            drop(node.write("REPLACE INTO items VALUES (0, randomblob(9000000))").ok())
+        })
+    };
+    let insert = |id: i64| {
+        let sql = format!("INSERT INTO items VALUES (-{id}, 'unsent-{id}.{}')", "x".repeat(300));
+        node.write_keyed(&id.to_string(), "", &sql)
+    };
+    fill(5);
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    (1..40).for_each(|id| drop(insert(id).ok()));
+    fill(6);
+    insert(40).ok();
+    eventually("a cut of the log has saved the keys", || {
+        node.write("UPDATE items SET value = random() WHERE id = 0").ok();
+        !dir.join(FIRST_SEGMENT).exists()
+    });
+    fleet.stop("n2").ok();
+    // As on a disk that had no room for them.
+    let has_row = |bytes: &[u8]| bytes.windows(10).any(|it| it == b"unsent-20.");
+    let mut segments =
+        Vec::from_iter(dir.join("log").read_dir().unwrap().map(|it| it.unwrap().path()));
+    segments.retain(|path| path.extension().is_some_and(|it| it == "log"));
+    segments.sort();
+    let last = segments.iter().position(|path| has_row(&fs::read(path).unwrap())).unwrap();
+    segments[..=last].iter().for_each(|path| fs::remove_file(path).unwrap());
+    let mut file = fs::read(dir.join("data.db")).unwrap();
+    file.chunks_mut(4096).filter(|page| has_row(page)).for_each(|page| page.fill(0));
+    fs::write(dir.join("data.db"), file).unwrap();
+    come_back(&fleet);
+    eventually("it has salvaged", || dir.join("set-aside/0001/salvaged").exists());
+
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["skipped"], 0);
+    assert_eq!(node.rows("SELECT id FROM items WHERE id IN (-20, -40)"), json!([[-40]]));
+    insert(20).refused(409, "conflict", "not part of the fleet");
+    insert(40).ok();
+}

@@ -60,7 +60,8 @@ struct FileId {
     /// In nanoseconds, where the file system records it.
     born: Option<u64>,
     /// Where it gives that. File systems soon use an inode number again, and either tells the uses apart.
-    #[serde(default)]
+    /// The second release takes a file for a copy if it finds `generation` beside a birth time.
+    #[serde(default, rename = "inode_generation", alias = "generation")]
     generation: Option<u32>,
 }
 

@@ -309,3 +309,70 @@ fn an_order_to_give_way_is_refused_until_the_fleet_is_upgraded() {
         nodes[0].members().len() == 3
     });
 }
+
+#[test]
+#[ignore = "needs the previous release's program"]
+fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_tokens_afterwards() {
+    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, previous.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(5, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    let restart = |name: &str, binary: &Path| {
+        point(&program, binary);
+        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
+    };
+    let member = nodes[4].status()["member"].clone();
+    for binary in [BINARY.as_ref(), previous.as_ref(), BINARY.as_ref()] {
+        restart("n4", binary);
+        nodes[4].await_health();
+        assert_eq!(nodes[4].status()["member"], member);
+    }
+    let token = nodes[4].migrate(ITEMS).token();
+    nodes[0].rows_after(&token, "SELECT * FROM items");
+    let token = nodes[4].write("INSERT INTO items VALUES (1, 0)").token();
+    nodes[0].rows_after(&token, "SELECT * FROM items");
+
+    fleet.stop("n4").unwrap();
+    (0..4).for_each(|index| restart(&format!("n{index}"), BINARY.as_ref()));
+    eventually("the fleet writes the new format", || nodes[0].status()["format"] == 3);
+    nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
+    point(&program, previous.as_ref());
+    fleet.run(Verb::Start { names: "n4".into(), wait: Duration::ZERO }).unwrap();
+    let data = fleet.node("n4").unwrap().dir.join("data.db");
+    eventually("the previous release has applied the change", || {
+        let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let file = rusqlite::Connection::open_with_flags(&data, flags);
+        file.is_ok_and(|it| it.prepare("SELECT note FROM items").is_ok())
+    });
+    fleet.kill("n4").unwrap();
+    point(&program, BINARY.as_ref());
+    fleet.start("n4").unwrap();
+    let token = nodes[0].write("INSERT INTO items VALUES (2, 0, 0)").token();
+    assert_eq!(nodes[4].rows_after(&token, "SELECT count(*) FROM items"), json!([[2]]));
+}
+
+#[test]
+#[ignore = "needs the previous release's program"]
+#[should_panic(expected = "the orders differ")]
+fn known_issue_a_file_that_the_previous_release_compacted_lists_its_schema_in_another_order() {
+    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, previous.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    nodes[0].migrate(ITEMS).ok();
+    nodes[0].migrate("CREATE INDEX by_value ON items (value)").ok();
+    let token = nodes[0].migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").token();
+    nodes[0].post("/v1/compact", "").ok();
+    point(&program, BINARY.as_ref());
+    for name in ["n0", "n1", "n2"] {
+        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
+    }
+    eventually("the fleet writes the new format", || nodes[0].status()["format"] == 3);
+    let [one, other] =
+        [0, 1].map(|at| nodes[at].rows_after(&token, "SELECT name FROM sqlite_schema"));
+    assert_eq!(one, other, "the orders differ");
+}

@@ -90,7 +90,8 @@ impl<'de> Visitor<'de> for Parts {
             parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
         if ledger.has_landmarks() {
             // A node that went back to an earlier release as the format changed saved none.
-            ledger.decreed.landmarks = parts.next_element().ok().flatten().unwrap_or_default();
+            let saved = parts.next_element().ok().flatten();
+            ledger.decreed.landmarks = saved.unwrap_or_else(|| ledger.possible_landmarks());
         }
         Ok(ledger)
     }

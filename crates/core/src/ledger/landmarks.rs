@@ -23,6 +23,9 @@ pub(super) struct Landmark {
     own: u32,
 }
 
+/// In place of a decree's own digest, if only its line is known. It may have been a seal.
+const UNKNOWN: u32 = 0;
+
 /// What a ledger remembers of the decrees up to some number. Each part is a number and a short digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
@@ -49,9 +52,26 @@ impl Ledger {
         }
     }
 
+    /// For a ledger whose decrees an earlier release applied, which saves no landmarks. Any since the
+    /// format's may be one on other nodes, and their tokens then name it.
+    pub(super) fn possible_landmarks(&self) -> Landmarks {
+        let format = Decree::Format(self.format());
+        let latest = (1..=self.decree_number()).rev().zip(self.decreed.digests.iter().rev());
+        let since =
+            latest.take_while(|(number, _)| self.was_decreed(*number, &format) != Some(true));
+        since
+            .map(|(number, line)| (number, Landmark { line: *line as u32, own: UNKNOWN }))
+            .collect()
+    }
+
     /// A short digest of the decrees up to this one, if it is a landmark.
     pub(super) fn landmark(&self, number: u64) -> Option<u32> {
         self.decreed.landmarks.get(&number).map(|it| it.line)
+    }
+
+    /// The last landmark up to that number, if this node is certain which that is.
+    fn last_landmark(&self, number: u64) -> Option<(&u64, &Landmark)> {
+        self.decreed.landmarks.range(..=number).next_back().filter(|(_, it)| it.own != UNKNOWN)
     }
 
     /// Whether a decree of this number may have been a landmark that has since made room for others.
@@ -67,13 +87,13 @@ impl Ledger {
         }
         let landmarks = &self.decreed.landmarks;
         number <= self.decree_number()
-            && landmarks.range(..=number).next().is_some()
+            && self.last_landmark(number).is_some()
             && landmarks.get(&number).map(|it| it.own) != own_digest(decree)
     }
 
     /// `None` unless this node has that many decrees.
     pub fn line_at(&self, number: u64) -> Option<Line> {
-        let last = self.decreed.landmarks.range(..=number).next_back();
+        let last = self.last_landmark(number);
         (number <= self.decree_number()).then(|| Line {
             number,
             landmark: last.map(|(number, it)| (*number, it.line)),

@@ -76,3 +76,46 @@ fn a_ledger_of_format_2_has_no_landmarks_in_its_bytes_or_its_tokens() {
     // The one byte is their count.
     assert_eq!(encoded(&node.ledger).len() + 1, encoded(&upgraded).len());
 }
+
+#[test]
+fn a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_fork() {
+    for changes_schema_again in [false, true] {
+        let mut nodes = fleet::<2>();
+        nodes.iter_mut().for_each(|node| node.ledger.decreed.format = 2);
+        change_schema(&mut nodes[0], "a");
+        nodes.iter_mut().for_each(|node| _ = node.control(Control::Understands(FORMAT)));
+        share(&mut nodes);
+        nodes[0].decree(Decree::Format(FORMAT));
+        let mut stranger = nodes[0].clone();
+        change_schema(&mut stranger, "other");
+        if changes_schema_again {
+            change_schema(&mut nodes[0], "b");
+        }
+        nodes[0].write(&[]);
+        share(&mut nodes);
+        seal(&mut nodes);
+        let [peer, node] = &mut nodes;
+        let landmarks = postcard::to_stdvec(&node.ledger.decreed.landmarks).unwrap();
+        let saved = encoded(&node.ledger);
+        node.ledger = postcard::from_bytes(saved.strip_suffix(&landmarks[..]).unwrap()).unwrap();
+
+        for more in [0, DIGESTS + 1] {
+            pass_decrees(peer, more);
+            node.learn(&peer.log);
+            let ledger: Ledger = postcard::from_bytes(&encoded(&node.ledger)).unwrap();
+            for (one, other) in [(&ledger, &peer.ledger), (&peer.ledger, &ledger)] {
+                assert!(one.covers(&other.position().into()));
+                let mut lines = (0..=other.decree_number()).filter_map(|it| other.line_at(it));
+                assert!(!lines.any(|line| one.has_left_line(line)));
+            }
+            let is_refused = |txn: &Txn| match txn.control() {
+                Some(Control::Decree { number, decree }) => {
+                    ledger.has_other_decree(*number, decree)
+                }
+                _ => false,
+            };
+            assert!(!peer.log.iter().any(is_refused));
+            assert!(!ledger.covers(&stranger.ledger.position().into()));
+        }
+    }
+}

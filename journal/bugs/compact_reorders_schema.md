@@ -7,6 +7,6 @@
 **Cause.** `VACUUM INTO` writes all tables first, then the indexes, then the views.
 
 **Fix.** The packed copy's schema rows get their old row ids back before it is installed. A file that an earlier release compacted keeps its
-order until it takes a peer's snapshot. So a history checker that compacts nodes of a fleet in mid-upgrade can still see two orders.
+order until it takes a peer's snapshot. That is [still open](schema_order_differs_after_upgrade.md).
 
 **Test.** `space::compacting_keeps_the_order_of_the_schemas_objects`. It fails on the release before.

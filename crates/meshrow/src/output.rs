@@ -22,7 +22,7 @@ pub enum Format {
     /// With a header; NULL is an empty field, and empty text is "". Text that a spreadsheet would
     /// run as a formula gets a ' before it
     Csv,
-    /// The same with all text as it is, for loading into a database
+    /// The same with all text as it is, and blobs as \x00ff, for loading into a database
     RawCsv,
 }
 
@@ -133,6 +133,10 @@ impl<W: Write> Printer<W> {
                 csv_text(&format!("'{text}"))
             }
             Value::Text(text) => csv_text(text),
+            // As `COPY` reads it.
+            Value::Blob(_) if self.format == Format::RawCsv => {
+                format!("\\x{}", cell.to_string().trim_matches(['x', '\'']))
+            }
             other => other.to_string(),
         };
         let line = cells.iter().map(field).collect::<Vec<_>>().join(",");

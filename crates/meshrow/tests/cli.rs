@@ -102,6 +102,14 @@ fn a_strict_write_is_read_on_another_node_by_its_token() {
 }
 
 #[test]
+fn raw_csv_spells_a_blob_as_copy_reads_it() {
+    let shell = Shell::with_nodes(1);
+    let read = |format| shell.run(&["query", "-f", format, "SELECT x'00ff' a, x'' b"]).ok();
+    assert_eq!(read("raw-csv"), "a,b\n\\x00ff,\\x\n");
+    assert_eq!(read("csv"), "a,b\nx'00ff',x''\n");
+}
+
+#[test]
 fn text_in_csv_is_no_formula_to_a_spreadsheet() {
     let shell = Shell::with_nodes(1);
     let sql = r#"VALUES ('=1+1'), (' @SUM(A1)'), ('-2+3'), ('+f("a")'), ('a;=1'), ('-5'), (-5)"#;

@@ -214,12 +214,24 @@ fn column_traits(column: &Column, definition: Tokens) -> impl PartialEq + use<> 
         _ => None,
     };
     let default = column.default.as_deref().filter(|it| !it.eq_ignore_ascii_case("NULL"));
+    let default = default.map(name_as_string);
     (
         canonical(&tokenize(&column.declared_type)),
         (column.not_null, column.generated, collation),
-        default.map(|default| canonical(&tokenize(regular(default).as_deref().unwrap_or(default)))),
+        default.map(|default| canonical(&tokenize(&regular(&default).unwrap_or(default)))),
         checks(&[forms::as_written(definition)]),
     )
+}
+
+/// SQLite takes a default that is a name for a string, so its case counts.
+fn name_as_string(default: &str) -> String {
+    let keywords = ["TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+    match tokenize(default)[..] {
+        [name] if name.is_name() && !name.is_any(&keywords) => {
+            format!("'{}'", name.unquoted().replace('\'', "''"))
+        }
+        _ => default.to_owned(),
+    }
 }
 
 fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {

@@ -11,7 +11,7 @@ use crate::lexer::{Token, calls, closing, has_prefix, render, starts_with, token
 use crate::scratch::{Scratch, Uses};
 use crate::sizes::Sizes;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
-use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
+use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, oldest, quote};
 
 pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
     same value. Make those columns the primary key, so that such rows merge into one, or use a \
@@ -107,7 +107,7 @@ pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(
     match probe() {
         // As text, so that 0.0 and -0.0 differ.
         Ok([old, rest @ ..]) if rest.iter().all(|it| format!("{it:?}") == format!("{old:?}")) => {
-            Ok(())
+            oldest::check_added_default(table, &old)
         }
         Ok(_) => refuse!(
             "SQLite would give old and new rows different forms of this default. Write it as a \

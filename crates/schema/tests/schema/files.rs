@@ -52,6 +52,21 @@ fn case_quoting_and_column_order_make_no_difference() {
 }
 
 #[test]
+fn a_default_that_is_spelt_as_a_name_is_compared_as_the_text_that_it_is() {
+    let file = |default: &str| format!("CREATE TABLE t (id PRIMARY KEY, c DEFAULT {default})");
+    let is_same = |live, wanted| {
+        let plan = diff(&Node::with(&file(live)).catalog(), &file(wanted));
+        plan.is_ok_and(|plan| plan.steps.is_empty())
+    };
+    for (live, wanted) in [("\"A\"", "\"a\""), ("A", "a"), ("\"true\"", "true"), ("[1]", "1")] {
+        assert!(!is_same(live, wanted), "{live} and {wanted}");
+    }
+    for (live, wanted) in [("\"A\"", "'A'"), ("A", "[A]"), ("current_date", "CURRENT_DATE")] {
+        assert!(is_same(live, wanted), "{live} and {wanted}");
+    }
+}
+
+#[test]
 fn additions_keep_the_rows() {
     let node = Node::with(FILE);
     node.run("INSERT INTO services VALUES ('a', 'web', 'not json')");

@@ -55,6 +55,33 @@ fn what_a_merge_cannot_keep_is_refused_with_the_reason() {
 }
 
 #[test]
+fn an_added_default_reads_the_same_in_the_oldest_sqlite() {
+    assert_refused(&[
+        ("ALTER TABLE t ADD c INT DEFAULT 0xFFFFFFFF", "Write DEFAULT 4294967295"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT 1.10", "Write DEFAULT '1.1'"),
+        ("ALTER TABLE t ADD c VARCHAR(9) DEFAULT (-1e3)", "Write DEFAULT '-1000.0'"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT true", "Write DEFAULT '1'"),
+        ("ALTER TABLE t ADD c DEFAULT 1.0", "Declare the column REAL"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT -0.0", "Write DEFAULT '0.0'"),
+        ("ALTER TABLE s ADD c ANY DEFAULT 1e2", "Declare the column REAL"),
+    ]);
+    for column in [
+        "INT DEFAULT 0x7FFFFFFF",
+        "INT DEFAULT 4294967295",
+        "TEXT DEFAULT '1.10'",
+        "TEXT DEFAULT -1.5",
+        "TEXT DEFAULT 007",
+        "REAL DEFAULT 1.0",
+        "INT DEFAULT 1e3",
+        "BOOLEAN DEFAULT true",
+        "DEFAULT 1.5",
+    ] {
+        Node::with(LIVE).migrate(&format!("ALTER TABLE t ADD c {column}")).unwrap();
+    }
+    Node::with(LIVE).migrate("CREATE TABLE u (id PRIMARY KEY, c TEXT DEFAULT 1.10)").unwrap();
+}
+
+#[test]
 fn what_would_depend_on_a_nodes_rows_is_refused() {
     assert_refused(&[
         ("ALTER TABLE t ADD c NOT NULL", "holds rows"),

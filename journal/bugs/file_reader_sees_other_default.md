@@ -1,0 +1,15 @@
+# A program that read data.db saw another default than the node
+
+**Found by** an independent test of the clients, run by a model.
+
+**How it showed.** After `ADD COLUMN mask INTEGER DEFAULT 0xFFFFFFFF` or `version TEXT DEFAULT 1.10`, SQLite 3.40 read the texts `0xFFFFFFFF` and `1.10` from older rows. The node answered 4294967295 and `1.1`.
+
+**Cause.** Rows from before a column store nothing for it, so each SQLite works the default out from its text. Version 3.40 converts that text to the column's type, unless it is an integer of 32 bits. The node's version converts the number.
+
+**Fix.** Such a default is refused for an added column, and the error gives the spelling to use. Rewriting it instead would make the live schema differ from the user's schema file. The rule came from comparing 288 pairs of a type and a default with SQLite 3.40.1. Its first form missed `-0.0`.
+
+**Cost.** A few defaults that were accepted need another spelling, such as `'1'` for `TEXT DEFAULT true`. A column with no type cannot be added with a default such as `1.0`.
+
+**Still open.** A column that an earlier release added keeps its default's text. `UPDATE t SET c = c` writes the value out on every node. The node does not do that by itself, since it would rewrite a whole table as it starts.
+
+**Tests.** `an_added_default_reads_the_same_in_the_oldest_sqlite`, in the schema suite. `known_issue_that_the_oldest_sqlite_misreads_a_default_that_an_earlier_release_added` is expected to fail.

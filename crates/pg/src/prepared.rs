@@ -200,6 +200,7 @@ impl Prepared {
     fn infer_types(&mut self, description: &Description, request: Request) {
         let Request { tokens, declared, schema, reading, .. } = request;
         let mut typer = Typer::new(tokens, description, &schema.catalog, declared);
+        typer.reads_catalog = self.command == Command::Catalog;
         self.set_parameters(declared, typer.parameters());
         let mut fields = typer.fields();
         // A column of times or UUIDs has its type whichever dialect the statement turns out to be.

@@ -79,6 +79,7 @@ const CHARS: Cases = &[
         "SELECT count(DISTINCT c), sum(length(c)) FROM (SELECT c FROM t UNION ALL SELECT v FROM t) q",
         "1|6",
     ),
+    ("SELECT nullif(greatest(c, 'x '), 'y'), nullif(greatest(c, 'x '), word) FROM t", "x |x"),
     ("UPDATE t SET word = greatest(c, 'x ') RETURNING word", "x"),
     (
         "CREATE VIEW w AS SELECT coalesce(nullif(c, c), v) || '|' AS x FROM t; SELECT x FROM w",
@@ -326,6 +327,9 @@ fn a_word_of_sqlites_does_not_move_null_in_the_order() {
     let (_cluster, mut client) = start();
     check_nulls(&mut client, "coalesce");
     check_nulls(&mut client, "ifnull");
+    let renamed = "BEGIN; INSERT INTO t (id) VALUES (2); SELECT lower(word) 'id', ifnull(1, 1) FROM t ORDER BY id";
+    assert_eq!(answer(&mut client, renamed), "abc |1,1");
+    client.simple("ROLLBACK").unwrap();
     client.simple("CREATE INDEX by_word ON t (word)").unwrap();
     for rest in ["p ORDER BY a, p.b", "t ORDER BY word DESC"] {
         let plan = answer(&mut client, &format!("EXPLAIN QUERY PLAN SELECT hex(1) FROM {rest}"));
@@ -345,6 +349,26 @@ fn the_catalog_takes_an_array_and_refuses_what_it_lacks() {
     }
     for lacking in ["SELECT oid FROM pg_opclass", "SELECT unnest(indkey) FROM pg_index"] {
         assert_eq!(answer(&mut client, lacking), "0A000");
+    }
+}
+
+#[test]
+fn the_catalog_gives_booleans_and_heeds_the_schema_in_a_name() {
+    let (_cluster, mut client) = start();
+    for (value, expected) in [
+        ("pg_is_in_recovery()", "f"),
+        ("pg_catalog.pg_is_in_recovery() AS standby", "f"),
+        ("NOT pg_is_in_recovery(), has_table_privilege('t', 'select')", "t|t"),
+        ("EXISTS (SELECT 1 FROM pg_tables)", "t"),
+        ("(SELECT count(*) > 99 FROM pg_tables)", "f"),
+        ("CASE WHEN pg_is_in_recovery() = false THEN 2 END", "2"),
+        ("sum((relname = 't')::int) FROM pg_class", "1"),
+        ("relname ~ '^t$' FROM pg_class WHERE oid = to_regclass('t')", "t"),
+        ("to_regclass('other.t') IS NULL, to_regclass('public.t') IS NULL", "t|f"),
+        ("to_regclass('public.t'), pg_catalog.to_regclass('t') AS name", "t|t"),
+        ("to_regclass('p')::text, to_regclass('p')::oid = 'p'::regclass", "p|t"),
+    ] {
+        assert_eq!(answer(&mut client, &format!("SELECT {value}")), expected, "{value}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshrow_schema::lexer::tokens;
+use meshrow_schema::lexer::{Token, tokens};
 use meshrow_schema::quote;
 use meshrow_store::budget;
 use regex_lite::{Regex, RegexBuilder};
@@ -43,6 +43,15 @@ const ALWAYS_NULL: &[&str] = &[
 
 /// A pattern's text, and what it compiles to. Matching takes that times the length of the value.
 const MAX_PATTERN_BYTES: (usize, usize) = (4 << 10, 256 << 10);
+
+/// The type of a function that gives neither text nor what its arguments decide.
+pub(crate) fn result_type(name: &Token) -> Option<Type> {
+    match () {
+        () if name.is_any(ALWAYS_TRUE) || name.is("pg_is_in_recovery") => Some(Type::Bool),
+        () if name.is("pg_backend_pid") => Some(Type::Int4),
+        () => None,
+    }
+}
 
 pub(super) fn install(
     conn: &mut Connection,
@@ -156,20 +165,32 @@ fn install_lookups(conn: &mut Connection, objects: &Arc<Vec<Object>>) -> Result<
             false => object.definition.clone().into(),
         })
     };
-    let oid: Lookup = |objects, call| {
-        Some(fill::oid_of(objects, &tokens(text(call)?).last()?.unquoted())?.into())
-    };
-    let lookups: [(_, Lookup); 5] = [
+    fn oid(objects: &[Object], call: &Call) -> Option<i64> {
+        // The text may be long, and no name has more tokens than this.
+        let name = match Vec::from_iter(tokens(text(call)?).take(6))[..] {
+            [name] => name,
+            [schema, _, name] | [_, _, schema, _, name] => {
+                schema.is_any(&["public", "\"public\""]).then_some(name)?
+            }
+            _ => return None,
+        };
+        fill::oid_of(objects, &name.unquoted())
+    }
+    let lookups: [(_, Lookup); 6] = [
         ("pg_get_indexdef", definition),
         ("pg_get_viewdef", definition),
         ("pg_get_constraintdef", |objects, call| {
             Some(object(objects, call)?.constraint.clone()?.into())
         }),
-        ("to_regclass", oid),
+        ("to_regclass", |objects, call| Some(oid(objects, call)?.into())),
+        // The same, where its result is shown.
+        ("pg_regclass_name", |objects, call| {
+            Some(quote_if_needed(&fill::find(objects, oid(objects, call)?)?.name).into())
+        }),
         // A cast to regclass, which turns a name into an OID and an OID into a name.
         ("pg_regclass", |objects, call| match object(objects, call) {
             Some(object) => Some(quote_if_needed(&object.name).into()),
-            None => Some(fill::oid_of(objects, &tokens(text(call)?).last()?.unquoted())?.into()),
+            None => Some(oid(objects, call)?.into()),
         }),
     ];
     for (name, lookup) in lookups {

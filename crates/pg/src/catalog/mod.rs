@@ -19,6 +19,7 @@ use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, types};
 
+pub(crate) use self::functions::result_type;
 pub(crate) use self::rewrite::translate;
 use crate::settings::Settings;
 

@@ -1,8 +1,10 @@
 //! Puts the PostgreSQL syntax of catalog queries in SQLite's words.
 
+use std::collections::HashSet;
+
 use meshrow_schema::lexer::{Token, closing, outermost, quote, starts_with};
 
-use crate::sql::{Rewrite, result_list};
+use crate::sql::{Rewrite, result_list, without_alias};
 use crate::types::{Type, by_affinity};
 
 /// Functions that PostgreSQL calls without parentheses.
@@ -38,6 +40,7 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
     while at < tokens.len() {
         at += edit(&mut rewrite, at).unwrap_or(1);
     }
+    show_regclasses(&mut rewrite);
     for item in result_list(tokens) {
         let call = if starts_with(item, &["pg_catalog", "."]) { &item[2..] } else { item };
         let is_call = match call {
@@ -54,6 +57,23 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
         }
     }
     rewrite.render()
+}
+
+/// A `regclass` is an OID, which is shown as its name: as a result, or when it is cast to text.
+fn show_regclasses(rewrite: &mut Rewrite) {
+    let tokens = rewrite.tokens;
+    let results = result_list(tokens).into_iter().map(without_alias);
+    let results = results.map(|it| it.get(2..).filter(|_| it[0].is("pg_catalog")).unwrap_or(it));
+    let results: HashSet<_> =
+        results.filter_map(|it| Some((it.first()?.offset, it.len()))).collect();
+    for at in (0..tokens.len()).filter(|&at| starts_with(&tokens[at..], &["to_regclass", "("])) {
+        let Some(close) = closing(tokens, at + 1) else { continue };
+        if results.contains(&(tokens[at].offset, close + 1 - at))
+            || starts_with(&tokens[close + 1..], &["::", "text"])
+        {
+            rewrite.replace(at..at + 1, "pg_regclass_name");
+        }
+    }
 }
 
 /// Whether the query's rows all come from a catalog that is always empty.

@@ -18,7 +18,7 @@ pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use ddl::checked_ddl;
 pub(crate) use dialect::{Rewrite, check_like, locking_clauses, mixed, parameter_number, plain};
-pub(crate) use infer::{Typer, result_list};
+pub(crate) use infer::{Typer, result_list, without_alias};
 pub(crate) use lexer::tokenize;
 pub(crate) use route::{Route, route};
 pub(crate) use search_path::{check_qualified, has_public, not_on_path};

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Token, items, outermost, starts_with};
+use meshrow_schema::lexer::{Kind, Token, items, outermost, starts_with};
 
 use super::dialect::Rewrite;
 use super::lexer::starts_operand;
@@ -73,7 +73,8 @@ fn never_null(tokens: &[Token], catalog: &Catalog) -> HashSet<String> {
         }
     }
     let is_alias = |pair: &&[Token]| {
-        pair[0].is("AS") || !starts_operand(Some(&pair[0])) && !pair[0].is(".") && pair[1].is_name()
+        let may_name = pair[1].is_name() || pair[1].kind == Kind::String;
+        pair[0].is("AS") || !starts_operand(Some(&pair[0])) && !pair[0].is(".") && may_name
     };
     others.extend(tokens.windows(2).filter(is_alias).map(|it| it[1].unquoted().to_lowercase()));
     &required - &others

@@ -4,6 +4,7 @@ use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgum
 
 use super::casts::Context;
 use super::comparisons::check_comparable;
+use super::padding::Padding;
 use super::term::{Kind, Term, list, plain};
 use super::{Result, Translator, refuse_any, rejected, unqualified, unsupported};
 use crate::types::Type::{self, Bool, Float8, Int4, Int8, Json, Jsonb, Numeric, Text, Timestamptz};
@@ -105,7 +106,10 @@ impl Translator<'_> {
                     _ if first.kind == Kind::Unknown => second.kind,
                     _ => first.kind,
                 };
-                let value = self.coerce_to_kind(arguments.remove(0), kind)?;
+                // Beside text, a `char` becomes text.
+                let is_text = second.is(Text) && second.padding == Padding::None;
+                let padding = if is_text { Padding::None } else { first.padding };
+                let value = self.as_choice(arguments.remove(0), kind, padding)?;
                 if value.sql.contains("random") {
                     return unsupported("nullif of a random value");
                 }

@@ -61,8 +61,8 @@ fn a_moved_directory_waits_for_peers_that_pull_its_backlog_slowly() {
 #[test]
 fn a_directory_that_moves_twice_waits_for_peers_that_pull_a_few_large_writes() {
     // The large write needs 20 s on these links, and so each loss of its staged pieces costs that.
-    let cases =
-        [(0, 30 * SECOND), (1, 60 * SECOND), (2, 60 * SECOND)].map(|it| [(false, it), (true, it)]);
+    // Three peers can lose them side by side. Of four losses, two must follow each other.
+    let cases = [(0, 30), (1, 50), (2, 50), (4, 70)].map(|it| [(false, it), (true, it)]);
     for (is_retired, (losses, limit)) in cases.concat() {
         play_with(
             4,
@@ -82,11 +82,13 @@ fn a_directory_that_moves_twice_waits_for_peers_that_pull_a_few_large_writes() {
                 }
                 move_directory(world, 3);
                 world.boot(3);
-                world.await_that(Check::Converges, limit, |world| {
+                world.await_that(Check::Converges, limit * SECOND, |world| {
                     let lacked =
                         [6, 7].into_iter().find(|key| world.holders(*key) != world.living());
                     lacked.map(|key| format!("row {key} is not everywhere"))
-                })
+                })?;
+                assert_eq!(world.counts.get("pieces: staging failed").unwrap_or(&0), &losses);
+                Ok(())
             },
         );
     }

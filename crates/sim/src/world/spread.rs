@@ -42,8 +42,8 @@ struct Sample {
     /// The members that had two disks, and the runs that had started.
     doubled: Vec<MemberId>,
     starts: BTreeSet<OriginId>,
-    /// The latest decree that any of them held.
-    decree: u64,
+    /// The latest decree that each of them held.
+    decrees: Vec<(MemberId, u64)>,
 }
 
 impl World {
@@ -114,12 +114,13 @@ impl World {
     /// Checks that a host is no staler than it says.
     pub fn check_staleness(&mut self, host: Host) {
         let held = |(host, origin)| (host, origin, holdings(&self.disk(host).tables, End::First));
-        let decrees = self.runs().into_iter().map(|(it, _)| self.disk(it).ledger.decree_number());
-        let (held, decree) = (self.runs().into_iter().map(held).collect(), decrees.max());
+        let disks = self.runs().into_iter().map(|(it, _)| self.disk(it));
+        let decrees = disks.map(|it| (it.member, it.ledger.decree_number())).collect();
+        let held = self.runs().into_iter().map(held).collect();
         let twins = self.living().into_iter().filter(|it| self.has_copy(*it));
         let doubled = twins.map(|it| self.disk(it).member).collect();
         let starts = self.history.starts.keys().copied().collect();
-        let sample = Sample { at: self.now(), held, doubled, starts, decree: decree.unwrap_or(0) };
+        let sample = Sample { at: self.now(), held, doubled, starts, decrees };
         self.history.spread.samples.truncate(SAMPLES - 1);
         self.history.spread.samples.push_front(sample);
         let Some(stale) = self.staleness(host) else { return };
@@ -148,8 +149,13 @@ impl World {
             voters.iter().filter(|id| !ahead.contains(id)).count() <= voters.len() / 2
         };
         // It speaks of the voters of its moment, who may since have changed.
-        let mut earlier = (sample.decree..ledger.decree_number())
-            .filter_map(|number| self.history.decrees.get(&ledger.decree_digest(number)?));
+        let passed = |number| self.history.decrees.get(&ledger.decree_digest(number)?);
+        let latest = sample.decrees.iter().map(|it| it.1).max().unwrap_or(0);
+        // A voter's stand-in knows nothing of a change that the other copy has accepted.
+        let of_stand_ins = sample.decrees.iter().filter_map(|(member, number)| {
+            passed(*number).filter(|it| had_stand_in(member) && it.voters.contains(member))
+        });
+        let mut earlier = (latest..ledger.decree_number()).filter_map(passed).chain(of_stand_ins);
         let is_untrue = is_untrue(ledger.voters()) && earlier.all(|it| is_untrue(&it.voters));
         self.count("staleness: checked");
         if is_untrue {

@@ -2,6 +2,7 @@
 
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::network::Host;
+use meshrow_sim::scenario;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
@@ -244,4 +245,10 @@ fn known_issue_a_machine_whose_clocks_all_stood_still_understates_its_staleness_
         assert!(world.staleness(2).unwrap() >= 60 * SECOND, "it calls itself fresh");
         Ok(())
     });
+}
+
+/// An operator vouches for a voter's clone, and the original's side of a partition changes the voters.
+#[test]
+fn a_trusted_clone_is_as_fresh_as_it_says_by_the_voters_that_it_knew() {
+    scenario::run(2_007_000_047, None, 0).result.unwrap();
 }

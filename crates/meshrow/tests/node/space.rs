@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, OpenFlags};
 use rustix::process::{Signal, kill_process};
@@ -83,6 +83,15 @@ fn slow_check(steps: u64) -> String {
     )
 }
 
+/// 100,000 steps, or as many as this machine now runs in a tenth of a second. The WAL grows with
+/// the time that reads take, so a limit on its size holds only for reads of a given length.
+fn steps_of_a_long_read(node: &Http, read: impl Fn(u64) -> String) -> u64 {
+    const STEPS: u64 = 100_000;
+    let began = Instant::now();
+    (0..5).for_each(|_| drop(node.rows(&read(STEPS))));
+    STEPS.min(STEPS * 5 * 100 / (began.elapsed().as_millis() as u64).max(1))
+}
+
 #[test]
 fn queries_that_always_overlap_do_not_grow_the_wal() {
     let dir = tempfile::tempdir().unwrap();
@@ -100,14 +109,15 @@ fn live_totals_do_not_grow_the_wal() {
     let http = &node.http;
     fill(http);
     let url = format!("{}/v1/subscriptions", http.url);
-    let total = |at| {
-        json!(format!(
+    let total = |steps, at| {
+        format!(
             "{} SELECT max(value), {at} FROM n CROSS JOIN items WHERE id = i % 50000",
-            numbers(100_000)
-        ))
+            numbers(steps)
+        )
     };
-    let streams: Vec<_> =
-        (0..16).map(|at| http.agent.post(&url).send(total(at).to_string()).unwrap()).collect();
+    let steps = steps_of_a_long_read(http, |steps| total(steps, 0));
+    let subscribe = |at| http.agent.post(&url).send(json!(total(steps, at)).to_string()).unwrap();
+    let streams: Vec<_> = (0..16).map(subscribe).collect();
     let most = churn_beside(http, &file_of(http), 400, 0, || {});
     assert!(most < 150 * MIB, "the WAL grew to {} MiB", most / MIB);
     for (at, stream) in streams.into_iter().enumerate() {

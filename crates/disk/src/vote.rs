@@ -14,7 +14,7 @@ use crate::{Directory, Error};
 const FILE: &str = "vote";
 
 pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error> {
-    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt))
+    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt, vote.footing))
 }
 
 /// The member's last vote. A damaged one counts as lost, which is safe: a restarted voter
@@ -22,9 +22,11 @@ pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error>
 pub fn load(dir: &Directory, member: MemberId) -> Result<Option<Vote>, Error> {
     let Some(bytes) = if_there(fs::read(dir.path().join(FILE)))? else { return Ok(None) };
     let Some((voter, mut vote)) = read_checked::<(MemberId, Vote)>(&bytes) else { return Ok(None) };
-    // Earlier releases saved none.
+    // Earlier releases saved neither.
     let doubt = read_checked::<(MemberId, Vote, Doubt)>(&bytes);
     vote.doubt = doubt.map(|(.., doubt)| doubt).unwrap_or_default();
+    let footing = read_checked::<(MemberId, Vote, Doubt, _)>(&bytes);
+    vote.footing = footing.map(|(.., footing)| footing).unwrap_or_default();
     Ok((voter == member).then_some(vote))
 }
 

@@ -133,6 +133,8 @@ pub struct History {
     pub dismissed: BTreeSet<MemberId>,
     /// Disks that were destroyed, rolled back, or replaced by a snapshot.
     pub lost: BTreeSet<u64>,
+    /// Those of them that were replaced though nobody had retired their members or vouched for them.
+    pub refused_disks: BTreeSet<u64>,
     /// For each admitted member, what each disk held then, by lineage.
     pub admissions: BTreeMap<(MemberId, u64), BTreeMap<u64, Holdings>>,
     /// Members whose disk's clone has started in their name.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::doubt::{Doubt, Run};
+use super::doubt::{Doubt, Footing, Run};
 use crate::control::{Decree, digest};
 
 /// Orders the attempts at one decree number. The default ballot is below every real one.
@@ -22,6 +22,9 @@ pub struct Vote {
     /// It is saved with the vote, and never sent.
     #[serde(skip)]
     pub doubt: Doubt,
+    /// Likewise.
+    #[serde(skip)]
+    pub footing: Footing,
     /// It is known to include all that the member's earlier runs said. Only the mark keeps that.
     #[serde(skip)]
     pub(super) is_whole: bool,

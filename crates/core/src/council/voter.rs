@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::canvass::Canvass;
+use super::doubt::Footing;
 use super::message::{Answer, Ballot, Question, Vote};
 use super::{Doubt, Outbox, Output, majority};
 use crate::control::Decree;
@@ -61,6 +62,7 @@ impl Voter {
         self.vote.is_whole |= matches!(assurance, Assurance::Mark(mark)
             if mark.is_reached_by(ledger) && self.loaded.is_some_and(|it| mark.has_vote(it)));
         self.change_doubt(|it| it.after_start(assurance, ledger), out);
+        self.set_footing(self.vote.footing.after_start(assurance, ledger), out);
         self.may_be_old |= self.vote.doubt.has_booted();
         self.known_runs = ledger.origins().keys().copied().collect();
     }
@@ -68,6 +70,12 @@ impl Voter {
     pub fn change_doubt(&mut self, change: impl FnOnce(Doubt) -> Doubt, out: &mut Outbox) {
         let doubt = change(self.vote.doubt);
         if std::mem::replace(&mut self.vote.doubt, doubt) != doubt {
+            self.save(out);
+        }
+    }
+
+    pub fn set_footing(&mut self, footing: Footing, out: &mut Outbox) {
+        if std::mem::replace(&mut self.vote.footing, footing) != footing {
             self.save(out);
         }
     }
@@ -88,8 +96,8 @@ impl Voter {
     /// Forgets the vote on a slot that the ledger has passed.
     pub fn enter(&mut self, slot: u64) {
         if self.vote.slot < slot {
-            let Vote { doubt, is_whole, .. } = self.vote;
-            self.vote = Vote { slot, doubt, is_whole, ..Vote::default() };
+            let Vote { doubt, footing, is_whole, .. } = self.vote;
+            self.vote = Vote { slot, doubt, footing, is_whole, ..Vote::default() };
             self.recovery = None;
         }
     }

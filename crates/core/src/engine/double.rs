@@ -3,9 +3,12 @@
 //! The identity file cannot tell a disk that was rolled back or cloned beneath the file system.
 //! Peers can: they hold transactions of this member that this disk never wrote.
 
+mod proof;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use self::proof::Proof;
 use crate::control::Control;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
@@ -33,8 +36,8 @@ pub struct Double {
     /// take the other copy's transactions, or its next start would pass for that copy's.
     cleared: bool,
     taken_until: Micros,
-    /// The members that have the other copy's transactions and lack this one's, each with when it
-    /// first and last said so. A peer that takes them may be a rolled-back disk too, so its word
+    /// The members that have the other copy's transactions and lack this one's, each with when any
+    /// of them first said so, and when it last did. A peer that takes them may be a rolled-back disk too, so its word
     /// counts only once these have followed it.
     refusers: BTreeMap<MemberId, (Micros, Micros)>,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
@@ -45,6 +48,7 @@ pub struct Double {
     home: Option<SocketAddr>,
     /// Whether the member had never started, as far as this disk knew when the run began.
     was_new: bool,
+    pub proof: Proof,
 }
 
 impl Double {
@@ -62,6 +66,7 @@ impl Double {
             gave_way: false,
             home: held.member(me).map(|me| me.card.address),
             was_new: !held.has_started(me),
+            proof: Proof::default(),
         }
     }
 
@@ -112,16 +117,19 @@ impl Double {
         let takes_run = is_member && summary.version(self.origin) > 0;
         if let Some(reply) = reply {
             if has_other_copy && !takes_run && reply.lacks > Some(0) {
-                self.refusers.entry(peer).or_insert((now, now)).1 = now;
+                let first = self.refusers.values().map(|it| it.0).min().unwrap_or(now);
+                self.refusers.insert(peer, (first, now));
             } else {
                 self.refusers.remove(&peer);
             }
             self.cleared |= has_other_copy
                 && reply.lacks == Some(0)
                 && !self.has_refusers()
-                && held.has_started(self.me);
+                && held.has_started(self.me)
+                && (self.followed.is_none() || !self.proof.is_lacking);
         }
         if takes_run {
+            self.proof.takers.insert(peer);
             (self.doubted_at, self.taken_until) = (None, now + TAKEN);
             // The start that ended this run may be in no log any more.
             return reply.and_then(|it| it.newest).is_some_and(|newest| newest != self.origin);
@@ -151,6 +159,8 @@ impl Double {
         self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;
         self.refusers.clear();
+        // The peers that cleared it may have been rolled back too.
+        self.cleared &= !self.proof.is_lacking;
     }
 
     /// The address at which the original may still run.

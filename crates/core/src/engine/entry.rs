@@ -12,9 +12,10 @@ use crate::wire::{Message, Purpose, Rival};
 const RETRY: Micros = SECOND;
 
 impl Engine {
-    /// Whether it speaks for its member, in decrees and in waits.
+    /// Whether it speaks for its member, in decrees, in waits and as a snapshot's donor.
     pub(super) fn has_voice(&self) -> bool {
-        self.is_ready() && !self.may_be_clone()
+        let is_refused = self.council.is_unproven() && self.double.has_refusers();
+        self.is_ready() && !self.may_be_clone() && !is_refused
     }
 
     /// Whether its member may still be running at another address.
@@ -98,6 +99,7 @@ impl Engine {
             self.approach(now.steady)
         };
         self.move_to(state);
+        self.seek_proof(now.steady);
         self.take_over_seat(now.steady);
         self.watch_other_side(now.steady);
     }
@@ -137,8 +139,9 @@ impl Engine {
     /// A peer runs version 0.1.0, which cannot talk to this one. If the fleet is being upgraded from
     /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
     pub fn on_older_peer(&mut self) {
-        if let Some(gate) = self.gate.as_mut().filter(|_| self.durable.format() == 1) {
-            gate.waive_witnesses();
+        if self.durable.format() == 1 {
+            self.gate.iter_mut().for_each(|gate| gate.waive_witnesses());
+            self.on_proven();
         }
     }
 
@@ -156,11 +159,17 @@ impl Engine {
         let Some(gate) = &mut self.gate else { return self.state };
         if let Some(assurance) = gate.take_assurance() {
             self.council.judge_disk(self.origin, &assurance, &self.durable);
+            self.double.proof.is_lacking = self.council.is_unproven();
+            self.strict.is_unproven = self.council.is_unproven();
         }
         if self.double.is_doubted() {
             gate.on_rolled_back();
             self.repair.on_rolled_back();
             self.council.on_rolled_back();
+            self.council.note_image();
+        }
+        if self.council.is_known_image() {
+            gate.on_rolled_back();
         }
         let is_alive = |peer| self.overlay.is_alive(peer);
         let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);

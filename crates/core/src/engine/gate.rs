@@ -17,7 +17,7 @@ use super::inbox::Inbox;
 use crate::control::{Candidate, Card};
 use crate::council::majority;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
-use crate::ledger::{Ledger, Member};
+use crate::ledger::{Ledger, Member, Origin};
 use crate::wire::{Purpose, Reply, Standing, Summary};
 
 /// An intact member serves alone after this long without word from a running peer.
@@ -243,9 +243,9 @@ impl Gate {
             now < target.latest_at + ALONE
         });
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
-        // One of the peers may be a rolled-back disk, which takes what nobody else does.
+        // Some of the peers may be rolled-back disks, which take what nobody else does.
         let takers = if self.is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
-        self.review_unshared(now, takers);
+        self.review_unshared(now, takers, held);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Outcast;
         }
@@ -262,22 +262,45 @@ impl Gate {
     }
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
-    fn review_unshared(&mut self, now: Micros, takers: usize) {
+    fn review_unshared(&mut self, now: Micros, takers: usize, held: &Ledger) {
         // Copies of one disk count as one.
-        let mut by_member = BTreeMap::new();
+        let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
         for target in self.targets.values() {
             let least = by_member.entry(target.member).or_insert(u64::MAX);
-            *least = target.lacks.unwrap_or(u64::MAX).min(*least);
+            let is_outdated = |lacks: &u64| *lacks == 0 && target.misses_a_restart(held);
+            let lacks = target.lacks.filter(|it| !is_outdated(it));
+            awaits_count |= self.is_rolled_back && lacks != target.lacks;
+            *least = lacks.unwrap_or(u64::MAX).min(*least);
         }
+        let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
         let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
         if self.is_rolled_back {
             // A peer that is in doubt itself gives no count.
             lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
         }
-        let lacked = lacks.into_iter().take(takers).next_back().filter(|lacked| *lacked > 0);
+        let lacked = lacks.into_iter().take(takers).next_back().max(of_voters).filter(|it| *it > 0);
+        let lacked = lacked.or(awaits_count.then_some(u64::MAX));
         let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
         self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));
+    }
+
+    /// How much is lacked by the last of the majority of the voters that lack the least, once so many
+    /// have testified. A newcomer's reports would bring that to everyone. If the majority lacks nothing
+    /// and another voter that keeps up refuses something, it is too early to say.
+    fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &Ledger) -> Option<u64> {
+        let admitted =
+            held.admitted(self.me.member).filter(|_| !held.has_started(self.me.member))?.number;
+        let heard = self.voters(held).filter(|it| self.has_testified(it));
+        let mut counts: Vec<_> = heard.map(|(id, _)| lacks[&id]).collect();
+        counts.sort_unstable();
+        let lacked = *counts.get(self.voters_needed(held).checked_sub(1)?)?;
+        let is_refusing = |it: &Target| {
+            held.voters().contains(&it.member)
+                && it.latest.decree >= admitted
+                && (1..u64::MAX).contains(&lacks[&it.member])
+        };
+        Some(if lacked == 0 && self.targets.values().any(is_refusing) { u64::MAX } else { lacked })
     }
 
     fn as_newcomer(
@@ -352,11 +375,14 @@ impl Gate {
     /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
     /// not count.
     fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
-        let needed = majority(held.voters().len()).min(self.voters(held).count());
         let (heard, silent): (Vec<_>, Vec<_>) =
             self.voters(held).partition(|it| self.has_testified(it));
         let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
-        (heard.len() < needed).then(|| Obstacle::Voters(names.collect()))
+        (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
+    }
+
+    fn voters_needed(&self, held: &Ledger) -> usize {
+        majority(held.voters().len()).min(self.voters(held).count())
     }
 
     fn has_testified(&self, (id, _): &(MemberId, &Member)) -> bool {
@@ -382,6 +408,19 @@ impl Gate {
 }
 
 impl Target {
+    /// Whether this node holds a member's restart that the peer lacked when it last answered. That may
+    /// be a branch, and have come since the summary that the peer judged. One that lacks some of a
+    /// retired member's line may take nothing until this node has started.
+    fn misses_a_restart(&self, held: &Ledger) -> bool {
+        let is_missed = |(origin, run): (&OriginId, &Origin)| {
+            self.latest.version(*origin) == 0
+                && run.started > self.latest.prune_point
+                && held.admitted(run.member).is_none_or(|first| first.origin != *origin)
+        };
+        held.origins().iter().any(is_missed)
+            && !held.has_more_of_retired(|origin| self.latest.version(origin))
+    }
+
     fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.

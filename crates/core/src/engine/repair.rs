@@ -270,6 +270,8 @@ impl Repair {
         }
         match rest {
             Rest::Nothing => false,
+            // Its snapshot would pass for its member's word, and it may yet prove to hold a branch.
+            Rest::Gone if around.ready && self.is_starting(from) => false,
             Rest::Gone => {
                 let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
                 let goes_on = around.ready && is_long && now < self.merging_until;
@@ -302,6 +304,10 @@ impl Repair {
         let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
         (self.may_save_time(ready) && self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()))
             .then_some(donor)
+    }
+
+    fn is_starting(&self, peer: SocketAddr) -> bool {
+        self.views.get(&peer).is_some_and(|view| view.summary.standing == Standing::Starting)
     }
 
     /// Asks for this peer's snapshot, unless another is on its way.

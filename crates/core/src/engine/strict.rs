@@ -40,6 +40,8 @@ pub struct Strict {
     watched: BTreeMap<(u64, SocketAddr), Watch>,
     /// When an asker may next be asked for its summary.
     summary_at: Micros,
+    /// The fleet may yet refuse this node's run, so it is no copy.
+    pub is_unproven: bool,
 }
 
 #[derive(Debug)]
@@ -72,8 +74,11 @@ struct Watch {
 }
 
 impl Watch {
-    fn is_held_by(&mut self, durable: &Ledger) -> bool {
-        self.txn.is_none_or(|id| durable.contains(id)) && self.found.is_held_by(durable)
+    /// A node that is stopping has nobody better to leave its writes with than an unproven one.
+    fn is_held_by(&mut self, durable: &Ledger, is_unproven: bool) -> bool {
+        (!is_unproven || self.is_handover)
+            && self.txn.is_none_or(|id| durable.contains(id))
+            && self.found.is_held_by(durable)
     }
 }
 
@@ -115,7 +120,7 @@ impl Engine {
         let has_position = found.is_some();
         let found = Awaited::new(Token { write: None, found });
         let mut watch = Watch { txn, found, is_handover, expires: now + WATCH_LIFE };
-        if watch.is_held_by(&self.durable) {
+        if watch.is_held_by(&self.durable, self.strict.is_unproven) {
             return self.out.send(from, Message::Holding(ticket));
         }
         if let Some(id) = txn.filter(|id| !self.durable.contains(*id)) {
@@ -137,6 +142,9 @@ impl Engine {
             return;
         };
         self.handover.on_holding(member, ticket);
+        if ticket == self.proof_ticket() {
+            return self.on_proven();
+        }
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
         waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
         if self.durable.is_admitted_after(member, waiting.decree) {
@@ -190,7 +198,7 @@ impl Strict {
     /// Tells the askers whose transactions are now synced.
     pub fn tell(&mut self, now: Micros, durable: &Ledger, out: &mut Outbox) {
         self.watched.retain(|&(ticket, asker), watch| {
-            let held = watch.is_held_by(durable);
+            let held = watch.is_held_by(durable, self.is_unproven);
             if held {
                 out.send(asker, Message::Holding(ticket));
             }

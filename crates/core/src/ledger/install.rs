@@ -138,8 +138,11 @@ impl Ledger {
     /// transaction and the member's address.
     pub fn awaited_by(&self, donor: &Self, me: MemberId) -> Vec<(TxnId, SocketAddr)> {
         let awaited = |(&origin, held): (&OriginId, &Origin)| {
+            // A run that the donor has never seen may be a branch, and never come.
+            let (has_no_rows, is_sealed) =
+                (held.wrote.time == 0, held.started <= donor.prune_point());
             let is_over = donor.is_closed(origin)
-                || !donor.origins.contains_key(&origin) && held.started <= donor.prune_point()
+                || !donor.origins.contains_key(&origin) && (has_no_rows || is_sealed)
                 || donor.is_retired(held.member);
             let id = TxnId { origin, version: held.version };
             let author = donor.member(held.member).filter(|_| held.member != me)?;

@@ -173,8 +173,7 @@ impl Ledger {
 
     /// The position's entries with their whole ids, if this node has reached it.
     fn resolve(&self, position: &Position) -> Option<Vec<Stamp>> {
-        let has_sealed_part =
-            self.prune_point() >= position.floor || self.heard() >= position.floor;
+        let has_sealed_part = self.holds_all_until(position.floor);
         let (forced_at, lineage) = self.decreed.forced;
         let is_of_this_side = position.lineage == lineage || position.decree < forced_at;
         if self.schema_number() < position.schema_number || !has_sealed_part || !is_of_this_side {
@@ -210,6 +209,14 @@ impl Ledger {
         };
         stamps.extend(readings.into_iter().find(is_right)?);
         Some(stamps)
+    }
+
+    /// Whether this node holds what a seal at `point` covers, though it may lack the seal. Only that
+    /// can say whether an origin which stops short of it has ended there: a disk that was rolled back
+    /// and started again looks the same.
+    fn holds_all_until(&self, point: Micros) -> bool {
+        self.prune_point() >= point
+            || self.origins.values().all(|it| it.time >= point) && self.report().settled >= point
     }
 
     /// The origins that fit a shortened id, and of which this node holds up to that time.

@@ -326,3 +326,38 @@ fn voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down() {
     fleet.add(1, None).unwrap();
     fleet.n(5).await_health();
 }
+
+#[test]
+fn nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves() {
+    let fleet = TestFleet::up(9, 3);
+    await_voters(&fleet, 7);
+    let restored = [2, 5, 8].map(|index| {
+        let (node, name) = (fleet.n(index), format!("n{index}"));
+        let image = fleet.dir().join(format!("image-{name}"));
+        take_image(&fleet, &name, &image);
+        (mark_of(&node), dir(&fleet, &name), image)
+    });
+    for index in [2, 5, 8] {
+        fleet.n(index).write(&format!("INSERT INTO items VALUES ({index}, 'later')")).ok();
+    }
+    fleet.converge();
+    fleet.kill("n2,n5,n8").and_then(|_| fleet.partition("n2,n5,n8")).unwrap();
+    for (mark, home, image) in restored {
+        fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+        fs::rename(image, home).unwrap();
+    }
+    let node = fleet.n(2);
+    // The second time they have marks, which must not count as proof.
+    for id in [10, 11] {
+        fleet.kill("n2,n5,n8").and_then(|_| fleet.start("n2,n5,n8")).unwrap();
+        let insert = format!("INSERT INTO items VALUES ({id}, 'apart')");
+        node.write_with("strict=true&timeout=3", &insert).refused(504, "unconfirmed", "");
+    }
+    await_warning(&node, "no copy of a strict write");
+    fleet.heal().unwrap();
+    eventually("it has the fleet's history", || {
+        node.query("", "SELECT value FROM items WHERE id = 2").body.contains("later")
+    });
+    node.await_health();
+    node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (7, 'kept')").ok();
+}

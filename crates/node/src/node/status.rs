@@ -97,6 +97,7 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         member_warnings(ledger, &status, has_grace),
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
+        Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),
     ]
     .concat();
     let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
@@ -138,6 +139,8 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         ..Status::default()
     }
 }
+
+const UNPROVEN: &str = "this node's disk could be an old image, as could those of all the peers that it has reached since its machine booted, so it counts as no copy of a strict write; let it reach the rest of the fleet, or if a voter is gone for good, retire that with --force";
 
 const OLD_VOTES: &str = "this voter's disk could be an old image, and no other voter can vouch for it, so joins, schema changes and pruning wait; if the fleet has no members but those listed here, start this node once with --trust-disk, and otherwise let it reach them";
 

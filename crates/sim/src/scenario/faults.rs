@@ -54,6 +54,7 @@ pub enum Fault {
     Stop,
     BlindRetirement,
     Departure,
+    RestoredGroup,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -107,6 +108,10 @@ pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
 pub const VOTER_TROUBLE_FROM: u64 = 2_000_000_000;
 /// Seeds from here on stage stops, retirements without force and moves to other disks instead.
 pub const DEPARTURES_FROM: u64 = 3_000_000_000;
+/// Seeds from here on roll several disks back together instead.
+pub const BRANCHES_FROM: u64 = 4_000_000_000;
+const BRANCHES: [(Fault, &str, usize); 1] =
+    [(Fault::RestoredGroup, "fault: several disks boot from images together", 6)];
 const DEPARTURES: [(Fault, &str, usize); 3] = [
     (Fault::Stop, "fault: clean stop", 3),
     (Fault::BlindRetirement, "fault: retirement through a node that is cut off", 2),
@@ -136,7 +141,8 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         ..LATE_WRITES_FROM => &[],
         LATE_WRITES_FROM..VOTER_TROUBLE_FROM => &LATE_WRITE,
         VOTER_TROUBLE_FROM..DEPARTURES_FROM => &VOTER_TROUBLE,
-        DEPARTURES_FROM.. => &DEPARTURES,
+        DEPARTURES_FROM..BRANCHES_FROM => &DEPARTURES,
+        BRANCHES_FROM.. => &BRANCHES,
     };
     on.chain(staged).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
@@ -273,6 +279,7 @@ impl Scenario {
             Fault::OldClone => return self.stage_old_clone(host),
             Fault::Twin => return self.stage_twin(),
             Fault::Seating => return self.stage_seating(host),
+            Fault::RestoredGroup => return self.stage_restored_group(),
             Fault::Stop => return self.stage_stop(host),
             Fault::BlindRetirement => return Ok(self.stage_blind_retirement(host)),
             Fault::Departure => return self.stage_departure(host),

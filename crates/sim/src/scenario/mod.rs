@@ -3,6 +3,7 @@
 //! Each seed turns on only some kinds of fault. Runs with few kinds go deeper into each than a
 //! uniform mix would.
 
+mod branches;
 mod departures;
 mod faults;
 mod late;
@@ -13,7 +14,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
-pub use self::faults::{DEPARTURES_FROM, LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names};
+pub use self::faults::{
+    BRANCHES_FROM, DEPARTURES_FROM, LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names,
+};
 use self::faults::{Fault, Undo};
 use crate::disk::Disk;
 use crate::network::Host;
@@ -44,7 +47,7 @@ struct Scenario {
     originals: Vec<(Host, Disk)>,
     /// Keeps its disk and is never retired, so that the fleet itself is never lost.
     anchor: Host,
-    /// The one machine whose disk is rolled back unseen. Fixed histories stage two at once.
+    /// The one machine whose disk is rolled back unseen, except in seeds that stage branches.
     unreliable: Host,
     longest_fault: Micros,
     keys: i64,
@@ -96,7 +99,7 @@ impl Scenario {
             seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
         settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
         // In a small fleet a trusted clone may become the only voter, and that is as good as force.
-        settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3);
+        settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3) && seed < BRANCHES_FROM;
         let anchor = rng.usize(..size);
         if trace > 0 {
             println!("{size} nodes, anchor n{anchor}, {settings:?}");

@@ -400,6 +400,7 @@ impl World {
         living.iter().for_each(|host| self.read(*host));
         let (held, history) = (self.held(living[0]), &self.history);
         let lost = |lineage| history.lost.contains(lineage);
+        let is_refused = |lineage| history.refused_disks.contains(&lineage);
         let mut missing = history.writes.values().filter(|w| w.acknowledged && !w.is_in(&held));
         let broken = missing.find_map(|write| {
             let copies = &write.copies[..write.confirmed.unwrap_or(0)];
@@ -410,6 +411,10 @@ impl World {
                     Check::Strict,
                     format!("{} is gone, though a disk that confirmed it is not", write.stamp),
                 ))
+            } else if write.confirmed.is_some()
+                && copies.iter().map(|copy| copy.lineage).chain([write.lineage]).all(is_refused)
+            {
+                Some((Check::Strict, format!("{} was confirmed, and is stranded", write.stamp)))
             } else {
                 None
             }

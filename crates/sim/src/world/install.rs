@@ -181,6 +181,10 @@ impl World {
         *self.counts.entry("writes stranded").or_default() += stranded.len() as u64;
         if let Some(former) = former {
             self.history.lost.insert(former.past.lineage);
+            let is_given_up = self.history.retired.contains(&former.member)
+                || !former.past.served
+                || self.settings.trusts_images;
+            self.history.refused_disks.extend((!is_given_up).then_some(former.past.lineage));
             self.disk_mut(host).stranded = &former.stranded | stranded;
             self.check_stranded(host, &former);
         }

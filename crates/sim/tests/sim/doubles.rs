@@ -1,5 +1,6 @@
 //! Disks that are rolled back or cloned beneath the file system.
 
+mod branches;
 mod images;
 mod marks;
 

@@ -84,6 +84,13 @@ fn departures_break_no_promise() {
 }
 
 #[test]
+fn disks_that_boot_from_images_together_break_no_promise() {
+    let sweep = Sweep::run(scenario::BRANCHES_FROM..scenario::BRANCHES_FROM + 40, None, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.counts.contains_key("fault: several disks boot from images together"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

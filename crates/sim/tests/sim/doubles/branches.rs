@@ -1,0 +1,230 @@
+//! Several disks that boot from old images together, and so take each other's runs.
+
+use meshrow_core::ids::SECOND;
+use meshrow_core::token::Token;
+use meshrow_sim::disk::Disk;
+use meshrow_sim::network::Host;
+use meshrow_sim::scenario;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play_with};
+
+/// Every crash is a boot.
+fn boots() -> Settings {
+    Settings { trusts_images: false, reboots: 100, ..Settings::default() }
+}
+
+/// The history gets the three hosts of a second region.
+fn play(others: usize, history: impl Fn(&mut World, [Host; 3]) -> Outcome) {
+    play_with(others, &boots(), |world| {
+        let region = [(); 3].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
+        region.into_iter().try_for_each(|host| world.start(host))?;
+        world.run(30 * SECOND)?;
+        history(world, region)
+    });
+}
+
+fn images_of(world: &World, hosts: &[Host]) -> Vec<(Host, Disk)> {
+    hosts.iter().map(|host| (*host, world.disk(*host).clone())).collect()
+}
+
+fn boot_from(world: &mut World, images: Vec<(Host, Disk)>) -> Outcome {
+    let hosts: Vec<_> = images.iter().map(|(host, _)| *host).collect();
+    for (host, image) in images {
+        world.restore(host, image, Restore::Undetected);
+    }
+    start_all(world, &hosts)
+}
+
+fn start_all(world: &mut World, hosts: &[Host]) -> Outcome {
+    hosts.iter().for_each(|host| world.boot(*host));
+    world.until("answering", |world| hosts.iter().all(|host| world.answers(*host)))
+}
+
+#[test]
+fn restored_nodes_confirm_no_strict_write_that_the_fleet_would_strand() {
+    // With two others, the restored nodes are most of the voters.
+    for (others, is_cut) in [(6, true), (6, false), (2, true), (2, false)] {
+        play(others, |world, region| {
+            let images = images_of(world, &region);
+            for host in region {
+                world.commit(host, Upsert(1, 1))?;
+            }
+            world.run(SECOND)?;
+            if is_cut {
+                world.isolate(&region);
+            } else {
+                (0..others).for_each(|host| world.crash(host));
+            }
+            boot_from(world, images)?;
+            assert!(!world.commit_strict(region[0], Upsert(1, 7))?);
+            // They have marks now, which say nothing of the boot before.
+            region.into_iter().for_each(|host| world.kill(host));
+            start_all(world, &region)?;
+            assert!(!world.commit_strict(region[0], Upsert(1, 8))?);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_region_that_lost_power_confirms_strict_writes_once_its_link_is_back() {
+    play(6, |world, region| {
+        let cut = world.isolate(&region);
+        region.into_iter().for_each(|host| world.crash(host));
+        start_all(world, &region)?;
+        world.network.heal(cut);
+        world.run(10 * SECOND)?;
+        // Its proof outlasts the link, and the processes.
+        world.isolate(&region);
+        region.into_iter().for_each(|host| world.kill(host));
+        start_all(world, &region)?;
+        assert!(world.commit_strict(region[0], Upsert(1, 7))?);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_is_cut_off_confirms_strict_writes_if_one_machine_kept_running() {
+    play(6, |world, region| {
+        world.isolate(&region);
+        region[1..].iter().for_each(|host| world.crash(*host));
+        start_all(world, &region)?;
+        for host in region {
+            assert!(world.commit_strict(host, Upsert(1, 7))?);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_whole_fleet_confirms_strict_writes_after_a_power_cut_even_if_that_cost_a_disk() {
+    for (others, lost) in [(1, 0), (1, 1), (6, 0), (6, 2), (12, 0)] {
+        play(others, |world, _| {
+            let all: Vec<_> = world.hosts().collect();
+            all.iter().for_each(|host| world.crash(*host));
+            (0..lost).for_each(|host| world.wipe(host));
+            start_all(world, &all)?;
+            for host in all {
+                assert!(world.commit_strict(host, Upsert(1, 7))?);
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Five nodes lose power, and one stays down. The four look just like four images.
+fn return_without_a_voter(then: impl Fn(&mut World) -> Outcome) {
+    play(2, |world, _| {
+        world.hosts().for_each(|host| world.crash(host));
+        start_all(world, &[0, 1, 2, 3])?;
+        then(world)?;
+        assert!(world.commit_strict(1, Upsert(1, 7))?, "it is not confirmed");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is not confirmed")]
+fn known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_confirms_nothing() {
+    return_without_a_voter(|_| Ok(()));
+}
+
+#[test]
+fn that_fleet_confirms_strict_writes_on_the_operators_word() {
+    return_without_a_voter(|world| {
+        world.trust(0);
+        world.start(0)
+    });
+    return_without_a_voter(|world| {
+        world.destroy(4);
+        let request = world.force(0);
+        world.reply_to(request).map(drop)
+    });
+}
+
+#[test]
+fn a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take() {
+    for (others, head_start) in [(6, 15 * SECOND), (6, 0), (2, 15 * SECOND)] {
+        play(others, |world, region @ [x, y, new]| {
+            let images = images_of(world, &[x, y]);
+            world.commit(0, Upsert(1, 7))?;
+            world.commit(0, Delete(1, 7))?;
+            world.prune(0)?;
+            let cut = world.isolate(&region);
+            world.wipe(new);
+            world.boot(new);
+            boot_from(world, images)?;
+            world.commit(x, Upsert(1, 7))?;
+            world.run(6 * SECOND)?;
+            world.network.heal(cut);
+            world.network.cut([x, y].into(), (0..others).collect(), true);
+            world.run(head_start)?;
+            world.converge()?;
+            assert_eq!(world.holders(7), []);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_restored_node_passes_no_token_whose_sealed_write_it_lacks() {
+    play(6, |world, region @ [x, ..]| {
+        let images = images_of(world, &region);
+        let write = world.commit(x, Upsert(1, 7))?;
+        world.until("sealed", |world| world.disk(0).ledger.prune_point() >= write.time)?;
+        let token = Token::from(world.disk(0).ledger.position());
+        let cut = world.isolate(&region);
+        boot_from(world, images)?;
+        world.network.heal(cut);
+        world.just_until(|world| world.disk(x).ledger.covers(&token))?;
+        assert!(world.holders(7).contains(&x));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_large_region_that_is_cast_out_takes_its_snapshots_from_the_fleet() {
+    play(6, |world, first| {
+        let more = [(); 6].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
+        start_all(world, &more)?;
+        world.run(30 * SECOND)?;
+        let region = [&first[..], &more].concat();
+        let images = images_of(world, &region);
+        world.commit(0, Upsert(1, 7))?;
+        world.run(8 * SECOND)?;
+        world.isolate(&region);
+        boot_from(world, images)?;
+        let members: Vec<_> = region.iter().map(|host| world.disk(*host).member).collect();
+        world.network.heal_all();
+        let is_new = |world: &World, host: Host| !members.contains(&world.disk(host).member);
+        world.until("back", |world| world.hosts().all(|it| is_new(world, it) && world.answers(it)))
+    });
+}
+
+#[test]
+#[should_panic(expected = "they wait for force")]
+fn known_issue_most_voters_that_answer_from_images_before_the_rest_boot_lose_their_seats() {
+    play_with(3, &boots(), |world| {
+        world.run(30 * SECOND)?;
+        let images = images_of(world, &[0, 1]);
+        world.commit(2, Upsert(1, 7))?;
+        world.run(8 * SECOND)?;
+        world.crash(2);
+        boot_from(world, images)?;
+        world.boot(2);
+        world.run(60 * SECOND)?;
+        assert!(world.answers(0) && world.answers(1), "they wait for force");
+        Ok(())
+    });
+}
+
+/// n0 takes the run of n1, which is on an older image, and then catches up with its own past.
+#[test]
+#[should_panic(expected = "StaysDeleted")]
+fn known_issue_an_image_that_catches_up_late_brings_the_fleet_its_neighbours_branch() {
+    for seed in 0..300 {
+        scenario::run(scenario::BRANCHES_FROM + seed, None, 0).result.unwrap();
+    }
+}

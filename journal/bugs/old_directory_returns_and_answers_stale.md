@@ -8,6 +8,7 @@
 
 **Fix.** A run that has started gives its mark two more names, as hard links: one for its name and peer address, and one for its name and directory. A start must also reach the marks under those names, so the old directory
 counts as rolled back. Merely removing the old member's mark would have let it go by half of its region, which may have missed the delete too. The address alone is no name for a node, since two nodes of one machine may swap theirs.
+That [missed two cases, and broke a third](swapped_directory_answers_stale.md).
 
 **Cost.** A directory that is put back no longer serves alone. Two nodes of one fleet that share `/dev/shm`, a name and a directory's path take each other's marks, and wait for peers at a restart.
 

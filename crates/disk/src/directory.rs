@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use meshrow_core::control::Card;
 use meshrow_store::StagedFile;
 use tempfile::TempDir;
 
@@ -26,6 +27,8 @@ pub(crate) const DB_FILES: [&str; 4] = ["data.db-patches", "data.db-wal", DB, "d
 pub struct Directory {
     path: PathBuf,
     lock: File,
+    /// The node that runs on it now, which may not be the one that last did.
+    pub(crate) node: Option<Card>,
     /// The thread that last began to write the identity file anew.
     pub(crate) identity_refresh: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>>,
 }
@@ -51,12 +54,17 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
-        let dir = Self { path, lock, identity_refresh: Default::default() };
+        let dir = Self { path, lock, node: None, identity_refresh: Default::default() };
         Identity::load(&dir)?;
         remove_leftovers(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);
         meshrow_store::disconnect_orphans(&dir.db_path());
         Ok(dir)
+    }
+
+    /// Says which node is about to run on it, so that it is held to all that this node has shown.
+    pub fn assign_to(&mut self, node: Card) {
+        self.node = Some(node);
     }
 
     /// Fails if the directory at the path is no longer the one that was locked.

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
 use meshrow_core::ids::{FleetId, MemberId, OriginId};
-use meshrow_core::replica::mark::Assurance;
+use meshrow_core::replica::mark::{Assurance, Mark};
 use meshrow_core::txn::Txn;
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_core::writer::Replication;
@@ -46,6 +46,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// The mark of what the node last showed on another directory, since its machine booted.
+    pub fn shown_elsewhere(&self) -> Option<Mark> {
+        self.shared.shown.mark.lock().elsewhere.clone()
+    }
+
     /// Takes an action if it concerns only the disk, and otherwise hands it back. It never blocks.
     pub fn perform(&self, action: Action) -> Option<Action> {
         match action {

@@ -74,7 +74,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
     let interrupted = interruption()?;
-    let directory = Directory::lock(&config.dir)?;
+    let mut directory = Directory::lock(&config.dir)?;
     meshrow_store::keep_temporary_files_in(&directory.scratch())?;
     // Only a node that knows nothing of any fleet founds one.
     let founding_secret = match secret::invent(&config)? {
@@ -102,6 +102,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     });
     let pg_listener = pg_listener.transpose()?;
     let card = card(&config, transport.advertised(), listener.local_addr()?);
+    directory.assign_to(card.clone());
     if let Some(secret) = founding_secret {
         secret::keep(&config, &secret)?;
         found(&config, &directory, card.clone(), &clock)?;

@@ -3,14 +3,15 @@
 //! The process that runs the member holds a lock on the file, so a clone on the same machine gets no
 //! assurance from its original's mark. Without the file a start only has to wait for peers.
 //!
-//! A node can run as one member after another, as on an empty mount point or a copy. So the file has
-//! further names, which stand for the node and pass to whichever member starts there.
+//! A node can run as one member after another, as on an empty mount point or a copy. So links stand
+//! for the node, and lead to the file of whichever member last started there.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+use meshrow_core::control::Card;
 use meshrow_core::council::Vote;
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::ledger::Ledger;
@@ -26,14 +27,13 @@ fn mark_path(member: MemberId) -> PathBuf {
 }
 
 /// A node is known by its fleet and name, with either its peer address or its directory's path.
-fn node_paths(dir: &Path, member: MemberId, ledger: &Ledger) -> Vec<PathBuf> {
-    let Some(card) = ledger.member(member).map(|me| &me.card) else { return Vec::new() };
+fn node_paths(dir: &Path, card: &Card, ledger: &Ledger) -> [PathBuf; 2] {
     let (user, fleet) = (geteuid().as_raw(), ledger.fleet());
     let path = |place: &str| {
         let node = xxh3_64(format!("{}\0{place}", card.name).as_bytes());
         format!("/dev/shm/meshrow-{user}-{fleet}-{node:016x}").into()
     };
-    vec![path(&card.address.to_string()), path(&dir.to_string_lossy())]
+    [path(&card.address.to_string()), path(&dir.to_string_lossy())]
 }
 
 #[derive(Default)]
@@ -44,7 +44,9 @@ pub struct MarkFile {
     file: Option<File>,
     is_locked: bool,
     mark: Option<Mark>,
-    /// Whether this run has started, and given the file its node's names.
+    /// What the node had shown on another directory when this run began.
+    pub elsewhere: Option<Mark>,
+    /// Whether this run has started, and linked its node's names to the file.
     is_named: bool,
 }
 
@@ -69,7 +71,8 @@ impl MarkFile {
             *self = Self { dir, member, file, is_locked, mark, ..Self::default() };
         }
         (self.origin, self.is_named) = (origin, false);
-        assure(self.mark.clone(), dir, member, ledger)
+        self.elsewhere = elsewhere(dir, member, ledger);
+        self.mark.clone().map_or(Assurance::None, Assurance::Mark)
     }
 
     /// The disk has synced all of `ledger`.
@@ -78,9 +81,10 @@ impl MarkFile {
         self.mark = Some(mark);
         self.write();
         if self.file.is_some() && !std::mem::replace(&mut self.is_named, true) {
-            for name in node_paths(&self.dir, self.member, ledger) {
+            let card = ledger.member(self.member).map(|me| &me.card);
+            for name in card.into_iter().flat_map(|it| node_paths(&self.dir, it, ledger)) {
                 let _ = fs::remove_file(&name);
-                let _ = fs::hard_link(mark_path(self.member), name);
+                let _ = symlink(mark_path(self.member), name);
             }
         }
     }
@@ -103,17 +107,17 @@ impl MarkFile {
     }
 }
 
-/// What the mark says, whoever holds it.
+/// What the member's mark says, whoever holds it, together with [`MarkFile::elsewhere`].
 pub fn peek(dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
-    assure(read_path(&mark_path(member)), dir, member, ledger)
+    let Some(own) = read_path(&mark_path(member)) else { return Assurance::None };
+    Assurance::Mark(elsewhere(dir, member, ledger).iter().fold(own, Mark::and))
 }
 
-/// The member's own mark, with those of the members that last ran as its node.
-fn assure(own: Option<Mark>, dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
-    let Some(own) = own else { return Assurance::None };
-    let paths = node_paths(dir.path(), member, ledger);
-    let latest = paths.iter().filter_map(|path| read_path(path));
-    Assurance::Mark(latest.fold(own, |all, it| all.and(&it)))
+/// The marks of the other members that last ran as the directory's node.
+fn elsewhere(dir: &Directory, member: MemberId, ledger: &Ledger) -> Option<Mark> {
+    let links = dir.node.iter().flat_map(|card| node_paths(dir.path(), card, ledger));
+    let files = links.filter_map(|link| follow(&link)).filter(|it| *it != mark_path(member));
+    files.filter_map(|file| read_path(&file)).reduce(|all, it| all.and(&it))
 }
 
 /// Marks the disk of a fleet's founder, so that its first start need not listen for other members.
@@ -132,6 +136,12 @@ fn open(path: &Path, create: bool) -> io::Result<File> {
     let file = options.open(path)?;
     let is_own = file.metadata()?.uid() == geteuid().as_raw();
     if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// Where a link of this user's own leads.
+fn follow(link: &Path) -> Option<PathBuf> {
+    link.symlink_metadata().ok().filter(|it| it.uid() == geteuid().as_raw())?;
+    link.read_link().ok()
 }
 
 fn read_path(path: &Path) -> Option<Mark> {

@@ -328,6 +328,9 @@ impl Host {
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
+        if let Some(mark) = run.shown_elsewhere().filter(|_| !self.node.config().trust_disk) {
+            engine.hold_to(mark);
+        }
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }

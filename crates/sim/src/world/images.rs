@@ -73,7 +73,7 @@ impl World {
             return;
         }
         // A directory that is put back may also pass for holding what its node showed on another.
-        let is_level = !self.machines[host].is_trusted && self.assurance(host).covers(ledger);
+        let is_level = !self.machines[host].is_trusted && self.unreached_elsewhere(host).is_none();
         let Marked { held, decree, .. } = marks.get(ran_last).filter(|_| is_level).unwrap_or(own);
         let mut shown = held.clone();
         self.history.drop_sealed_off(&mut shown, ledger.latest_digest());
@@ -99,16 +99,26 @@ impl World {
         if matches!(assurance, Assurance::Mark(_)) {
             self.history.restarted.insert(member);
         }
+        if let Some(mark) = self.unreached_elsewhere(host) {
+            let run = self.run_mut(host);
+            run.engine.hold_to(mark);
+            run.startup.is_assured = false;
+        }
+    }
+
+    /// What the node last showed as another member, if its disk lacks some of that.
+    fn unreached_elsewhere(&self, host: Host) -> Option<Mark> {
+        let (machine, disk) = (&self.machines[host], self.disk(host));
+        let counts = !machine.is_trusted && machine.ran_last != disk.member;
+        let Marked { mark, .. } = machine.marks.get(&machine.ran_last).filter(|_| counts)?;
+        (!mark.is_reached_by(&disk.ledger)).then(|| mark.clone())
     }
 
     pub(super) fn assurance(&self, host: Host) -> Assurance {
         let machine = &self.machines[host];
         match machine.marks.get(&self.disk(host).member) {
             _ if machine.is_trusted => Assurance::Operator,
-            Some(own) => {
-                let latest = machine.marks.get(&machine.ran_last).unwrap_or(own);
-                Assurance::Mark(own.mark.clone().and(&latest.mark))
-            }
+            Some(own) => Assurance::Mark(own.mark.clone()),
             None => Assurance::None,
         }
     }
@@ -192,7 +202,8 @@ impl World {
         if self.needs_operator(host) {
             return true;
         }
-        if !ledger.has_started(*me) || !self.is_in_doubt(host) {
+        let elsewhere = self.unreached_elsewhere(host);
+        if !ledger.has_started(*me) || !self.is_in_doubt(host) && elsewhere.is_none() {
             return false;
         }
         if self.is_misplaced(host) {
@@ -222,9 +233,8 @@ impl World {
         let region = self.card(host).region;
         let region = count(others().filter(|(_, it)| it.card.region == region).collect());
         let is_short = voters.1 > 0 && voters.0 <= ledger.voters().len() / 2;
-        if let Assurance::Mark(mark) = assurance
-            && !mark.is_reached_by(ledger)
-        {
+        let own = if let Assurance::Mark(mark) = assurance { Some(mark) } else { None };
+        for mark in own.filter(|it| !it.is_reached_by(ledger)).into_iter().chain(elsewhere) {
             let has_decree = |it: &Host| self.disk(*it).ledger.decree_number() >= mark.decree();
             if !living.iter().any(has_decree) || is_short {
                 return true;

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use super::{ALONE, Gate, MAX_NEIGHBOURS, Obstacle};
 use crate::council::majority;
+use crate::engine::Engine;
 use crate::ids::{MemberId, Micros, OriginId, SECOND};
 use crate::ledger::{Ledger, Member};
 use crate::replica::mark::{Assurance, Mark};
@@ -26,6 +27,8 @@ pub struct Doubt {
     may_be_old: bool,
     /// A mark that shows that it does.
     lost: Option<Mark>,
+    /// A mark that shows that it lacks what its node showed as another member.
+    elsewhere: Option<Mark>,
     waits_for_voters: bool,
     /// Whether the disk may be a clone, whose original is where the ledger says.
     may_be_clone: bool,
@@ -54,12 +57,25 @@ impl Doubt {
         Self {
             may_be_old,
             lost: if let Assurance::Mark(mark) = &assurance { Some(mark.clone()) } else { None },
+            elsewhere: None,
             waits_for_voters: waits_for_voters && assurance != Assurance::Operator,
             assurance: Some(assurance),
             may_be_clone: may_be_old
                 && held.member(member).is_some_and(|me| me.card.address != address),
             since: now,
             outsiders: BTreeMap::new(),
+        }
+    }
+}
+
+impl Engine {
+    /// Makes a member also wait for what its node has shown on another directory. Call it before any
+    /// event. That mark says nothing of this disk's own past, so it makes no clone of one that has moved.
+    pub fn hold_to(&mut self, mark: Mark) {
+        let is_behind = self.durable.has_started(self.member) && !mark.is_reached_by(&self.durable);
+        if let Some(gate) = self.gate.as_mut().filter(|_| is_behind) {
+            (gate.doubt.may_be_old, gate.doubt.elsewhere) = (true, Some(mark));
+            self.council.distrust_disk();
         }
     }
 }
@@ -78,7 +94,7 @@ impl Gate {
 
     /// Lets a disk of which nothing is known start like an intact one.
     pub fn waive_witnesses(&mut self) {
-        self.doubt.may_be_old &= self.doubt.lost.is_some();
+        self.doubt.may_be_old &= self.doubt.lost.is_some() || self.doubt.elsewhere.is_some();
     }
 
     /// Whether enough voters are running to admit this disk as a new member.
@@ -89,13 +105,13 @@ impl Gate {
 
     /// What keeps a member from relying on its disk and on the peers that it has caught up with.
     pub(super) fn obstacle_of_doubt(&self, now: Micros, held: &Ledger) -> Option<Obstacle> {
-        let Doubt { may_be_old, ref lost, waits_for_voters, since, .. } = self.doubt;
-        let lost = lost.as_ref().filter(|mark| !mark.is_reached_by(held));
+        let Doubt { may_be_old, ref lost, ref elsewhere, waits_for_voters, since, .. } = self.doubt;
+        let lost = lost.iter().chain(elsewhere).filter(|mark| !mark.is_reached_by(held));
         // Then no disk has more, and what this one has lost is lost for good.
         let has_heard_all = |mark: &Mark| {
             mark.has_members_of(held) && self.fellows(held).all(|(id, _)| self.has_answered(id))
         };
-        let lost = lost.filter(|mark| !has_heard_all(mark));
+        let mut lost = lost.filter(|mark| !has_heard_all(mark));
         if !may_be_old && !waits_for_voters {
             return None;
         }
@@ -107,7 +123,7 @@ impl Gate {
         if waits_for_voters && is_short {
             return Some(Obstacle::Voters(self.silent(council)));
         }
-        if lost.is_some_and(|mark| is_short || held.decree_number() < mark.decree()) {
+        if lost.any(|mark| is_short || held.decree_number() < mark.decree()) {
             return Some(Obstacle::RolledBack);
         }
         if may_be_old && !is_half(&council) && (region.is_empty() || !is_half(&region)) {

@@ -70,10 +70,13 @@ fn a_power_cut_between_a_start_and_its_report_strands_no_strict_write() {
 
 #[test]
 fn a_directory_that_is_put_back_waits_for_what_its_node_showed_on_another() {
-    for reach in [&[4][..], &[2, 3, 4]] {
+    for (reach, has_booted) in [(&[4][..], false), (&[2, 3, 4], false), (&[2, 3, 4], true)] {
         play(5, |world| {
             world.commit(0, Upsert(1, 7))?;
             world.run(30 * SECOND)?;
+            if has_booted {
+                world.reboot(4);
+            }
             world.unmount(4);
             world.start(4)?;
             world.run(5 * SECOND)?;

@@ -179,6 +179,11 @@ impl Identity {
         self.last.iter().all(|&(origin, version)| ledger.contains(TxnId { origin, version }))
     }
 
+    /// Whether the member is known to have held this transaction of an open origin.
+    pub fn held(&self, id: TxnId) -> bool {
+        self.last.iter().any(|&(origin, version)| origin == id.origin && version >= id.version)
+    }
+
     /// Whether the file in `folder` is the one that was written, and no copy of it.
     pub fn is_original(&self, folder: &Path) -> io::Result<bool> {
         Ok(FileId::of(&File::open(folder.join(FILE))?)?.is_same_as(&self.files.identity))

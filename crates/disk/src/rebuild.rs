@@ -1,5 +1,6 @@
 //! What a node does when its files are damaged: it keeps whichever of them is sound.
 
+use meshrow_core::ids::TxnId;
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -10,7 +11,7 @@ use crate::ledger_tail::LedgerTail;
 use crate::recovery::{IF_ALONE, Recovered, recover_in_place};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
-use crate::{Directory, Error};
+use crate::{Directory, Error, stranded};
 
 /// Opens a directory in which a running node met damage. The files stay if it cannot be found again.
 pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
@@ -95,7 +96,7 @@ fn holds(answer: Result<bool, Error>) -> Result<bool, Error> {
     if matches!(answer, Err(Error::Damaged(_))) { Ok(false) } else { answer }
 }
 
-/// Whether the log is whole from the fleet's first transaction to all that this member held.
+/// Whether the log is whole from the fleet's first transaction to all that this member held, and no more.
 fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error> {
     let (Some(identity), Some((log, _))) =
         (Identity::load(dir)?, Log::open(&dir.log_path(), options.clone())?)
@@ -109,7 +110,12 @@ fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error>
             _ => return Ok(false),
         }
     }
-    Ok(!ledger.is_empty() && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
+    let mut lasts =
+        ledger.origins().iter().map(|(id, it)| TxnId { origin: *id, version: it.version });
+    let has_more = lasts.any(|id| stranded::may_be_given_up(dir, &identity, &ledger, id));
+    Ok(!ledger.is_empty()
+        && !has_more
+        && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
 }
 
 /// Whether the tables are sound and this directory's, and the ledger in them says all that they hold.

@@ -1,9 +1,12 @@
-//! Effects that an earlier release kept, with no basis.
+//! Effects that an earlier release kept, with no basis and no note in the log.
 
+use meshrow_core::ids::TxnId;
+use meshrow_core::ledger::Ledger;
 use meshrow_core::rows;
 
 use super::basis::{Basis, Fitter, Source};
 use super::{FILE, add_basis, is_sound, open, plain};
+use crate::identity::Identity;
 use crate::replica::Replica;
 use crate::{Directory, Error};
 
@@ -15,6 +18,14 @@ pub fn disown(dir: &Directory) -> Result<(), Error> {
         open(&path)?.execute_batch(disown).map_err(plain)?;
     }
     Ok(())
+}
+
+/// Whether a logged transaction may be one that an earlier release stranded, with no note in the log.
+/// It is a retired member's, and the directory's identity does not say that it was held.
+pub fn may_be_given_up(dir: &Directory, identity: &Identity, ledger: &Ledger, id: TxnId) -> bool {
+    ledger.origins().get(&id.origin).is_some_and(|it| ledger.is_retired(it.member))
+        && !identity.held(id)
+        && dir.path().join(FILE).exists()
 }
 
 /// Makes the replica's schema the basis of those that fit it, so that they follow later renames.

@@ -26,7 +26,7 @@ use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::basis::Basis;
-pub use self::earlier::{disown, infer_basis};
+pub use self::earlier::{disown, infer_basis, may_be_given_up};
 pub use self::replay::Replay;
 use crate::shared::Shared;
 use crate::snapshot::Context;

@@ -330,7 +330,6 @@ fn a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_after_the
 }
 
 #[test]
-#[should_panic = "the discarded write is back"]
 fn a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_at_the_upgrade() {
     assert_that_a_repair_keeps_the_row(&fleet_with_a_discard_of_an_earlier_release());
 }

@@ -21,6 +21,9 @@ The simulator now rolls several disks back together, in seeds from 4,000,000,000
 **Still open.** About 2% of those seeds end with a deleted row on some node. In the one that we traced, an image that is still starting takes a neighbour's branch, and then catches up with its own past.
 The fleet takes its start, and its reports bring the branch along. Several others have most voters restored, and have not been traced. None has been staged on real processes.
 
+**An attempt that we left out.** We made a known image wait for a majority of the voters. In 400 seeds that cut the deleted rows from 9 to 2, but 12 then did not converge, most with a node still waiting.
+So did one plain seed of 600. Those waits may only need `--trust-disk`, which the simulator's operator did not give. That is the next thing to check.
+
 **Cost.** A newcomer that holds a restarted member's runs waits for most voters to hold them, where two peers did.
 
 **Tests.** In the simulator's `doubles::branches`, `a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take`.

@@ -254,11 +254,20 @@ impl World {
             return false;
         }
         let Disk { member: me, ledger, past, .. } = self.disk(host);
-        // A successor that has yet to start has none of its seat's votes either.
+        // A successor that has yet to start has none of its seat's votes either. A new seat has none to lose.
+        let is_successor = |id: MemberId| {
+            let digest = ledger.admitted(id).and_then(|it| ledger.decree_digest(it.number));
+            digest
+                .and_then(|it| self.history.decrees.get(&it))
+                .is_some_and(|it| it.voters.contains(&id))
+        };
+        let has_votes = |Disk { member, ledger, past, .. }: &Disk| {
+            ledger.has_started(*member) || !past.tampered && !is_successor(*member)
+        };
         let is_lost = |id: &&MemberId| {
             !self.living().into_iter().any(|it| {
                 self.disk(it).member == **id
-                    && self.disk(it).ledger.has_started(**id)
+                    && has_votes(self.disk(it))
                     && ledger.member(**id).is_some_and(|home| home.card.address == address(it))
                     && self.state(it) != Some(State::Outcast)
             })

@@ -20,13 +20,13 @@ The time counts from the start of the wait, so a test that first waits for a nod
 
 Both checkers still take the list of voters from the nodes. Their excuses for forgotten idempotency keys and for a clone's staleness rest on the recorded faults, and stay.
 
-New seeds showed one gap in the model: it did not count a seat as lost whose successor had never started, so its operator left a booted voter waiting (1007000298, 2007000355).
+New seeds showed one gap in the model: it did not count a seat as lost whose successor had never started, so its operator left a booted voter waiting (1007000298, 2007000355). A second reader narrowed that to seats that were inherited, since a new seat has no votes to lose.
 
-Seed 2007000047 is open, and has not been staged on real processes. An operator vouches for a voter's clone, and the other side of a partition then changes the voters.
-Just after the heal, the clone gives a `stale_seconds` that is untrue of the new voters.
+Seed 2007000047 was a fault of the check. An operator vouches for a voter's clone while the original runs, against the manual. The original's side of a partition then changes the voters.
+The clone and one other voter are a majority of the old set, and see just what they would if the original were gone. So no node there can know of the change, and their `stale_seconds` speaks of the old voters.
+The check already let a clone answer for its voter. It now also accepts the voters that such a clone knew at that moment, and excuses no other set.
 
-Seed 3008000361 is open too, and not traced. A new member answers without a write of a neighbour that had itself joined 1.1 s before.
-Both seeds fail in the same way on the protocol as it was before this work.
+Seed 3008000361 was [a fault of the system](bugs/joiner_skips_neighbour_that_just_joined.md).
 
 ## Tests that had been made milder
 
@@ -34,7 +34,7 @@ Both seeds fail in the same way on the protocol as it was before this work.
 |---|---|---|
 | The outside reader's snapshot | [A voter's own seal](bugs/reader_test_did_not_always_meet_a_snapshot.md) | Fixed, and the test restored |
 | A start on a full disk | [A report that was logged and not committed](bugs/kill_before_a_report_stops_reads_on_a_full_disk.md) | Fixed, and the test restored |
-| A directory that moves twice | The simulator lost the staged pieces twice. The write needs 20 s on those links, so three transfers in a row cannot fit 60 s | The test stages none, one and two losses. They take 22, 40 and 42 s |
+| A directory that moves twice | The simulator lost the staged pieces twice. The write needs 20 s on those links, so three transfers in a row cannot fit 60 s | The test stages none, one, two and four losses, and checks that each happened. It allows 30 s, and 20 more for each loss that must follow another transfer |
 | An empty node writes a snapshot once | A donor offered the image of an earlier join, so a second one was merged through the WAL. That costs time only | The restart stays, since the test is of a first image. A new test stages the earlier image, and saw two installs |
 
 ## Tests that failed now and then
@@ -43,7 +43,7 @@ To starve a test, we pinned it to two cores beside 12 or 20 busy loops.
 
 | Failure | What we found |
 |---|---|
-| `live_totals_do_not_grow_the_wal` | It failed in both fully starved runs, at 217 and 224 MiB. The node holds new reads back for 8 ms for each MiB of WAL, so the test's 150 MiB presumes reads of under 1.2 s. Slower reads would explain those sizes, within what the manual allows. We did not time them, and left the test as it is |
+| `live_totals_do_not_grow_the_wal` | It failed in both fully starved runs, at 217 and 224 MiB. The node holds new reads back for 8 ms for each MiB of WAL, so the test's 150 MiB presumes reads of under 1.2 s. Starved, one read took 0.55 s alone in place of 0.04, and sixteen run at once. The test now times that read, and shortens it to 0.1 s if need be. With the same limit, two starved runs reached 57 and 77 MiB. A node that makes no gap for subscriptions reaches 411, starved or not. A load that sets in only after the timing can still fail it |
 | The two other tests of the WAL's size | Both passed both starved runs. The one with overlapping queries makes the same presumption |
 | `while_a_damaged_file_is_set_aside…` | It passed 29 runs, most of them starved. Not traced |
 | Idle frames that grew 21% | They grew from about 63 bytes to between 64 and 67 in twelve runs. In the simulator no kind of frame grows by more than a byte in 16 replacements. We saw bursts the size of full probes up to 25 s after the last busy moment. The check starts to count after 10 s, and those would explain the figure |

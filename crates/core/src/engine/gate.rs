@@ -396,14 +396,13 @@ impl Gate {
         voters.filter(|(_, member)| member.started.is_some())
     }
 
-    /// The peers of its region that were members before it.
+    /// The peers of its region that were admitted before it. One may be answering clients while its
+    /// start has yet to spread, so only its own word shows that it holds nothing.
     fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let number = move |id| held.admitted(id).map_or(0, |it| it.number);
         let (own, region) = (number(self.me.member), &self.me.card.region);
-        let near = held.members().filter(move |(id, member)| {
-            member.card.region == *region && member.started.is_some() && number(*id) < own
-        });
-        near.take(MAX_NEIGHBOURS)
+        let near = held.members().filter(move |(_, member)| member.card.region == *region);
+        near.filter(move |(id, _)| number(*id) < own).take(MAX_NEIGHBOURS)
     }
 }
 

@@ -3,9 +3,9 @@
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::{Restore, Trip, World};
+use meshrow_sim::world::{Restore, Settings, Trip, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 /// The frames that anyone sends while `action` runs, whether or not they arrive.
 fn record(
@@ -125,6 +125,23 @@ fn a_write_that_a_seal_left_out_is_not_merged_into_a_snapshot() {
         world.converge()?;
         assert_eq!(world.holders(7), []);
         assert!(world.disk(3).stranded.contains(&unsent));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_newcomer_catches_up_with_a_neighbour_whose_start_has_yet_to_reach_the_voters() {
+    play_with(7, &Settings { seeds: 3, ..Settings::default() }, |world| {
+        let first = world.add_host();
+        world.boot(first);
+        world.just_until(|world| world.disk(first).ledger.has_started(world.disk(first).member))?;
+        world.network.cut([first].into(), (0..7).collect(), true);
+        world.until("answering", |world| world.answers(first))?;
+        let write = world.commit(first, Upsert(1, 7))?;
+        let second = world.add_host();
+        world.boot(second);
+        world.just_until(|world| world.answers(second))?;
+        assert!(world.disk(second).ledger.holds(write));
         Ok(())
     });
 }

@@ -49,7 +49,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("recover-one-record-late", "replica/recovery.rs", "end > applied", "end > applied + (128 << 10)"),
     ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "true"),
     ("trust-old-summaries", "engine/summaries.rs", "reply.tag.is_of(self.origin)", "true"),
-    ("ask-no-voters", "engine/gate.rs", "heard.len() < needed", "false"),
+    ("ask-no-voters", "engine/gate.rs", "heard.len() < self.voters_needed(held)", "false"),
     ("ask-no-neighbours", "engine/gate.rs", "is_awaited(&member.card)", "false"),
     ("one-admission-for-any-run", "engine/gate.rs", "it.origin == self.me.origin", "true"),
     ("reorder-a-copys-writes", "author.rs", "is_copy || it.1.member == *member", "it.1.member == *member"),

@@ -46,6 +46,7 @@ To starve a test, we pinned it to two cores beside 12 or 20 busy loops.
 | `live_totals_do_not_grow_the_wal` | It failed in both fully starved runs, at 217 and 224 MiB. The node holds new reads back for 8 ms for each MiB of WAL, so the test's 150 MiB presumes reads of under 1.2 s. Starved, one read took 0.55 s alone in place of 0.04, and sixteen run at once. The test now times that read, and shortens it to 0.1 s if need be. With the same limit, two starved runs reached 57 and 77 MiB. A node that makes no gap for subscriptions reaches 411, starved or not. A load that sets in only after the timing can still fail it |
 | The two other tests of the WAL's size | Both passed both starved runs. The one with overlapping queries makes the same presumption |
 | `while_a_damaged_file_is_set_aside…` | It passed 29 runs, most of them starved. Not traced |
+| `nothing_outlives_the_supervisor…` | It failed once while every suite ran at once: a node's directory was still locked when `fleet up` resumed. The test took a process for gone once its first thread was a zombie, but another thread can still be in a sync, and the lock lasts as long as that. It now waits for every thread |
 | Idle frames that grew 21% | They grew from about 63 bytes to between 64 and 67 in twelve runs. In the simulator no kind of frame grows by more than a byte in 16 replacements. We saw bursts the size of full probes up to 25 s after the last busy moment. The check starts to count after 10 s, and those would explain the figure |
 | The benchmark's resets in the blackout | The driver keeps its pool of connections across a node's restart, and excuses only requests that span one. So each connection that a power cut left open fails one later request. That is from reading the code, since staging it needs separate machines |
 | A run of 50 joiners that was stopped | We found no record of it beyond the mention, and did not run it again |

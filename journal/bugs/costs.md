@@ -58,3 +58,18 @@ In the merge a node still installs 4 to 12 snapshots. The cause of the slow link
 
 The six-node benchmark ran again in the same way on 1d981cc, which also keeps the ledger's tail in `data.db`. The CPU for a row change was 103 µs (98 to 106), against 94 (91 to 96) on f7a35ee.
 An acknowledgement took 1.52 ms at p50 against 1.42, and a read 0.41 ms against 0.37. The lag at p99 was 119 ms on both.
+
+## The fixes to starts, schema changes and the PostgreSQL port
+
+033c57f and a6cf468 ran in turn in the same way, three times each. These are the medians. The host withheld about 11% of the machine's time during the runs with 60 nodes.
+
+| | 033c57f | a6cf468 |
+|---|---|---|
+| CPU for a row change, µs | 107 | 103 |
+| Acknowledgement at p50, ms | 1.61 | 1.61 |
+| Prepared point reads a second | 87,000 | 86,000 |
+| Excess lag of 60 nodes at p50, ms | 5.6 | 5.4 |
+| Excess lag of 60 nodes at p99, ms | 17.5 | 16.2 |
+| CPU for a row change with 60 nodes, µs | 53 | 58 |
+
+In two of a6cf468's three runs the slowest acknowledgements took 26 to 32 ms, against 7. The cause of that was not traced.

@@ -159,8 +159,10 @@ fn process_state(node: &Node) -> Option<char> {
         .next()
 }
 
+/// A killed process shows as a zombie once its first thread has ended, but it holds its locks until the last one has.
 fn is_alive(node: &Node) -> bool {
-    process_state(node).is_some_and(|state| state != 'Z')
+    let threads = |pid| fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+    process_state(node).is_some_and(|state| state != 'Z') || node.pid.map_or(0, threads) > 1
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub fn await_seal(node: &Http) {
 
 #[test]
 fn an_empty_node_joins_a_fleet_that_has_sealed_its_history() {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     fleet.n(0).write(&format!("{} INSERT INTO items SELECT i, i FROM n", numbers(1000))).ok();
     fleet.n(0).write("DELETE FROM items WHERE id > 600").ok();
     await_seal(&fleet.n(0));
@@ -50,10 +50,7 @@ fn an_empty_node_joins_a_fleet_that_has_sealed_its_history() {
 
 #[test]
 fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
-    let fleet = TestFleet::up(2, 1);
-    // For a minute the donor would offer again any image that it made for the first join.
-    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
-    fleet.n(0).await_health();
+    let fleet = TestFleet::up(2, 1).without_images();
     write_much(&fleet.n(0), 0, 28);
     fleet.converge();
     await_seal(&fleet.n(0));
@@ -396,7 +393,7 @@ fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
 
 #[test]
 fn a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one() {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     let (right, copy) = (fleet.n(1), fleet.n(2));
     right.write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
     right.write("DELETE FROM items WHERE id = 2").ok();

@@ -56,7 +56,7 @@ fn member(node: &Http) -> Value {
 
 /// Three nodes with 2,000 rows. `n2` took them by snapshot, so its log cannot rebuild its tables.
 fn fleet_with_rows() -> TestFleet {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     let rows = format!("{} INSERT INTO items SELECT i, 'value-' || i || '.' FROM n", numbers(2000));
     fleet.n(0).write(&rows).ok();
     // A snapshot brings the last 4 MiB of log along.

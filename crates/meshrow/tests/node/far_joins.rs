@@ -32,7 +32,7 @@ fn a_link_of_one_megabit_carries_a_snapshot_once() {
 
 #[test]
 fn a_region_takes_one_image_over_several_links_though_a_helper_is_killed() {
-    let fleet = TestFleet::up(4, 1);
+    let fleet = TestFleet::up(4, 1).without_images();
     await_voters(&fleet, 4);
     write_much(&fleet.n(0), 0, 28);
     join_over(&fleet, 16.0, 4);

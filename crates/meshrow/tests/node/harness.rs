@@ -45,6 +45,19 @@ impl TestFleet {
         this
     }
 
+    /// For tests that count snapshots. If the fleet was slow to form, its nodes joined by one, and
+    /// would offer that image to the next joiner too. A restart drops the image and the counts.
+    pub fn without_images(self) -> Self {
+        for (node, http) in self.nodes().unwrap().iter().zip(self.all()) {
+            let counters = &http.status()["counters"];
+            if counters["snapshots_made"] != 0 || counters["snapshots_installed"] != 0 {
+                self.stop(&node.name).and_then(|_| self.start(&node.name)).unwrap();
+                http.await_health();
+            }
+        }
+        self
+    }
+
     pub fn n(&self, index: usize) -> Http {
         Http::new(&self.node(&format!("n{index}")).unwrap().http)
     }

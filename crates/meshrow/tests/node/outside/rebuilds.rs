@@ -65,7 +65,7 @@ fn a_file_that_is_built_from_the_log_shows_no_old_state_though_the_node_is_kille
 
 #[test]
 fn a_file_that_is_taken_from_a_peer_is_not_shown_without_the_nodes_unsent_writes() {
-    let fleet = TestFleet::up(2, 1);
+    let fleet = TestFleet::up(2, 1).without_images();
     add_rows(&fleet.n(0), 0..7);
     fleet.n(0).write("DELETE FROM items WHERE id = 6").ok();
     eventually("the fleet has pruned", || fleet.all().iter().all(|it| it.status()["markers"] == 0));

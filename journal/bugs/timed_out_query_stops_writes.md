@@ -14,6 +14,8 @@
 
 **Many calls in a row.** SQLite looks at the clock only at jumps, so thousands of ordinary calls on one value of many megabytes kept their thread and snapshot for minutes. Once a query or a write has met a long value, the allocator now asks twice a second whether it must stop, and if so refuses an allocation. That costs each of SQLite's allocations one read of a thread-local value. `thousands_of_calls_on_one_long_value_stop_at_the_time_limit` shows it.
 
-**What remains.** `length` and `LIKE` allocate nothing, so thousands of those alone still run on. `known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit` shows that, and is expected to fail. A subscription's own thread is not stopped between calls either. A limit on calls times length would refuse ordinary long statements and still allow minutes.
+**Subscriptions.** Their threads had no such watch, and one ran on for over a minute after its client had gone. They now stop in the same way at their time limit, for a checkpoint, or when nobody waits for their first result. SQLite may give up the snapshot at a refused allocation, so a round that has lost its snapshot publishes nothing. `a_subscription_with_thousands_of_calls_stops_when_its_client_goes` shows it.
+
+**What remains.** `length` and `LIKE` allocate nothing, so thousands of those alone still run on. `known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit` shows that, and is expected to fail. A limit on calls times length would refuse ordinary long statements and still allow minutes.
 
 **Test.** `a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones` in `crates/meshrow/tests/node/stalls.rs`.

@@ -1,5 +1,6 @@
 //! The threads that follow the database, and which subscription runs on which.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -322,9 +323,17 @@ impl Lane {
             (if self.is_own() { OWN_BUDGET } else { SHARED_BUDGET }, cpu_time());
         let moves_under = if self.kind == Kind::Light { QUICK } else { Duration::ZERO };
         let asked_for = subscription.missed || !subscription.joiners.is_empty();
+        let (stream, is_new) = (subscription.stream.clone(), !subscription.started);
+        let was_left = Cell::new(false);
+        let should_stop = || {
+            was_left.set(was_left.get() || is_new && !stream.has_listeners());
+            was_left.get() || cpu_time() - started > OWN_BUDGET
+        };
         let outcome = budget::confine(|| {
-            view.with_short_calls(!self.is_own(), subscription.sizes(), || {
-                view.within(budget, || subscription.advance(view, changes, moves_under))
+            view.stoppable(should_stop, || {
+                view.with_short_calls(!self.is_own(), subscription.sizes(), || {
+                    view.within(budget, || subscription.advance(view, changes, moves_under))
+                })
             })
         });
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
@@ -345,6 +354,13 @@ impl Lane {
                 self.end(&subscription, error);
             }
             Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, subscription),
+            // The next round ends it, unless a listener has come since.
+            Err(Stop::OverBudget) if was_left.get() => {
+                subscription.missed = true;
+                self.subscriptions.insert(slot, subscription);
+                self.waiting.insert(slot);
+                return Duration::ZERO;
+            }
             Err(Stop::TooLong(_)) if !self.is_own() => {
                 subscription.apart_until = Some(Instant::now() + TIME_APART);
                 give_own_lane(&self.shared, subscription);

@@ -192,6 +192,10 @@ impl Subscription {
             Some(table) => self.notify(view, changes, table).map(|()| false)?,
             None => self.update(view, changes, listing.as_mut())?,
         };
+        // SQLite gives up the snapshot at a refused allocation, and planning goes on after an error.
+        if view.conn.is_autocommit() {
+            return Err(start_over("the query lost its snapshot").into());
+        }
         if !self.started && self.shared_cost().is_some_and(|cost| cost < moves_under) {
             return Ok(reran);
         }

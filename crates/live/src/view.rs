@@ -1,5 +1,6 @@
 //! A lane's connection to the database, and the limit on its work.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -149,6 +150,24 @@ impl View {
         let result = budget::bounded(&self.conn, budget::STEPS_SHARED, size, work);
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, longest_value())?;
         result
+    }
+
+    /// Stops `work` even among calls that have no jump between them, once `should_stop` says so or a
+    /// checkpoint needs it. It then fails with [`Stop::OverBudget`], and the snapshot may be gone.
+    pub fn stoppable<T>(
+        &self,
+        should_stop: impl Fn() -> bool,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let (was_due, stopped) = (Cell::new(false), Cell::new(false));
+        // The progress handler spares the snapshot, so it gets its chance first.
+        let refuses = || {
+            let is_due = should_stop() || self.must_stop(0).is_some();
+            stopped.set(stopped.get() || was_due.replace(is_due) && is_due);
+            stopped.get()
+        };
+        budget::watched(&refuses, work)
+            .map_err(|stop| if stopped.get() { Stop::OverBudget } else { stop })
     }
 
     /// Fails if statements are being stopped.

@@ -217,6 +217,13 @@ fn a_subscription_with_long_calls_keeps_no_other_from_starting() {
     assert_eq!(status_of(&mut subscribe(&format!("SELECT instr({whole} || 'b', 'b')"))), "200");
 }
 
+/// `stat` is a part of the thread's line in `/proc`: its name in parentheses, and then its state.
+fn has_thread(node: &Confined, stat: &str) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node.process.child.id())).unwrap();
+    let line = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat"));
+    threads.flatten().flat_map(line).any(|line| line.contains(stat))
+}
+
 fn assert_stops_at_its_time_limit(calls: &str) {
     let node = Confined::start();
     let sql = format!("WITH t(d) AS MATERIALIZED (SELECT ?1) SELECT ?2, {calls} FROM t");
@@ -224,9 +231,7 @@ fn assert_stops_at_its_time_limit(calls: &str) {
     node.post("/v1/queries?timeout=2", query).refused(408, "timeout", "time");
     let is_idle = |_: &_| {
         std::thread::sleep(Duration::from_millis(100));
-        let threads = std::fs::read_dir(format!("/proc/{}/task", node.process.child.id())).unwrap();
-        let state = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat"));
-        !threads.flatten().flat_map(state).any(|state| state.contains("(clients) R"))
+        !has_thread(&node, "(clients) R")
     };
     assert!((0..200).filter(is_idle).nth(15).is_some(), "the query still runs");
     node.assert_unharmed();
@@ -241,6 +246,31 @@ fn thousands_of_calls_on_one_long_value_stop_at_the_time_limit() {
     ] {
         assert_stops_at_its_time_limit(&vec![call; 200].join(", "));
     }
+}
+
+#[test]
+fn a_subscription_with_thousands_of_calls_stops_when_its_client_goes() {
+    let node = Confined::start();
+    let call = vec!["length(upper(d))"; 140].join("+");
+    let sql = format!(
+        "WITH t(d) AS MATERIALIZED (SELECT {}) SELECT {} FROM t",
+        letters(8_000_000),
+        vec![call; 100].join(",")
+    );
+    let client = send(&node, "POST /v1/subscriptions", &json!(sql).to_string());
+    let mut busy = 0;
+    eventually("the subscription has run for a while", || {
+        busy += usize::from(has_thread(&node, "(live) R"));
+        busy > 50
+    });
+    drop(client);
+    let left = Instant::now();
+    eventually("its thread has ended", || {
+        // Well before the minute after which any subscription is stopped.
+        assert!(left.elapsed() < Duration::from_secs(30), "the subscription still runs");
+        !has_thread(&node, "(live)")
+    });
+    node.assert_unharmed();
 }
 
 /// A known issue: these calls have no jump between them, and allocate nothing.

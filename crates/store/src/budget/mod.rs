@@ -26,7 +26,8 @@ pub use self::heap::{
     reserve_to_encode, set_memory, token_bytes, used,
 };
 pub(crate) use self::heap::{count, weight};
-pub(crate) use self::overtime::{is_overtime, watched};
+pub(crate) use self::overtime::is_overtime;
+pub use self::overtime::watched;
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;

@@ -33,7 +33,7 @@ impl Drop for End {
 }
 
 /// Runs a client's SQL, and denies it an allocation whenever `should_stop` says so.
-pub(crate) fn watched<T>(should_stop: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
+pub fn watched<T>(should_stop: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
     // SAFETY: only the lifetime changes, and `_end` forgets the pointer before that is over.
     let should_stop: &'static dyn Fn() -> bool = unsafe { std::mem::transmute(should_stop) };
     SHOULD_STOP.set(Some(should_stop.into()));

@@ -229,6 +229,34 @@ fn not_null_does_not_hide_a_column_that_sqlite_would_read_otherwise() {
     }
 }
 
+/// The starts of views in which `#` is only a name.
+const NAMED_VIEWS: &[&str] = &[
+    "SELECT k #, name FROM q",
+    "SELECT name FROM q #",
+    "SELECT name FROM (SELECT k, name FROM q) #",
+    "SELECT (SELECT 1 AS #) AS one FROM q",
+    "WITH # AS (SELECT k, name FROM q) SELECT name FROM #",
+];
+
+fn named_views(condition: &str) -> impl Iterator<Item = String> {
+    let named = |word| NAMED_VIEWS.iter().map(move |it| it.replace('#', word));
+    let queries = ["datetime", "strict", "blob", "rowid", "virtual"].into_iter().flat_map(named);
+    queries
+        .map(move |query| format!("{}; CREATE VIEW v AS {query} WHERE {condition}", table("a int")))
+}
+
+#[test]
+fn a_name_that_is_a_word_of_sqlites_does_not_hide_what_it_would_read_otherwise() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    named_views("name LIKE 'a%'").for_each(|sql| check_refused(&mut client, &sql));
+    // PostgreSQL has no such type, so these can have only SQLite's meaning.
+    let casts = ["CAST(name AS blob) LIKE 'a%'", "name::blob LIKE 'a%'"];
+    for sql in casts.into_iter().chain(["k > 0"]).flat_map(named_views) {
+        client.simple(&format!("{sql}; ROLLBACK")).unwrap_or_else(|it| panic!("{sql}: {it:?}"));
+    }
+}
+
 #[test]
 fn values_that_sqlite_would_compute_or_store_otherwise_are_refused() {
     let cluster = Cluster::empty(1, &[]);
@@ -262,6 +290,9 @@ fn the_expected_answers_are_those_of_postgresql() {
         check(server.connect(), cases);
     }
     let mut client = server.connect();
+    for sql in named_views("name LIKE 'a%'") {
+        client.simple(&format!("{sql}; ROLLBACK")).unwrap_or_else(|it| panic!("{sql}: {it:?}"));
+    }
     for columns in [REQUIRED, BY_WORDS, BY_VALUES, ORDINARY].concat() {
         check_accepted(&mut client, columns);
     }

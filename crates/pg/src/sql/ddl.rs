@@ -9,7 +9,7 @@ use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with,
 use meshrow_schema::{Catalog, TypeName, View};
 
 use super::columns::settle_columns;
-use super::dialect::{plain, type_name};
+use super::dialect::{is_in_cast, plain, type_name};
 use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
 use crate::error::{Result, fail};
@@ -47,7 +47,8 @@ const PSEUDO_CONSTANTS: &[&str] = &[
 pub(super) const CONSTRAINTS: &[&str] = &["CONSTRAINT", "PRIMARY", "CHECK", "UNIQUE", "FOREIGN"];
 /// Words of a table's definition that PostgreSQL would reject.
 const SQLITES_WORDS: &[&str] = &["BLOB", "DATETIME", "ROWID", "STRICT", "VIRTUAL"];
-const BEFORE_NAME: &[&str] = &[".", "ADD", "AS", "COLUMN", "CONSTRAINT", "EXISTS", "TABLE", "VIEW"];
+const BEFORE_NAME: &[&str] =
+    &[".", "ADD", "AS", "COLUMN", "CONSTRAINT", "EXISTS", "RENAME", "TABLE", "TO"];
 /// What may stand between a column and the constants that it is compared with.
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
@@ -163,10 +164,13 @@ fn needs_mark(request: Request) -> Result<bool, String> {
 
 /// Whether one of [`SQLITES_WORDS`] stands here as a type or an option, and not as a name.
 fn is_sqlites_word(tokens: &[Token], at: usize) -> bool {
-    let (previous, word) = (&tokens[at - 1], &tokens[at]);
-    let ends_cast = previous.is("AS") && starts_with(&tokens[at + 1..], &[")"]);
-    let is_name = starts_operand(Some(previous)) || previous.is_any(BEFORE_NAME) && !ends_cast;
-    word.is_any(SQLITES_WORDS) && !is_name
+    let previous = &tokens[at - 1];
+    let is_cast = || previous.is("::") || previous.is("AS") && is_in_cast(&tokens[..at]);
+    // A view has no options and declares no types, but an alias can follow almost anything in it.
+    let is_name = starts_with(tokens, &["CREATE", "VIEW"])
+        || starts_operand(Some(previous))
+        || previous.is_any(BEFORE_NAME);
+    tokens[at].is_any(SQLITES_WORDS) && (!is_name || is_cast())
 }
 
 /// What only the translator can find, since it depends on types or on the statement's structure.

@@ -91,7 +91,7 @@ pub(crate) fn check_like(tokens: &[Token], catalog: &Catalog) -> Result<()> {
 }
 
 /// Whether the innermost open parenthesis is that of a `CAST`.
-fn is_in_cast(before: &[Token]) -> bool {
+pub(super) fn is_in_cast(before: &[Token]) -> bool {
     let mut depth = 0;
     let open = before.iter().rposition(|token| {
         depth += i32::from(token.is(")")) - i32::from(token.is("("));

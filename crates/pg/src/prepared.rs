@@ -31,6 +31,8 @@ pub(crate) struct Prepared {
     pub fields: Arc<[Field]>,
     /// The tables that it may read.
     pub reads: Vec<String>,
+    /// The views that it may read.
+    pub views: Vec<String>,
     /// The table that it writes.
     pub writes: Option<String>,
     /// It may store values that depend on stored rows.
@@ -75,6 +77,7 @@ impl Prepared {
             takes_time: false,
             fields: Arc::default(),
             reads: Vec::new(),
+            views: Vec::new(),
             writes: None,
             computes: false,
             copies: false,
@@ -89,7 +92,8 @@ impl Prepared {
             Command::Read { .. } | Command::Write(_) => {
                 prepared.read_or_write(request)?;
                 let has = |words: &[&str]| tokens.iter().any(|token| token.is_any(words));
-                let tables = schema.catalog.named_in(tokens).0;
+                let (tables, views) = schema.catalog.named_in(tokens);
+                prepared.views = views.iter().map(|view| view.name.clone()).collect();
                 prepared.reads = tables.iter().map(|table| table.name.clone()).collect();
                 prepared.computes = prepared.command != Command::Write("DELETE")
                     && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);

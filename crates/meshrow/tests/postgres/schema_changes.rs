@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 
 use crate::differential::wire;
 use crate::protocol::{message, raw_session, read_message};
-use crate::{Cluster, send, state, text};
+use crate::{Cluster, catch_up, send, state, text};
 
 const ROUTES: &str = "DROP TABLE IF EXISTS routes;
     CREATE TABLE routes (id bigint PRIMARY KEY, legacy text, target text, at timestamp)";
@@ -87,6 +87,53 @@ async fn ddl_commits_only_if_its_names_still_mean_what_they_did_when_it_ran() {
             assert_eq!(text(&other, schema).await, before);
         }
     }
+}
+
+/// In PostgreSQL the read's lock makes the other client wait, so the change never reaches its table.
+#[tokio::test]
+async fn a_change_fails_if_what_its_transaction_read_has_been_replaced_since() {
+    let cluster = Cluster::empty(3, &[]);
+    let (client, other) = (cluster.connect("n0").await, cluster.connect("n1").await);
+    let start = "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS u;
+        CREATE TABLE t (k int PRIMARY KEY, a int, b int); CREATE TABLE u (k int PRIMARY KEY);
+        CREATE INDEX i ON t (k); CREATE VIEW v AS SELECT 1 AS one";
+    let table = "DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY, a int, b int);
+        CREATE INDEX i ON t (k); INSERT INTO t VALUES (1, 2, 3)";
+    let column = "ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a";
+    let view = "DROP VIEW v; CREATE VIEW v AS SELECT 2 AS two";
+    for (theirs, mine, commits) in [
+        (table, "DROP TABLE t", false),
+        (table, "DROP TABLE T; COMMIT", false),
+        (table, "DROP INDEX i", false),
+        (table, "DELETE FROM t", false),
+        (table, "SELECT * FROM t; DELETE FROM t; COMMIT", false),
+        (table, "INSERT INTO u SELECT k FROM t", false),
+        (table, "DROP TABLE u; UPDATE t SET a = 0", false),
+        (column, "ALTER TABLE t DROP a", false),
+        (column, "UPDATE t SET a = 0", false),
+        (view, "DROP VIEW v", false),
+        (table, "SELECT * FROM t", true),
+        (table, "INSERT INTO u VALUES (1)", true),
+        (view, "DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)", true),
+        ("ALTER TABLE t ADD z int", "DELETE FROM t", true),
+        ("ALTER TABLE t DROP b", "ALTER TABLE t DROP a", true),
+    ] {
+        other.batch_execute(start).await.unwrap();
+        catch_up(&client, &other).await;
+        send(&client, "BEGIN; SELECT * FROM t, v").await;
+        other.batch_execute(theirs).await.unwrap();
+        catch_up(&client, &other).await;
+        let outcome = client.batch_execute(mine).await;
+        let outcome = outcome.and(client.batch_execute("COMMIT").await);
+        assert_eq!(outcome.is_ok(), commits, "{mine}, after {theirs}: {outcome:?}");
+        if !commits {
+            assert_eq!(state(outcome), "40001", "{mine}, after {theirs}");
+        }
+    }
+    send(&client, "BEGIN; SELECT * FROM t").await;
+    other.batch_execute(table).await.unwrap();
+    catch_up(&client, &other).await;
+    assert_eq!(state(client.copy_in::<_, Bytes>("COPY t FROM STDIN").await.map(drop)), "40001");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -31,6 +31,9 @@ impl Session {
         if statement.locking {
             transaction.locks.on_locking_read(statement);
         }
+        if matches!(statement.command, Write(_)) {
+            transaction.check_write(statement)?;
+        }
         Ok(())
     }
 

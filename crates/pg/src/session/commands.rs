@@ -22,7 +22,13 @@ impl Session {
     ) -> Result<Outcome> {
         self.enter(prepared, last)?;
         match &prepared.command {
-            Command::Read { .. } => self.read(prepared, values, layout).await,
+            Command::Read { .. } => self.read(prepared, values, layout).await.inspect(|_| {
+                if let Some(transaction) =
+                    self.transaction.as_mut().filter(|_| !self.commit_follows)
+                {
+                    transaction.note_read(prepared);
+                }
+            }),
             // The rarer paths are boxed, so that every session need not have room for them.
             Command::Write(_) => Box::pin(self.write(prepared, values, layout, last)).await,
             _ => Box::pin(self.command(prepared, values, layout, last)).await,

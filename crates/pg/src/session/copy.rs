@@ -70,6 +70,7 @@ impl Session {
         let insert =
             format!("INSERT INTO public.{} {list} VALUES ({})", quote(table), values.join(", "));
         let insert = self.prepare_own(&insert).await?;
+        self.enter(&insert, last)?;
 
         let (format, count) = (i8::from(options.is_binary()), columns.len());
         self.link.wire.send(CopyInResponse::new(

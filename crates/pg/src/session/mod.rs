@@ -13,6 +13,7 @@ mod locks;
 mod names;
 mod prepare;
 mod simple;
+mod sources;
 mod statements;
 mod transaction;
 

@@ -242,7 +242,8 @@ impl Session {
 
     pub(super) async fn change_schema(&mut self, sql: &str, last: bool) -> Result<()> {
         self.check_may(Role::Admin)?;
-        if self.commits(last) && self.begin().is_empty() {
+        let has_read = !self.begin().sources.is_empty();
+        if self.commits(last) && self.begin().is_empty() && !has_read {
             // No statement needs the new schema, so only the voters' schema judges the change.
             self.begin().ddl.push(sql.to_owned());
             return self.commit(Vec::new()).await.map(drop);
@@ -256,7 +257,7 @@ impl Session {
             );
         }
         let live = self.live_schema().await?.clone();
-        self.begin().has_answered_ddl |= !self.commit_follows;
+        self.begin().has_answered_ddl |= has_read || !self.commit_follows;
         self.begin().add_ddl(&live, sql)
     }
 

@@ -17,6 +17,7 @@ use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 
 use super::lease::Lease;
 use super::locks::{Check, Held, Locks};
+use super::sources::Sources;
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
 use crate::schema::Schema;
@@ -55,13 +56,14 @@ pub(super) struct Transaction {
     reads: usize,
     bytes: usize,
     pub ddl: Vec<String>,
-    /// The client had an answer to some of those before it asked for the commit.
+    /// The client had an answer to some of those, or to a read, before it asked for the commit.
     pub has_answered_ddl: bool,
     /// What came before each of those.
     before_ddl: Vec<Place>,
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
+    pub sources: Sources,
     pub locks: Locks,
     /// The snapshot that a serializable transaction's reads share until it changes something.
     pub moment: Option<Lease<Moment>>,
@@ -129,6 +131,7 @@ impl Transaction {
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
+            sources: Sources::default(),
             locks: Locks::default(),
             moment: None,
             rehearsal: None,
@@ -237,6 +240,20 @@ impl Transaction {
         outcome
     }
 
+    /// Notes a read whose rows the client sees before it asks for the commit. After DDL the
+    /// transaction keeps one schema, by which the commit judges its statements.
+    pub fn note_read(&mut self, read: &Prepared) {
+        if self.draft.is_none() {
+            self.sources.note(read);
+        }
+    }
+
+    /// Refuses a write that names what has been replaced since this transaction read it.
+    pub fn check_write(&self, write: &Prepared) -> Result<()> {
+        let committed = self.draft.as_ref().map_or(&write.made_for, |it| &it.base.stored);
+        self.sources.check_write(write, committed.catalog())
+    }
+
     /// Notes a write that is about to be remembered.
     pub fn note_write(&mut self, write: &Prepared) {
         (self.writes, self.moment) = (self.writes + 1, None);
@@ -269,6 +286,7 @@ impl Transaction {
 
     /// Checks one more DDL statement. `live` matters only for the first.
     pub fn add_ddl(&mut self, live: &Arc<Schema>, sql: &str) -> Result<()> {
+        self.sources.check_ddl(sql, &self.draft.as_ref().map_or(live, |it| &it.base).catalog)?;
         let before = self.change();
         let (base, draft) = match self.draft.take() {
             Some(drafted) => (drafted.base, Some(drafted.draft)),

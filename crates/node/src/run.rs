@@ -124,13 +124,14 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));
     let shutdown = async {
         interrupted.await;
+        // A second signal is for an operator who will not wait.
+        let hurried = interruption()?;
         meshrow_store::allow_restart(false);
         node.change_gate(Gate::stop);
         for port in [Some(serving), pg].into_iter().flatten() {
             node.announce_stop_during(port).await?;
         }
-        // A second signal is for an operator who will not wait.
-        ensure!(node.hand_over(interruption()?).await, NOT_HANDED_OVER);
+        ensure!(node.hand_over(hurried).await, NOT_HANDED_OVER);
         match node.left_behind() {
             Some(what) => bail!("stopped, but do not delete the directory yet: {what}"),
             None => Ok(()),

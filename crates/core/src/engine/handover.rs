@@ -35,6 +35,8 @@ const HOPE: Micros = 3 * SECOND;
 const UNNOTICED: Micros = 10 * SECOND;
 /// How many peers' latest summaries are kept, besides the voters'.
 const REMEMBERED: usize = 16;
+/// How many outsiders are told apart. One that is forgotten only seems to be new again.
+const OUTSIDERS: usize = 1024;
 
 /// How far a node has got with giving its peers what it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,8 +55,10 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, Summary)>,
-    /// The members at whose addresses another directory has run since they last spoke.
+    /// The members whose places another directory may have taken since they last spoke.
     emptied: BTreeSet<MemberId>,
+    /// The directories that have spoken, and not as members that have started.
+    outsiders: BTreeSet<(SocketAddr, MemberId)>,
     /// The time of the newest rows that it held while most voters were in reach.
     in_touch_until: Micros,
     /// What that becomes if they stay in reach, and when.
@@ -90,7 +94,7 @@ struct Owed {
 
 /// Whether a seal shows that enough members hold all the rows and the schema that a ledger does.
 /// It shows nothing of those whose directories may have been `emptied` since.
-pub fn owes_nothing(ledger: &Ledger, emptied: &BTreeSet<MemberId>) -> bool {
+fn owes_nothing(ledger: &Ledger, emptied: &BTreeSet<MemberId>) -> bool {
     // One that has yet to start came after the seal, and may still be fetching.
     let started =
         ledger.members().filter(|it| it.1.started.is_some() && !emptied.contains(&it.0)).count();
@@ -131,16 +135,38 @@ impl Handover {
     }
 
     /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
-    pub fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
+    fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
         self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
         self.emptied.retain(|id| ledger.member(*id).is_some());
         self.emptied
             .extend(ledger.members().filter(|it| it.1.card.address == address).map(|it| it.0));
     }
 
-    pub fn on_summary(&mut self, member: MemberId, summary: &Summary, ledger: &Ledger) {
+    /// A directory that is no started member has spoken. It may be any peer's node, emptied and at
+    /// another address, so only a peer that speaks after its first word is still a copy.
+    pub fn on_outsider(&mut self, sender: (SocketAddr, MemberId), own: MemberId, ledger: &Ledger) {
+        if self.outsiders.insert(sender) {
+            self.emptied.extend(ledger.members().map(|it| it.0).filter(|id| *id != own));
+        }
+        if self.outsiders.len() > OUTSIDERS {
+            self.outsiders.clear();
+        }
+        self.forget(sender.0, ledger);
+    }
+
+    pub fn on_summary(
+        &mut self,
+        (from, member): (SocketAddr, MemberId),
+        summary: &Summary,
+        own: MemberId,
+        ledger: &Ledger,
+    ) {
         self.seen.retain(|(other, _)| *other != member);
-        if summary.standing != Standing::Outsider {
+        if summary.standing == Standing::Outsider {
+            self.on_outsider((from, member), own, ledger);
+        } else {
+            self.forget(from, ledger);
+            self.outsiders.remove(&(from, member));
             self.emptied.remove(&member);
             self.seen.push_front((member, summary.clone()));
             let mut rank = 0;
@@ -188,7 +214,8 @@ impl Handover {
         ledger: &'a Ledger,
     ) -> impl Iterator<Item = Vec<MemberId>> {
         let those = |holds: &dyn Fn(&Summary) -> bool| {
-            self.seen.iter().filter(|it| holds(&it.1)).map(|it| it.0).collect()
+            let copies = self.seen.iter().filter(|it| !self.emptied.contains(&it.0));
+            copies.filter(|it| holds(&it.1)).map(|it| it.0).collect()
         };
         let schema = those(&|known| known.decree >= owed.schema_number);
         // A summary leaves out the origins that a seal has closed, and its author holds them whole.

@@ -45,8 +45,8 @@ use self::fork::Fork;
 pub use self::frames::{FOREIGN, FORKED};
 use self::freshness::Freshness;
 use self::gate::{Doubt, Gate};
+pub use self::handover::HandedOver;
 use self::handover::Handover;
-pub use self::handover::{HandedOver, owes_nothing};
 use self::inbox::{Inbox, Way};
 pub use self::io::{
     Action, Boot, Channel, Event, Found, Lane, MAX_DATAGRAM_FRAME, Now, Site, State, Status, Want,

@@ -1,8 +1,11 @@
 //! A stop exits with 0 only when nothing would be lost with the node's directory.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::Path;
 use std::time::Instant;
 
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::{Value, json};
 
 use crate::acknowledgements::processes;
@@ -105,4 +108,58 @@ fn signals_that_ask_for_a_reload_leave_the_node_running() {
         node.http.get("/v1/health").ok();
     }
     assert!(node.terminate().success());
+}
+
+/// Three nodes, whose one row a seal covers.
+fn sealed_processes(dir: &Path) -> Vec<Process> {
+    let (nodes, _) = processes(dir, &[&[], &[], &[]]);
+    nodes[0].http.write("INSERT INTO items VALUES (1, 0), (2, 0)").ok();
+    nodes[0].http.write("DELETE FROM items WHERE id = 2").ok();
+    eventually("the delete is pruned", || nodes[0].http.status()["markers"] == 0);
+    nodes
+}
+
+/// Stops all but the first node, and deletes their directories.
+fn delete_peers(dir: &Path, nodes: &mut Vec<Process>) {
+    while nodes.len() > 1 {
+        assert!(nodes.pop().unwrap().terminate().success());
+        std::fs::remove_dir_all(dir.join(format!("p{}", nodes.len()))).unwrap();
+    }
+}
+
+#[test]
+fn a_node_whose_storage_has_failed_takes_no_seal_for_proof() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = sealed_processes(dir.path());
+    delete_peers(dir.path(), &mut nodes);
+    let node = &mut nodes[0];
+    prlimit(Some(node.pid()), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    assert_ne!(node.http.write("DELETE FROM items").status, 200);
+    eventually("it has failed", || node.http.get("/v1/health").body.contains("storage"));
+    assert_eq!(node.terminate().code(), Some(1));
+}
+
+#[test]
+#[should_panic = "only its directory has the row"]
+fn known_issue_that_the_last_node_counts_stopped_peers_whose_directories_were_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = sealed_processes(dir.path());
+    delete_peers(dir.path(), &mut nodes);
+    assert!(!nodes[0].terminate().success(), "only its directory has the row");
+}
+
+#[test]
+fn a_second_signal_counts_though_clients_still_have_their_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut nodes, _) = processes(dir.path(), &[&[], &[]]);
+    drop(nodes.pop());
+    let mut node = nodes.remove(0);
+    let mut client = TcpStream::connect(node.http.url.trim_start_matches("http://")).unwrap();
+    let unfinished = "POST /v1/queries HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n";
+    client.write_all(unfinished.as_bytes()).unwrap();
+    node.http.write(INSERT).ok();
+    kill_process(node.pid(), Signal::TERM).unwrap();
+    eventually("it is stopping", || node.http.get("/v1/health").status != 200);
+    assert_eq!(node.terminate().code(), Some(1));
+    assert!(node.log.take().unwrap().join().unwrap().contains("second signal"));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshrow_api::words::count;
-use meshrow_core::engine::{HandedOver, owes_nothing};
+use meshrow_core::engine::HandedOver;
 use meshrow_core::ledger::Ledger;
 use tokio::time::timeout;
 
@@ -13,6 +13,8 @@ use super::Node;
 /// the time that the systemd unit allows.
 const STOP_TIME: Duration = Duration::from_secs(45);
 const STOP_STEP: Duration = Duration::from_millis(20);
+/// How long it still waits when it is hurried. A wrapper may pass on a signal that the node got too.
+const HURRIED_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
      directory and will spread when it starts again: do not retire it or delete the directory first";
@@ -30,7 +32,7 @@ impl Node {
     }
 
     /// The last step of a clean stop, once clients have had their time. It says whether peers hold
-    /// all that this node does. `hurried` ends the wait.
+    /// all that this node does. `hurried` cuts the wait short.
     pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> bool {
         let mut progress = HandedOver::default();
         let handing_over = async {
@@ -39,6 +41,11 @@ impl Node {
                 progress = self.hand_over_step().await;
                 tokio::time::sleep(STOP_STEP).await;
             }
+        };
+        let hurried = async {
+            hurried.await;
+            tracing::warn!("a second signal cuts the wait for peers short");
+            tokio::time::sleep(HURRIED_TIME).await;
         };
         tokio::select! {
             _ = timeout(STOP_TIME, handing_over) => {}
@@ -69,12 +76,9 @@ impl Node {
             _ if gate.is_rebuilding() => HandedOver { is_safe: false, is_over: true },
             Some(progress) => progress,
             None if gate.has_failed() => {
-                // With its storage down, the node can give peers nothing more.
-                let needs_no_peer = |ledger: &Ledger| {
-                    !ledger.is_empty()
-                        && (ledger.members().nth(1).is_none()
-                            || owes_nothing(ledger, &Default::default()))
-                };
+                // With its storage down, the node hears no peer, and cannot tell what any still holds.
+                let needs_no_peer =
+                    |ledger: &Ledger| !ledger.is_empty() && ledger.members().nth(1).is_none();
                 HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), is_over: true }
             }
             None => HandedOver::default(),

@@ -144,6 +144,47 @@ fn a_seal_is_no_proof_for_members_that_have_come_back_empty() {
 }
 
 #[test]
+fn peers_that_have_come_back_empty_at_other_addresses_are_no_copies() {
+    for (size, is_sealed) in [(2, true), (3, true), (3, false), (5, true), (5, false)] {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            if is_sealed {
+                world.prune(0)?;
+            }
+            world.settings.transfer = 60 * SECOND;
+            for host in 1..size {
+                assert_eq!(stop(world, &[host])?, [host]);
+                world.wipe(host);
+            }
+            for _ in 1..size {
+                let host = world.add_host();
+                world.boot(host);
+            }
+            world.run(4 * SECOND)?;
+            let spared = stop(world, &[0])?;
+            assert!(spared.is_empty() || world.holders(7).len() > 1, "only it has the row");
+            world.settings.transfer = SECOND;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_fleet_that_has_grown_is_spared_one_node_at_a_time() {
+    for size in [1, 2, 4, 13] {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            let newcomer = world.add_host();
+            world.start(newcomer)?;
+            for host in world.hosts() {
+                assert_eq!(stop(world, &[host])?, [host]);
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_whole_fleet_that_is_stopped_under_load_is_spared() {
     for size in [2, 3, 5, 14] {
         play(size, |world| {

@@ -101,12 +101,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// A backup ends in its checksum, where any other SQLite file is a whole number of pages. A write cuts
-/// that off. It then differs from a node's own file by having no WAL, and from a copy by `VACUUM INTO`
-/// in its count of changes.
+/// that off. It then differs from a node's own file by its name or by having no WAL, and from a copy by
+/// `VACUUM INTO` in its count of changes.
 fn check_backup(path: &Path) -> anyhow::Result<()> {
     let (file, mut header) = (File::open(path)?, [0; 28]);
     let is_changed = file.read_exact_at(&mut header, 0).is_ok()
-        && header[JOURNAL_MODE_AT] == 1
+        && (header[JOURNAL_MODE_AT] == 1 || !path.ends_with("data.db"))
         && header[CHANGE_COUNT_AT..] != 1u32.to_be_bytes();
     if (is_changed || file.metadata()?.len() % 512 != 0)
         && let Err(error) = meshrow_node::check_backup(&file)

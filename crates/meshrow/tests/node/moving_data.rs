@@ -140,6 +140,16 @@ fn import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns() {
     import("changed.db --ignore-checksum").and_then(|_| import("copy.db")).unwrap();
     import(&live).unwrap();
 
+    // A node's own file has a WAL too.
+    fs::copy(dir.join("saved.db"), dir.join("switched.db")).unwrap();
+    let switch = "PRAGMA journal_mode = WAL; UPDATE routes SET config = 1; PRAGMA wal_checkpoint";
+    let switched = Connection::open(dir.join("switched.db")).unwrap();
+    switched.execute_batch(switch).unwrap();
+    switched.execute_batch("UPDATE routes SET config = 2").unwrap();
+    assert!(import("switched.db").unwrap_err().contains("written to"));
+    import("switched.db --ignore-checksum").unwrap();
+    assert_eq!(node.rows("SELECT count(*) FROM routes WHERE config = 2"), json!([[2]]));
+
     import("saved.db").unwrap();
     assert_eq!(read(), before);
     assert_eq!(node.rows("SELECT blocked FROM routes"), json!([[1], [0]]));

@@ -247,6 +247,18 @@ pub fn replayed_by(note: &[u8]) -> Option<Stamp> {
     Some(key.text.strip_prefix(REPLAY_PREFIX)?.parse().unwrap_or_default())
 }
 
+/// The stamps of the keyed writes that `ledger` lacks.
+pub fn lacked_by(ledger: &Ledger, db: &Database) -> Result<Vec<Stamp>, Error> {
+    let mut select = db.connection().prepare("SELECT note FROM _meshrow_replies")?;
+    let mut lacked = Vec::new();
+    for note in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+        // A key whose reply was lost has no stamp.
+        let stamp = decode(&note?).ok().map(|(note, _)| note.token);
+        lacked.extend(stamp.filter(|it| !ledger.has_record_of(*it)));
+    }
+    Ok(lacked)
+}
+
 pub fn create_table(db: &mut Database) -> Result<(), Error> {
     Ok(db.connection().execute_batch(TABLES)?)
 }

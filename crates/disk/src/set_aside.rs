@@ -348,6 +348,7 @@ impl OldTables {
     /// Says whether that was all.
     fn strand(self, dir: &Directory, fleet: &Ledger) -> Result<bool, Error> {
         stranded::keep_from_file(dir, &self.conn, &self.basis, fleet)?;
+        stranded::note_origins(dir, &self.ledger, fleet)?;
         has_pruned_only_what_is_in(fleet, (&self.conn, &self.ledger))
     }
 }

@@ -1,8 +1,9 @@
 //! `meshrow stranded`
 
+use anyhow::ensure;
 use meshrow_client::Value;
 use meshrow_client::api::words::{ago, count};
-use meshrow_client::api::{Stranded, StrandedTransaction};
+use meshrow_client::api::{Stranded, StrandedOutcome, StrandedTransaction};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
@@ -41,26 +42,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Verb::Replay { .. } => ("replayed", client.replay_stranded().await?),
             Verb::Discard => ("discarded", client.discard_stranded().await?),
         };
-        if args.json {
-            return print_json(&outcome);
-        }
-        say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
-        for skipped in &outcome.reasons {
-            say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
-        }
-        if outcome.may_arrive > 0 {
-            say(format!(
-                "{} may still take effect, if another member holds a copy. That ends once every \
-                 member has been heard from or retired: see `meshrow status`",
-                count(outcome.may_arrive, "transaction")
-            ))?;
-        }
-        if outcome.skipped > 0 {
-            let left = count(outcome.skipped, "transaction");
-            say(format!("{left} left: see `stranded list`, then `replay --force` or `discard`"))?;
-        }
+        if args.json { print_json(&outcome) } else { report(done, &outcome) }?;
+        let left = count(outcome.skipped, "transaction");
+        ensure!(
+            outcome.skipped == 0,
+            "{left} left: see `stranded list`, then `replay --force` or `discard`"
+        );
         Ok(())
     })
+}
+
+fn report(done: &str, outcome: &StrandedOutcome) -> anyhow::Result<()> {
+    say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
+    for skipped in &outcome.reasons {
+        say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
+    }
+    if outcome.may_arrive > 0 {
+        say(format!(
+            "{} may still take effect, if another member holds a copy. That ends once every \
+             member has been heard from or retired: see `meshrow status`",
+            count(outcome.may_arrive, "transaction")
+        ))?;
+    }
+    Ok(())
 }
 
 fn list(stranded: Stranded, json: bool) -> anyhow::Result<()> {

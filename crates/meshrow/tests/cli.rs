@@ -313,6 +313,27 @@ fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
 }
 
 #[test]
+fn a_replay_that_leaves_writes_behind_fails() {
+    let shell = Shell::with_nodes(3);
+    shell.run(&["exec", NOTES]).ok();
+    shell.converge();
+    shell.fleet.partition("n2").unwrap();
+    shell.on("n2", &["exec", "INSERT INTO notes VALUES ('a', 'older', 1)"]).ok();
+    shell.run(&["member", "retire", "n2"]).ok();
+    let newer =
+        shell.run(&["exec", "-f", "json", "INSERT INTO notes VALUES ('a', 'newer', 2)"]).json();
+    shell.fleet.heal().unwrap();
+    let after = ["query", "--after", newer["token"].as_str().unwrap(), "SELECT 1"];
+    converges("n2 is back", || shell.on("n2", &after).code == 0);
+
+    let replay = |flags: &[&str]| shell.on("n2", &[&["stranded", "replay"], flags].concat());
+    assert!(replay(&[]).fails_with("1 transaction left").contains("skipped"));
+    let outcome: Value = replay(&["--json"]).fails_with("1 transaction left").parse().unwrap();
+    assert_eq!(outcome["skipped"], 1);
+    assert_eq!(replay(&["--force"]).ok(), "replayed 1 transaction\n");
+}
+
+#[test]
 fn completions_name_the_commands() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(meshrow("", &["completions", shell], "").ok().contains("allow-destructive"));

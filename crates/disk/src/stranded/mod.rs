@@ -182,6 +182,7 @@ pub fn keep_from_replica(
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &basis, log.intact(), is_stranded)?;
     keep_from_file(dir, file, &basis, fleet)?;
+    note_origins(dir, own, fleet)?;
     let Some(pruned) = set_aside::keep_if_pruned_apart(dir, (file, own), fleet)? else {
         return Ok(());
     };
@@ -191,10 +192,26 @@ pub fn keep_from_replica(
     give_up_until(dir, first.map_or(pruned, |txn| pruned.min(txn.stamp().time - 1)))
 }
 
+/// Notes whose writes have been kept, since later ones may have overwritten all of an origin's.
+pub fn note_origins(dir: &Directory, own: &Ledger, fleet: &Ledger) -> Result<(), Error> {
+    let mut conn = open(&dir.path().join(FILE))?;
+    let txn = conn.transaction().map_err(plain)?;
+    for (&origin, held) in own.origins() {
+        if !fleet.has_record_of(Stamp { time: held.time, origin }) {
+            let sql = "REPLACE INTO settled VALUES (0, ?, false)";
+            txn.execute(sql, [origin.0.cast_signed()]).map_err(plain)?;
+        }
+    }
+    txn.commit().map_err(plain)
+}
+
+fn give_up_until(dir: &Directory, time: Micros) -> Result<(), Error> {
+    give_up(&open(&dir.path().join(FILE))?, time)
+}
+
 /// No replay can bring back the writes up to `time` that are not listed, so their retries are refused
 /// like those of discarded ones.
-fn give_up_until(dir: &Directory, time: Micros) -> Result<(), Error> {
-    let conn = open(&dir.path().join(FILE))?;
+fn give_up(conn: &Connection, time: Micros) -> Result<(), Error> {
     conn.execute("REPLACE INTO settled VALUES (?, 0, true)", [time.cast_signed()])
         .map_err(plain)?;
     Ok(())

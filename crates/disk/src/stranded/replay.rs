@@ -16,9 +16,9 @@ use rusqlite::Row;
 
 use super::basis::{Basis, Fitter, Source};
 use super::rivals::Rivals;
-use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
+use super::{Fate, LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
 use crate::queue::{Terms, Work};
-use crate::replies::Key;
+use crate::replies::{self, Key};
 use crate::{Error, Written};
 
 /// How many transactions, and about how many bytes, may wait for the writer together.
@@ -95,6 +95,7 @@ impl Stranded<'_> {
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let are_joined = self.count_whole().map_err(plain)? < all.len();
         let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();
+        self.give_up_foreign()?;
         let span = self.span().map_err(plain)?;
         let (catalog, ledger) = self.shared.on_writer(|writer| {
             Ok((writer.replica.db.catalog().clone(), writer.replica.ledger.clone()))
@@ -144,6 +145,20 @@ impl Stranded<'_> {
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
+    }
+
+    /// A keyed write that the fleet lacks, of an origin that this file knows nothing of, was in an
+    /// earlier file that has been deleted. No replay of this one brings it back.
+    fn give_up_foreign(&self) -> Result<(), ApiError> {
+        let sql = "SELECT origin FROM effects UNION SELECT origin FROM settled";
+        let mut select = self.conn.prepare(sql).map_err(plain)?;
+        let known = select.query_map([], |row| row.get(0)).and_then(Iterator::collect);
+        let known: HashSet<i64> = known.map_err(plain)?;
+        let lacked = self
+            .shared
+            .on_writer(|writer| replies::lacked_by(&writer.replica.ledger, &writer.replica.db))?;
+        let foreign = lacked.into_iter().filter(|it| !known.contains(&columns(*it).1));
+        Ok(foreign.map(|it| it.time).max().map_or(Ok(()), |time| give_up(&self.conn, time))?)
     }
 
     /// The key of a joined replay leaves out all up to `time`, so each of those gets its own. One that

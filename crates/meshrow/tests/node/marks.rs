@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Http, TestFleet};
+use crate::harness::{Http, TestFleet, eventually};
 use crate::joining::{await_reason, dir, launch, mark_of, run};
 use crate::members::await_voters;
 
@@ -72,4 +72,15 @@ fn two_of_three_nodes_that_swap_directories_stay_members_though_one_starts_late(
     }
     assert_eq!(fleet.n(0).members().len(), 3);
     fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+}
+
+#[test]
+#[should_panic = "its mark is still there"]
+fn known_issue_that_the_mark_of_a_removed_node_stays_until_its_machine_boots() {
+    let fleet = TestFleet::up(2, 1);
+    let mark = mark_of(&fleet.n(1));
+    fleet.stop("n1").unwrap();
+    fs::remove_dir_all(dir(&fleet, "n1")).unwrap();
+    eventually("n1 is retired", || fleet.n(0).post("/v1/members/n1/retire", "").status == 200);
+    assert!(!mark.exists(), "its mark is still there");
 }

@@ -6,6 +6,7 @@ use meshrow_core::rows::{self, Effect, Knew};
 use serde_json::json;
 
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
+use crate::members::await_voters;
 use crate::process::{Process, meshrow};
 
 /// Three nodes with rows 1 to 10, each of value 0. Then n2 is cut off.
@@ -480,14 +481,8 @@ fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_be
     assert_eq!(replay(&fleet.n(2), true).0, 1, "the write was skipped");
 }
 
-#[test]
-fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
-    let discard = |node: Http| node.post("/v1/stranded/discard", "").ok()["may_arrive"].clone();
-    let fleet = with_n2_cut_off();
-    fleet.n(2).write("DELETE FROM items").ok();
-    strand(&fleet, 1);
-    assert_eq!(discard(fleet.n(2)), 0);
-
+/// Five nodes with one row. n2's delete of it is stranded, and n3, which is down, holds that too.
+fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
     let fleet = TestFleet::up(5, 1);
     let token = fleet.n(0).write("INSERT INTO items VALUES (1, 0)").token();
     fleet.n(2).rows_after(&token, "SELECT 1");
@@ -499,7 +494,72 @@ fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
     fleet.heal().unwrap();
     eventually("its write is stranded", || fleet.n(2).status()["stranded"] == 1);
     fleet.n(2).await_health();
+    fleet
+}
+
+#[test]
+fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
+    let discard = |node: Http| node.post("/v1/stranded/discard", "").ok()["may_arrive"].clone();
+    let fleet = with_n2_cut_off();
+    fleet.n(2).write("DELETE FROM items").ok();
+    strand(&fleet, 1);
+    assert_eq!(discard(fleet.n(2)), 0);
+
+    let fleet = with_a_stranded_delete_on_an_absent_member();
     assert_eq!(discard(fleet.n(2)), 1);
     fleet.start("n3").unwrap();
     eventually("what a member holds is kept", || fleet.n(0).count() == 0);
+}
+
+#[test]
+#[should_panic = "the discarded write has taken effect"]
+fn known_issue_that_an_absent_member_brings_a_discarded_write() {
+    let fleet = with_a_stranded_delete_on_an_absent_member();
+    fleet.n(2).post("/v1/stranded/discard", "").ok();
+    fleet.start("n3").unwrap();
+    fleet.converge();
+    assert_eq!(fleet.n(0).count(), 1, "the discarded write has taken effect");
+}
+
+#[test]
+fn a_replay_tells_no_retry_that_a_write_counts_whose_file_was_deleted() {
+    let fleet = with_n2_cut_off();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    let [deleted, kept] = [11, 12].map(|id| format!("INSERT INTO items VALUES ({id}, 0)"));
+    node.write_keyed("deleted", "", &deleted).ok();
+    strand(&fleet, 1);
+    fleet.stop("n2").unwrap();
+    std::fs::remove_file(dir.join("stranded.db")).unwrap();
+    fleet.start("n2").unwrap();
+    fleet.converge();
+    await_voters(&fleet, 3);
+
+    fleet.partition("n2").unwrap();
+    node.write_keyed("kept", "", &kept).ok();
+    strand(&fleet, 1);
+    assert_eq!(replay(&node, true).0, 1);
+    assert_eq!(node.rows("SELECT id FROM items WHERE id > 10"), json!([[12]]));
+    node.write_keyed("kept", "", &kept).ok();
+    node.write_keyed("deleted", "", &deleted).refused(409, "conflict", "not part of the fleet");
+}
+
+#[test]
+fn a_replay_covers_the_writes_of_a_run_that_a_later_run_overwrote() {
+    const SET: &str = "REPLACE INTO items VALUES (1, random())";
+    let fleet = with_n2_cut_off();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    node.write_keyed("earlier", "", SET).ok();
+    fleet.kill("n2").unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    node.write_keyed("later", "", SET).ok();
+    strand(&fleet, 2);
+    // As if the log no longer had them.
+    let forget =
+        "DELETE FROM effects WHERE time < (SELECT max(time) FROM whole); DELETE FROM whole";
+    rusqlite::Connection::open(dir.join("stranded.db")).unwrap().execute_batch(forget).unwrap();
+    assert_eq!(replay(&node, true).0, 1);
+    for key in ["earlier", "later"] {
+        node.write_keyed(key, "", SET).ok();
+    }
 }

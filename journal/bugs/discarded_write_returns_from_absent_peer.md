@@ -14,3 +14,6 @@ That is also the only time in which [a backup can bring one back](backup_revives
 A decree that drops the write would take it from a member that has shown it to readers, and may have built on it.
 
 **Test.** `a_discard_says_whether_an_absent_member_may_still_bring_the_write` fails without the fix.
+
+**Still open.** No fix keeps the other promises: the member that holds the write may have shown it, so to drop it there revives a row or strands that member's own writes.
+To keep the write out, retire that member before it returns. `known_issue_that_an_absent_member_brings_a_discarded_write` is expected to fail.

@@ -10,6 +10,12 @@
 
 **Cost.** If fewer than two other members are left of the seal, and no peer with the data is running, the stop waits for a snapshot to arrive, or exits with 1.
 
-**Limits.** A node knows only of the empty directories that it has heard from since it started, at their members' addresses. One whose storage has failed hears nobody, and goes by the seal.
+**A second fix.** The first went by addresses, so peers that came back empty at new ones still counted, and the third node again exited with 0. No name or address says which member a newcomer was.
+So when any directory that is no started member first speaks, every peer stops counting until it speaks again. A peer that was stopped before a newcomer came is thus no copy, even if it is intact.
 
-**Test.** `stops::a_seal_is_no_proof_for_members_that_have_come_back_empty`, in the simulator's suite, fails without the fix.
+A node whose storage had failed went by the seal too. It now counts no peer. That case could not be staged: each attempt exited with 1 already, for the failure itself.
+
+**Still open.** A node cannot see that a stopped peer's directory was deleted while nothing runs in its place. Counting only running peers would make the last node of every fleet exit with 1.
+`known_issue_that_the_last_node_counts_stopped_peers_whose_directories_were_deleted` is expected to fail.
+
+**Tests.** `stops::a_seal_is_no_proof_for_members_that_have_come_back_empty` and `stops::peers_that_have_come_back_empty_at_other_addresses_are_no_copies`, in the simulator's suite, each fail without their fix.

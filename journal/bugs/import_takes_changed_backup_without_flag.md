@@ -12,6 +12,9 @@
 
 **Cost.** A copy by `VACUUM INTO` that was written to afterwards needs the flag too.
 
-**Limits.** A backup that someone has switched to WAL mode looks like a node's own file.
+**A second fix.** A backup that someone had switched to WAL mode passed for a node's own file, once a checkpoint had cut its checksum off. Only a file that is named `data.db` passes now,
+so a renamed copy of a node's file needs the flag. Rows in a `-wal` beside the file were suspected of being left out, and are not.
 
-**Test.** `import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns` fails without the fix.
+**Limits.** A backup that was both switched and named `data.db` still passes.
+
+**Test.** `import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns` fails without either fix.

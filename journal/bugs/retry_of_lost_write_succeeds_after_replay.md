@@ -10,6 +10,8 @@
 
 **Cost.** The retry of a write that was read from a damaged file gets 409 even after its replay, since a part of it may be missing. The error says so.
 
-**Limits.** A `stranded.db` that an operator has deleted leaves no trace. If the node strands writes again and replays those, the retries of the deleted ones get 200.
+**A second fix.** The same key also covered the writes of a `stranded.db` that an operator had deleted, once the node stranded and replayed others. A replay now first looks through the node's keys
+for writes that the fleet lacks, of runs that its file knows nothing of, and leaves out all up to the last of those. The file notes each run that it has kept writes of, since later ones may have overwritten them all.
+That look holds up the writer for one pass over at most 200,000 keys. A file of an earlier release has no such notes, so the retries of a run that was wholly overwritten get 409 there.
 
-**Test.** `after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destroyed` fails without the fix.
+**Tests.** `after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destroyed` and `a_replay_tells_no_retry_that_a_write_counts_whose_file_was_deleted` each fail without their fix.

@@ -5,7 +5,7 @@ use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Ranges, Readers, hash_row};
 use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::copy;
 use crate::replica::Replica;
@@ -37,16 +37,19 @@ pub enum Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// The sums of a range that begins here, and ends where the answerer likes.
-    Sums {
-        after: Bound,
-    },
+    Sums { after: Bound },
     /// The rows of a range whose buckets are in this bit set.
-    List {
-        after: Bound,
-        until: Bound,
-        buckets: u64,
+    List { after: Bound, until: Bound, buckets: u64 },
+    Show {
+        keys: Vec<Key>,
+        /// It ends the frame. Earlier releases neither send nor read it, and always show the rows.
+        #[serde(deserialize_with = "true_if_absent")]
+        with_rows: bool,
     },
-    Show(Vec<Key>),
+}
+
+fn true_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(rest).unwrap_or(true))
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,7 +65,7 @@ pub struct Shown {
     pub history: History,
     /// `None` if there is no row.
     pub hash: Option<u64>,
-    /// The row, if the answer had room for it and [vouches](Self::withhold) for it.
+    /// The row, if it was asked for, and the answer had room for it and [vouches](Self::withhold) for it.
     pub row: Option<Vec<Value>>,
 }
 
@@ -150,7 +153,12 @@ fn size(values: &[Value]) -> usize {
 }
 
 /// Runs on the writer, which alone sees rows and versions at one moment.
-pub fn show(replica: &mut Replica, subject: Subject, keys: &[Key]) -> Option<Vec<Shown>> {
+pub fn show(
+    replica: &mut Replica,
+    subject: Subject,
+    keys: &[Key],
+    with_rows: bool,
+) -> Option<Vec<Shown>> {
     let prune_point = replica.ledger.prune_point();
     if replica.db.catalog().version != subject.schema || replica.ledger.is_closed_out() {
         return None;
@@ -164,7 +172,7 @@ pub fn show(replica: &mut Replica, subject: Subject, keys: &[Key]) -> Option<Vec
         assigned.retain(|(_, stamp)| stamp.time > prune_point);
         assigned.sort_unstable();
         let hash = row.as_ref().map(|row| hash_row(row.iter().map(Value::as_ref), &mut buffer));
-        let row = row.filter(|row| size(row) <= room).inspect(|row| room -= size(row));
+        let row = row.filter(|row| with_rows && size(row) <= room).inspect(|row| room -= size(row));
         Some(Shown { history: History { prune_point, life, deleted, assigned }, hash, row })
     };
     keys.iter().take(MAX_ROWS).map(show).collect()
@@ -183,9 +191,12 @@ pub fn answer(
         Question::List { after, until, buckets } => {
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
-        Question::Show(keys) => {
+        Question::Show { keys, with_rows } => {
             let (mut shown, unchecked) = run.on_writer(move |w| {
-                Ok((show(&mut w.replica, subject, &keys), copy::unchecked(&w.replica.db)?))
+                Ok((
+                    show(&mut w.replica, subject, &keys, with_rows),
+                    copy::unchecked(&w.replica.db)?,
+                ))
             })?;
             if unchecked.is_some() {
                 shown.iter_mut().flatten().for_each(Shown::withhold);
@@ -193,4 +204,27 @@ pub fn answer(
             shown.map(Answer::Show)
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_question_to_show_is_understood_by_and_from_earlier_releases() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        enum Released {
+            Sums,
+            List,
+            Show(Vec<Key>),
+        }
+        let asked = vec![vec![Value::Integer(7)]];
+        let frame = postcard::to_stdvec(&Released::Show(asked.clone())).unwrap();
+        let question = postcard::from_bytes(&frame).unwrap();
+        assert!(matches!(question, Question::Show { keys, with_rows: true } if keys == asked));
+        for with_rows in [false, true] {
+            let frame = postcard::to_stdvec(&Question::Show { keys: asked.clone(), with_rows });
+            assert_eq!(postcard::from_bytes(&frame.unwrap()), Ok(Released::Show(asked.clone())));
+        }
+    }
 }

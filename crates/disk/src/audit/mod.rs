@@ -207,7 +207,7 @@ impl Audit<'_> {
         ) else {
             return Ok(None);
         };
-        // It would be shown the very rows that it is pulling, over the same link.
+        // A peer of an earlier release would show it the very rows that it is pulling.
         if self.run.shared.is_catching_up.load(Relaxed) {
             return Ok(None);
         }
@@ -221,13 +221,14 @@ impl Audit<'_> {
     /// Mends those of these rows on which the peers overrule this node, and gives their count.
     fn settle(&mut self, subject: Subject, name: &str, keys: Vec<Key>) -> Result<u64, Error> {
         let peer = self.peers[0].0;
-        let Some(theirs) = self.ask_to_show(peer, subject, &keys) else {
+        // Most differ only because changes are on their way, and those bring the rows themselves.
+        let Some(theirs) = self.ask_to_show(peer, subject, &keys, false) else {
             self.agrees = false;
             return Ok(0);
         };
         let (keys, own) = self
             .run
-            .on_writer(move |w| Ok((message::show(&mut w.replica, subject, &keys), keys)))
+            .on_writer(move |w| Ok((message::show(&mut w.replica, subject, &keys, false), keys)))
             .map(|(own, keys)| (keys, own.unwrap_or_default()))?;
         let rows = keys.into_iter().zip(theirs.into_iter().zip(own));
         let (keys, (theirs, own)): (Vec<_>, (Vec<_>, Vec<_>)) =
@@ -239,7 +240,9 @@ impl Audit<'_> {
 
         let seats = self.peers.len().min(SEATS);
         let witnesses = panel::across_regions(&self.peers).into_iter().skip(1).take(2 * SEATS);
-        let answers = witnesses.filter_map(|other| self.ask_to_show(other, subject, &keys));
+        // Without the row, its word still keeps the difference from being overlooked.
+        let theirs = self.ask_to_show(peer, subject, &keys, true).unwrap_or(theirs);
+        let answers = witnesses.filter_map(|other| self.ask_to_show(other, subject, &keys, true));
         let answers: Vec<_> = [theirs].into_iter().chain(answers).take(seats).collect();
         let (mut overruled, mut disputed) = (Vec::new(), false);
         for (at, (key, own)) in keys.into_iter().zip(&own).enumerate() {
@@ -280,8 +283,9 @@ impl Audit<'_> {
         peer: SocketAddr,
         subject: Subject,
         keys: &[Key],
+        with_rows: bool,
     ) -> Option<Vec<Shown>> {
-        match self.ask(peer, subject, Question::Show(keys.to_vec()))? {
+        match self.ask(peer, subject, Question::Show { keys: keys.to_vec(), with_rows })? {
             Answer::Show(shown) => Some(shown),
             _ => None,
         }
@@ -327,7 +331,7 @@ impl Audit<'_> {
 
 /// This node's row, if it contradicts `right`.
 fn contrary(replica: &mut Replica, subject: Subject, key: &Key, right: &Shown) -> Option<Shown> {
-    let own = message::show(replica, subject, std::slice::from_ref(key))?.pop();
+    let own = message::show(replica, subject, std::slice::from_ref(key), true)?.pop();
     own.filter(|own| own.contradicts(right))
 }
 

@@ -23,3 +23,4 @@ Refusing unknown keys instead would refuse all new ones too, for good.
 **Tests.** `a_disk_that_was_rolled_back_learns_its_keys_with_the_writes_that_it_had_lost` in the disk's suite, and `retries` in the node's, where
 `known_issue_that_a_snapshot_brings_a_disk_that_was_rolled_back_only_its_latest_keys` is expected to fail.
 With the replay taken out, `a_disk_that_was_rolled_back_learns_all_its_keys_though_a_snapshot_would_be_quicker` fails, because the node takes a snapshot.
+At first the expected failure passed in 5 of 40 runs on a busy machine: the disk came back before a peer had cut its log, and pulled the early key before it needed the snapshot. The tests now wait for both peers' cuts.

@@ -5,10 +5,15 @@ use std::fs;
 use serde_json::json;
 
 use crate::catch_up::{counter, write_much};
-use crate::harness::TestFleet;
+use crate::harness::{TestFleet, eventually};
 use crate::joining::{dir, take_image};
 
 const RAISE: &str = "UPDATE items SET value = value + 1 WHERE id = 0";
+
+fn log_bytes(fleet: &TestFleet, name: &str) -> u64 {
+    let files = dir(fleet, name).join("log").read_dir().unwrap();
+    files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum()
+}
 
 /// The node loses two keyed writes, and about this many megabytes between them.
 fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
@@ -26,6 +31,9 @@ fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
     node.write_keyed("late", "strict=true&timeout=90", RAISE).ok();
     fleet.kill("n2").unwrap();
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    // A log is cut some seconds after it has grown. Until then it would still bring the early key.
+    let is_cut = |peer| log_bytes(&fleet, peer) < BEYOND_THE_LOGS * 1_000_000;
+    eventually("its peers have cut their logs", || is_cut("n0") && is_cut("n1"));
     fleet.start("n2").unwrap();
     node.await_health();
     assert_eq!(

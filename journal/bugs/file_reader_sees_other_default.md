@@ -6,7 +6,7 @@
 
 **Cause.** Rows from before a column store nothing for it, so each SQLite works the default out from its text. Version 3.40 converts that text to the column's type, unless it is an integer of 32 bits. The node's version converts the number.
 
-**Fix.** Such a default is refused for an added column, and the error gives the spelling to use. Rewriting it instead would make the live schema differ from the user's schema file. The rule came from comparing 288 pairs of a type and a default with SQLite 3.40.1. Its first form missed `-0.0`.
+**Fix.** Such a default is refused for an added column, and the error gives the spelling to use. Rewriting it instead would make the live schema differ from the user's schema file. The rule came from comparing 288 pairs of a type and a default with SQLite 3.40.1. Its first form missed `-0.0`. Its second missed [casts and double minuses](added_cast_default_reads_differently_in_file.md).
 
 **Cost.** A few defaults that were accepted need another spelling, such as `'1'` for `TEXT DEFAULT true`. A column with no type cannot be added with a default such as `1.0`.
 

@@ -106,6 +106,19 @@ pub(crate) fn check_added_default(table: &Table, value: &Value) -> Result<(), Er
     let Some(column) = table.columns.last() else { return Ok(()) };
     let default = tokenize(column.default.as_deref().unwrap_or_default());
     let [is_cast, is_negative] = ["CAST", "-"].map(|word| default.iter().any(|it| it.is(word)));
+    let is_converted = is_cast || default.iter().filter(|it| it.is("-")).count() > 1;
+    // The versions also cast, negate and print a fraction or an exponent by different rules.
+    let converts_otherwise = |token: &Token| {
+        let text = match token.kind {
+            Kind::String if is_cast || is_negative => token.unquoted(),
+            Kind::Number if is_converted => token.text.into(),
+            _ => return false,
+        };
+        let text = text.trim();
+        let stays = matches!(value, Value::Real(real) if real.fract() != 0.0 && text.parse() == Ok(real.abs()));
+        let is_numeric = text.starts_with(|it: char| it.is_ascii_digit() || "+-.".contains(it));
+        is_numeric && text.parse::<f64>().is_ok() && text.parse::<i64>().is_err() && !stays
+    };
     let differs = |token: &Token| {
         let hex = token.text.strip_prefix("0x").or_else(|| token.text.strip_prefix("0X"));
         let is_small = hex.map_or(token.text.parse(), |it| i32::from_str_radix(it, 16)).is_ok();
@@ -121,7 +134,7 @@ pub(crate) fn check_added_default(table: &Table, value: &Value) -> Result<(), Er
         }
     };
     let advice = match value {
-        _ if !default.iter().any(differs) => return Ok(()),
+        _ if !default.iter().any(|it| differs(it) || converts_otherwise(it)) => return Ok(()),
         Value::Integer(number) => format!("Write DEFAULT {number}"),
         Value::Text(text) => format!("Write DEFAULT '{text}'"),
         Value::Real(real) => format!("Declare the column REAL, with DEFAULT {:?}", real + 0.0),

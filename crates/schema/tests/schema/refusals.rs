@@ -63,6 +63,9 @@ fn an_added_default_reads_the_same_in_the_oldest_sqlite() {
         ("ALTER TABLE t ADD c TEXT DEFAULT true", "Write DEFAULT '1'"),
         ("ALTER TABLE t ADD c DEFAULT 1.0", "Declare the column REAL"),
         ("ALTER TABLE t ADD c TEXT DEFAULT -0.0", "Write DEFAULT '0.0'"),
+        ("ALTER TABLE t ADD c INT DEFAULT (CAST('1e2' AS INT))", "Write DEFAULT 1"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT (CAST(1.0 AS NUMERIC))", "Write DEFAULT '1.0'"),
+        ("ALTER TABLE t ADD c TEXT DEFAULT (-(-0.30000000000000004))", "Write DEFAULT '0.3"),
         ("ALTER TABLE s ADD c ANY DEFAULT 1e2", "Declare the column REAL"),
     ]);
     for column in [
@@ -75,6 +78,8 @@ fn an_added_default_reads_the_same_in_the_oldest_sqlite() {
         "INT DEFAULT 1e3",
         "BOOLEAN DEFAULT true",
         "DEFAULT 1.5",
+        "REAL DEFAULT (CAST('1.5' AS REAL))",
+        "TEXT DEFAULT (CAST(7 AS TEXT))",
     ] {
         Node::with(LIVE).migrate(&format!("ALTER TABLE t ADD c {column}")).unwrap();
     }

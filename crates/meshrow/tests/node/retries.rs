@@ -17,7 +17,7 @@ fn log_bytes(fleet: &TestFleet, name: &str) -> u64 {
 
 /// The node loses two keyed writes, and about this many megabytes between them.
 fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
     node.write("INSERT INTO items VALUES (0, 0)").ok();
     let member = node.status()["member"].clone();

@@ -114,18 +114,64 @@ fn force_does_not_take_a_lost_members_name_for_its_replacement() {
     assert_eq!(fleet.n(2).status()["member"], replacement);
 }
 
-#[test]
-fn a_strict_write_whose_author_was_rolled_back_keeps_its_last_holder_from_retirement() {
+/// Seven voters, of which three made a strict write while cut off, and are down. Those with these
+/// numbers will boot from images that lack it.
+fn three_holders_down(rolled_back: &[usize]) -> TestFleet {
     let fleet = TestFleet::up(7, 1);
     await_voters(&fleet, 7);
-    let (home, image) = (dir(&fleet, "n6"), fleet.dir().join("image"));
-    let (node, mark) = (fleet.n(0), mark_of(&fleet.n(6)));
-    take_image(&fleet, "n6", &image);
+    let images = rolled_back.iter().map(|&index| {
+        let (name, image) = (format!("n{index}"), fleet.dir().join(format!("image-{index}")));
+        take_image(&fleet, &name, &image);
+        (dir(&fleet, &name), image, mark_of(&fleet.n(index)))
+    });
+    let images: Vec<_> = images.collect();
     fleet.partition(&THREE.join(",")).unwrap();
     fleet.n(6).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
     fleet.kill(&THREE.join(",")).and_then(|_| fleet.heal()).unwrap();
-    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    fs::remove_file(mark).unwrap();
+    for (home, image, mark) in images {
+        fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+        fs::remove_file(mark).unwrap();
+    }
+    fleet
+}
+
+/// Starts the retired `n4` again, which has the strict write.
+fn assert_write_returns(fleet: &TestFleet) {
+    launch(fleet, "n4");
+    let is_stranded = || {
+        let status = fleet.n(4).get("/v1/status");
+        status.status == 200 && status.json()["stranded"] != 0
+    };
+    eventually("the write spreads or is stranded", || fleet.n(0).count() == 1 || is_stranded());
+    assert_eq!(fleet.n(0).count(), 1, "the strict write is stranded");
+}
+
+#[test]
+#[should_panic = "the strict write is stranded"]
+fn known_issue_that_a_rollback_after_two_retirements_strands_a_strict_write() {
+    let fleet = three_holders_down(&[6]);
+    for path in ["/v1/members/n4/retire", "/v1/members/n5/retire"] {
+        eventually("it is retired", || fleet.n(0).post(path, "").status == 200);
+    }
+    fleet.start("n6").unwrap();
+    await_pruning(&fleet.n(0));
+    assert_write_returns(&fleet);
+}
+
+#[test]
+#[should_panic = "the strict write is stranded"]
+fn known_issue_that_a_retirement_after_two_rollbacks_strands_a_strict_write() {
+    let fleet = three_holders_down(&[5, 6]);
+    fleet.start("n5,n6").unwrap();
+    eventually("n4 is retired", || fleet.n(0).post("/v1/members/n4/retire", "").status == 200);
+    await_pruning(&fleet.n(0));
+    assert_write_returns(&fleet);
+}
+
+#[test]
+fn a_strict_write_whose_author_was_rolled_back_keeps_its_last_holder_from_retirement() {
+    let fleet = three_holders_down(&[6]);
+    let node = fleet.n(0);
     fleet.start("n6").unwrap();
     eventually("n4 is retired", || node.post("/v1/members/n4/retire", "").status == 200);
     node.post("/v1/members/n5/retire", "").refused(409, "conflict", "while a third booted");

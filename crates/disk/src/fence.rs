@@ -2,7 +2,7 @@
 //!
 //! A migration is made before the vote and applied after it, perhaps from another node's log. A write
 //! that came between could be overwritten, or show on peers after it. So every write waits, as
-//! it would for a lock, and is refused if the voters take long. A decree that has been offered may
+//! it would for a lock, and is refused if a voter falls silent. A decree that has been offered may
 //! pass after its client has given up, or after a restart, so its fence is kept in a file until the
 //! outcome is known.
 
@@ -23,15 +23,24 @@ use crate::shared::Shared;
 use crate::{Error, vote};
 
 const FILE: &str = "undecided";
-/// How long a write waits for the voters.
+/// How long a write waits once a voter has fallen silent.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How often the writer looks whether a write has waited that long.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+/// How a fence's wait for other nodes stands.
+#[derive(Clone, Copy)]
+struct Wait {
+    /// When it began, or the voters had last all answered.
+    since: Duration,
+    /// After a fault the outcome may be far off even if they answer again, so that no longer counts.
+    is_smooth: bool,
+}
+
 #[derive(Default)]
 struct State {
-    /// When its migration was made, and the wait for other nodes began.
-    drafted: OnceLock<Duration>,
+    /// `None` until its migration is made.
+    wait: Mutex<Option<Wait>>,
     /// Once it may have been offered to the voters: the number of the schema that it changes.
     base: OnceLock<u64>,
 }
@@ -50,11 +59,39 @@ pub struct Fences {
     pub look_at: Option<Instant>,
 }
 
+impl Fences {
+    /// Those that still hold writes on the schema of this number.
+    fn open(&self, schema_number: u64) -> impl Iterator<Item = &Arc<State>> {
+        self.up.iter().filter(move |state| !state.is_passed_by(schema_number))
+    }
+
+    /// Since when writes have waited for the voters with no sign that all is well.
+    pub(crate) fn stalled_since(&self, schema_number: u64) -> Option<Duration> {
+        self.open(schema_number).filter_map(|state| Some((*state.wait.lock())?.since)).min()
+    }
+
+    /// Takes note of how long ago the voters had last all answered. Says whether any fence still cares.
+    pub(crate) fn hear_voters(&self, ago: Option<Duration>) -> bool {
+        let (now, mut cares) = (queue::now(), false);
+        for state in &self.up {
+            let Some(wait) = &mut *state.wait.lock() else { continue };
+            wait.is_smooth &= now < wait.since + PATIENCE;
+            if let Some(ago) = ago.filter(|_| wait.is_smooth) {
+                wait.since = wait.since.max(now.saturating_sub(ago));
+            }
+            cares |= wait.is_smooth;
+        }
+        cares
+    }
+}
+
 /// The fences whose votes nobody awaits any more.
 #[derive(Default)]
 pub struct Undecided {
     waiting: Mutex<Vec<Arc<State>>>,
     added: Notify,
+    /// Any fence has begun to wait for other nodes.
+    pub(crate) drafted: Notify,
     /// Held while the file is written.
     saving: Mutex<()>,
 }
@@ -78,11 +115,17 @@ impl Fence {
         answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| fence)
     }
 
-    /// From here on writes wait for other nodes, and so only briefly.
+    /// From here on writes wait for other nodes, and so only while those answer.
     pub(crate) fn note_drafted(&self) {
-        self.state.drafted.get_or_init(queue::now);
+        *self.state.wait.lock() = Some(Wait { since: queue::now(), is_smooth: true });
         self.shared.queue.lock().schedule.release();
         self.shared.wake.notify_one();
+        self.shared.undecided.drafted.notify_one();
+    }
+
+    /// From here on writes wait only briefly, even if all the voters answer.
+    pub fn note_trouble(&self) {
+        self.state.wait.lock().iter_mut().for_each(|wait| wait.is_smooth = false);
     }
 
     /// Call it before the voters hear of a migration, whose base this is. It blocks.
@@ -158,7 +201,8 @@ pub fn restore(shared: &Shared) {
         bytes => bytes.ok().and_then(|bytes| vote::read_checked::<Vec<u64>>(&bytes)),
     };
     for base in saved.unwrap_or_else(|| vec![u64::MAX]) {
-        let state = Arc::new(State { drafted: Duration::ZERO.into(), base: base.into() });
+        let wait = Some(Wait { since: queue::now(), is_smooth: false });
+        let state = Arc::new(State { wait: wait.into(), base: base.into() });
         shared.queue.lock().fences.up.push(state.clone());
         shared.undecided.waiting.lock().push(state);
     }
@@ -179,12 +223,11 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         return Some(write);
     }
     let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
-    let open = || fences.up.iter().filter(|state| !state.is_passed_by(schema_number));
-    if open().next().is_none() {
+    if fences.open(schema_number).next().is_none() {
         return Some(write);
     }
-    if let Some(drafted) = open().filter_map(|state| state.drafted.get()).min() {
-        if queue::now() >= write.since.max(*drafted) + PATIENCE {
+    if let Some(since) = fences.stalled_since(schema_number) {
+        if queue::now() >= write.since.max(since) + PATIENCE {
             let error = "this node waits for the voters to decide on its schema change; \
                          nothing was written, so try again";
             let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));

@@ -127,6 +127,24 @@ impl Disk {
         Fence::undecided(&self.shared).await
     }
 
+    /// Waits until a fence has begun to hold writes for a vote. They are soon refused, unless the
+    /// caller [keeps hearing the voters](Self::hear_voters).
+    pub async fn vote_begun(&self) {
+        self.shared.undecided.drafted.notified().await;
+    }
+
+    /// Says how long ago the voters had last all answered. Returns whether to go on saying so.
+    pub fn hear_voters(&self, ago: Option<Duration>) -> bool {
+        self.shared.queue.lock().fences.hear_voters(ago)
+    }
+
+    /// For how long a fence has held writes for a vote that is not going well.
+    pub fn fenced_for(&self) -> Duration {
+        let schema_number = self.with_ledger(Ledger::schema_number);
+        let since = self.shared.queue.lock().fences.stalled_since(schema_number);
+        since.map_or(Duration::ZERO, |since| crate::queue::now().saturating_sub(since))
+    }
+
     fn submit(
         &self,
         request: Request,

@@ -2,7 +2,7 @@
 //!
 //! Once a node has answered, it must go on answering until its own process is disturbed or it is retired,
 //! whatever happens to the network and to other nodes. `overloaded` is a quick refusal that the manual allows.
-//! So is a write's `no_majority`, while its own node may not know the outcome of a migration.
+//! So is a write's `no_majority` after a fault, while its own node may not know the outcome of a migration.
 //!
 //! Waiting shows as time. A cut-off node that waited for a peer would wait until some time limit, so no
 //! request may take [`SLOW`], and the typical request on a cut-off node may not be [`MARGIN`] slower than
@@ -59,6 +59,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
                 write.reply.as_ref().is_err_and(|it| matches!(it.code(), "no_majority" | "57000"));
             !(is_refused
                 && write.done - write.sent <= SLOW
+                && model.timeline.faults.iter().any(|fault| fault.began <= write.done)
                 && may_await_vote(model, write.node, write.sent, write.done))
         });
     let writes = plain.map(|write| Request {

@@ -45,6 +45,7 @@ fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration() {
     ];
     for (node, with_row, outcome, refusal, broken) in cases {
         let mut script = Script::new();
+        script.fault(FaultKind::Loss, &[]);
         script.read(0, &[]);
         script.migrate(node, 100, Err(error(outcome)));
         let Event::Migration(migration) = script.last() else { unreachable!() };
@@ -52,6 +53,15 @@ fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration() {
         script.write_with(0, |write| write.reply = Err(error(refusal)));
         assert_eq!(script.end(&[]), broken, "{node} {with_row} {outcome} {refusal}");
     }
+}
+
+#[test]
+fn no_write_may_be_refused_for_a_migration_before_any_fault() {
+    let mut script = Script::new();
+    script.read(0, &[]);
+    script.migrate(0, 100, Err(error("unknown_outcome")));
+    script.write_with(0, |write| write.reply = Err(error("no_majority")));
+    assert_eq!(script.end(&[]), [Local]);
 }
 
 #[test]
@@ -64,6 +74,7 @@ fn a_node_that_has_taken_a_write_since_its_vote_may_refuse_no_more() {
     ];
     for (outcome, is_killed, broken) in cases {
         let mut script = Script::new();
+        script.fault(FaultKind::Loss, &[]);
         script.migrate(0, 100, Err(outcome.clone()));
         let Event::Migration(migration) = script.last() else { unreachable!() };
         migration.with_row = true;

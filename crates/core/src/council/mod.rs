@@ -211,6 +211,12 @@ impl Council {
             }
     }
 
+    /// The latest time since which every voter has answered, and was able to vote. `None` if that is long ago.
+    pub fn all_heard_at(&self, ledger: &Ledger) -> Option<Micros> {
+        let heard_at = |id| self.heard.get(id).filter(|it| it.1).map(|it| it.0);
+        ledger.voters().iter().map(heard_at).min().flatten()
+    }
+
     /// Whether no request is waiting.
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()

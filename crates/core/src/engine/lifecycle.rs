@@ -74,6 +74,11 @@ impl Engine {
         self.council.offer_by(request, deadline);
     }
 
+    /// How long ago the voters had last all answered this node's questions about decrees.
+    pub fn voters_heard_ago(&self, now: Micros) -> Option<Micros> {
+        self.council.all_heard_at(&self.durable).map(|at| now.saturating_sub(at))
+    }
+
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {

@@ -1,6 +1,7 @@
 //! Keyed writes, and queries and subscriptions over HTTP, across changes to the schema.
 
-use std::time::Duration;
+use std::fs;
+use std::time::{Duration, Instant};
 
 use meshrow_fleet::LinkSettings;
 use serde_json::json;
@@ -135,6 +136,78 @@ fn no_peer_shows_a_schema_change_before_a_write_that_its_node_took_during_the_vo
         fleet.heal().unwrap();
     }
     panic!("no kill fell between an offer and its answers");
+}
+
+/// A fleet in which `n1` is 0.7 s from the others and back. A vote takes several such trips.
+fn slow_voters() -> TestFleet {
+    let fleet = TestFleet::up(3, 2);
+    fleet.set_links(LinkSettings { delay_scale: Some(8.0), ..LinkSettings::default() }).unwrap();
+    fleet
+}
+
+/// None of the node's writes may be refused meanwhile.
+fn longest_write_during_a_slow_vote() -> Duration {
+    let fleet = slow_voters();
+    let (node, ddl) = (fleet.n(1), json!(["CREATE TABLE other (k INT PRIMARY KEY)"]));
+    std::thread::scope(|scope| {
+        let change = scope.spawn(|| node.post("/v1/migrations?timeout=90", ddl));
+        let mut longest = Duration::ZERO;
+        while !change.is_finished() {
+            let began = Instant::now();
+            node.write("REPLACE INTO items VALUES (1, 0)").ok();
+            longest = longest.max(began.elapsed());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        change.join().unwrap().ok();
+        longest
+    })
+}
+
+#[test]
+fn no_write_is_refused_for_a_vote_that_is_only_slow() {
+    let longest = longest_write_during_a_slow_vote();
+    assert!(longest > Duration::from_millis(2200), "the vote was too quick: {longest:?}");
+}
+
+#[test]
+#[should_panic = "a write waited for the voters"]
+fn known_issue_that_a_write_to_another_table_waits_for_its_nodes_schema_change() {
+    let longest = longest_write_during_a_slow_vote();
+    assert!(longest < Duration::from_millis(500), "a write waited for the voters");
+}
+
+#[test]
+fn a_node_that_is_cut_off_during_its_vote_refuses_writes_and_then_fails_health() {
+    let fleet = slow_voters();
+    let (node, vote) = (fleet.n(1), fleet.node("n1").unwrap().dir.join("vote"));
+    let cut_short = |step| {
+        let (sender, name) = (node.clone(), format!("step_{step}"));
+        let ddl = json!([format!("CREATE TABLE {name} (k INT PRIMARY KEY)")]);
+        let change = std::thread::spawn(move || sender.post("/v1/migrations?timeout=90", ddl));
+        // Its own voter accepts the change as the others are offered it.
+        let saved = || String::from_utf8_lossy(&fs::read(&vote).unwrap_or_default()).into_owned();
+        while !saved().contains(&name) && !change.is_finished() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        fleet.partition("n1").unwrap();
+        let write = node.write("DELETE FROM items");
+        if write.status != 200 {
+            write.refused(503, "no_majority", "schema change");
+            return Some(change);
+        }
+        fleet.heal().unwrap();
+        None
+    };
+    let change = (0..10).find_map(cut_short).expect("every cut came after the answers");
+    eventually("health gives the reason", || node.get("/v1/health").body.contains("schema change"));
+    node.get("/v1/health").refused(503, "not_ready", "schema change");
+    assert!(node.status()["warnings"].to_string().contains("schema change"));
+    assert_eq!(node.count(), 0);
+    fleet.set_links(LinkSettings { delay_scale: Some(1.0), ..LinkSettings::default() }).unwrap();
+    fleet.heal().unwrap();
+    change.join().unwrap().ok();
+    node.await_health();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
 }
 
 /// With one voter down, a change that only its own node had accepted would have to pass first.

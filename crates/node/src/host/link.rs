@@ -93,6 +93,12 @@ impl Link {
         reached.await.is_some_and(|it| it.is_enough)
     }
 
+    /// How long ago the voters had last all answered this node's questions about decrees.
+    pub async fn voters_heard_ago(&self) -> Option<Duration> {
+        let ago = self.inspect(|it| it.engine.voters_heard_ago(it.clock.now().steady)).await;
+        ago.flatten().map(Duration::from_micros)
+    }
+
     /// Like [`Self::propose`], but refused if the voters have not been offered it after `patience`.
     pub async fn propose_promptly(
         &self,

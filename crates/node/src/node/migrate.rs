@@ -28,7 +28,7 @@ use crate::gate::Gate;
 const OF_NO_ROWS: OriginId = OriginId(1);
 
 /// How long a change at first holds this node's writes, before the voters are offered it. It then lets
-/// them pass, since they would soon be refused, and tries again for twice as long.
+/// them pass, and tries again for twice as long.
 const FIRST_HOLD: Duration = Duration::from_millis(1250);
 
 /// DDL, and the terms on which it is to be made.

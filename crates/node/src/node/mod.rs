@@ -146,7 +146,7 @@ impl Node {
                 "it has joined, and the fleet is seating its voters",
             ));
         }
-        match self.0.disk.stats().stuck {
+        match self.0.disk.stats().stuck.or_else(|| self.stalled_vote()) {
             Some(cause) => Err(ApiError::new(Code::NotReady, cause)),
             None => {
                 // Both sides of a fork go on serving, so it is a reason and not a failure.

@@ -37,6 +37,7 @@ impl Node {
             subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(Into::into),
             warnings: (self.estranged_warning().into_iter())
+                .chain(self.stalled_vote())
                 .chain(disk.divergence)
                 .chain(disk.mended)
                 .chain(disk.snapshot_error)

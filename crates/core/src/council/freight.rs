@@ -5,6 +5,9 @@
 //! and a *tracer* follows it in place of each repeat: a question about slot zero, whose answer is
 //! always small. Lanes keep their order, so if a tracer's answer comes first, the question or its
 //! answer was lost. Only then, or if the voter has changed since it answered, is it asked again.
+//!
+//! A voter knows nothing of an offer until all of it has come, and a seal is due every few seconds.
+//! Its ballot would void the offer. So a *herald* goes ahead on the live lane, and puts seals off.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +22,10 @@ const LARGE: usize = 16 << 10;
 /// How fast a copy is at first expected to travel, while those for other voters share the link.
 const BYTES_PER_SECOND: u64 = 256 << 10;
 const MAX_CONTESTS: u64 = 8;
+/// The nonce of a herald, which is otherwise a read. All other nonces are random.
+const HERALD: u64 = 0;
+/// How long a herald puts seals off. The next is due well before.
+const HERALD_LIFE: Micros = 2 * SECOND;
 
 #[derive(Debug, Default)]
 pub(super) struct Freight {
@@ -30,6 +37,8 @@ pub(super) struct Freight {
     sent: BTreeMap<(MemberId, u64), Sent>,
     /// By asker and nonce: until when this node's large answer counts as on its way.
     told: BTreeMap<(MemberId, u64), Micros>,
+    /// Until then another's offer counts as on its way here.
+    pub expected_until: Micros,
 }
 
 #[derive(Debug)]
@@ -113,7 +122,7 @@ impl Freight {
 
     /// An offer for the last slot may still be on its way, and the next must wait for it.
     pub fn enter_slot(&mut self, is_voter: impl Fn(MemberId) -> bool) {
-        (self.bytes, self.contests, self.told) = Default::default();
+        (self.bytes, self.contests, self.told, self.expected_until) = Default::default();
         self.sent.retain(|(voter, _), sent| sent.is_offer_on_its_way() && is_voter(*voter));
     }
 
@@ -140,6 +149,25 @@ impl Freight {
         let lane = if is_offer { Lane::Bulk } else { Lane::Live };
         self.sent.insert((to, question.nonce), Sent { tracer: rng.u64(..), lane, answered: None });
         (question.clone(), lane)
+    }
+
+    /// What to send with a question that was just [asked](Self::ask), if it is an offer that has yet to arrive.
+    pub fn herald(&self, to: MemberId, question: &Question) -> Option<Question> {
+        let (ballot, value) = Default::default();
+        let sent = self.sent.get(&(to, question.nonce));
+        sent.is_some_and(Sent::is_offer_on_its_way).then_some(Question {
+            nonce: HERALD,
+            ballot,
+            value,
+            ..*question
+        })
+    }
+
+    /// Takes note of a question about the current slot.
+    pub fn on_question(&mut self, now: Micros, question: &Question) {
+        if question.nonce == HERALD {
+            self.expected_until = now + HERALD_LIFE;
+        }
     }
 
     pub fn on_answer(&mut self, from: MemberId, answer: &Answer, rng: &mut fastrand::Rng) {

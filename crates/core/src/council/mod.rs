@@ -454,6 +454,9 @@ impl Council {
                 if from != self.out.me
                     && self.out.freight.is_repeat(now, from, &question, &self.voter.vote) => {}
             Message::Ask(question) => {
+                if question.slot == self.slot {
+                    self.out.freight.on_question(now, &question);
+                }
                 // The long wait for a large decree is for others' attempts.
                 let gives_way = from != self.out.me || self.out.freight.delay() == 0;
                 if gives_way
@@ -487,6 +490,7 @@ impl Council {
         let wanted = match self.requests.front() {
             None => self.finish_at?,
             Some(request) if holds_large && !request.forced => self.finish_at.unwrap_or(0),
+            Some(Request { decree: Decree::Seal(_), .. }) => self.out.freight.expected_until,
             Some(_) => 0,
         };
         Some(wanted.max(self.rest_until))

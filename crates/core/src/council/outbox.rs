@@ -44,6 +44,9 @@ impl Outbox {
                 self.to_self.push_back(Message::Ask(canvass.question.clone()));
             } else {
                 let (question, lane) = self.freight.ask(member, &canvass.question, &mut self.rng);
+                if let Some(herald) = self.freight.herald(member, &canvass.question) {
+                    self.send(member, Message::Ask(herald));
+                }
                 self.push(Output::Send(member, lane, Message::Ask(question)));
             }
         }

@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_core::wire::{Envelope, Message};
-use meshrow_sim::world::World;
+use meshrow_sim::world::{Statement, World};
 
 use crate::stage::{Outcome, Stage, play};
 
@@ -99,5 +99,27 @@ fn two_large_decrees_at_once_hold_up_no_later_one() {
         world.change_schema(2);
         assert!(copies_until_passed(world)? <= 30);
         Ok(())
+    });
+}
+
+#[test]
+fn seals_do_not_keep_a_large_decree_from_passing() {
+    play(5, |world| {
+        let churn = |world: &mut World| {
+            world.commit(2, Statement::Upsert(1, 1))?;
+            world.commit(2, Statement::Delete(1, 1))?;
+            world.run(SECOND / 2)
+        };
+        slow_down(world, 600_000)?;
+        (0..40).try_for_each(|_| churn(world))?;
+        // A seal that has begun just before the offer still wins.
+        for _ in 0..2 {
+            world.change_schema_at_length(1, BYTES);
+            (0..80).try_for_each(|_| churn(world))?;
+            if world.disk(2).ledger.schema_number() > 0 {
+                return world.prune(2);
+            }
+        }
+        panic!("the change never passed");
     });
 }

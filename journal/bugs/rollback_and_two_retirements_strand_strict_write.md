@@ -16,7 +16,12 @@ Now a start that its mark covers says so, by a dependency that earlier releases 
 A start by an earlier release, or the first after it, counts as a boot.
 
 **What is left.** Boots count as one holder at most. Otherwise one dead member would need force after any power cut. And a member that is still down
-counts as keeping its copy. So two rollbacks and a retirement, or a rollback after both retirements, are [suspected](suspected.md) to strand the write still.
+counts as keeping its copy. So two rollbacks and a retirement, or a rollback after both retirements, still strand the write. Both have been staged on real processes.
+The write stays on the returning disk, where `meshrow stranded` lists and replays it.
+
+Neither has a fix that we would ship. Nothing tells a boot from a rollback, so counting every boot would make a dead member need force once any two machines had rebooted, which in a large fleet is always.
+Force would become routine, and it can fork the fleet. In the other order, the retirements are over before the rollback happens. Pruning would have to wait for retired members, which is what retiring them is meant to end.
 
 **Tests.** `retiring::a_strict_write_whose_author_was_rolled_back_keeps_its_last_holder_from_retirement`, `retiring::two_dead_members_need_no_force_after_a_process_has_restarted`, and
 `ledger::tests::members::two_members_that_were_silent_while_a_third_booted_are_not_both_spared`.
+`known_issue_that_a_rollback_after_two_retirements_strands_a_strict_write` and `known_issue_that_a_retirement_after_two_rollbacks_strands_a_strict_write` are expected to fail.

@@ -4,7 +4,6 @@ These come from reading the code, or were seen once. None has been staged on rea
 
 | Kind | What may happen | More |
 |---|---|---|
-| Loss | A strict write may be stranded without force if two of its holders are retired and the third is rolled back afterwards, or if two are rolled back and the third is retired. | [retirements](rollback_and_two_retirements_strand_strict_write.md) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |

@@ -22,11 +22,11 @@ that write. So either the node takes no write, or the voters wait for the node. 
 until that write had spread. The first rule ends this: such a change is never offered, and is refused for certain.
 
 **Cost.** A schema change takes one or two more round trips to the voters and a synced file, and waits for a slow write that is running on its node. That node's writes wait for the vote.
-They are refused if it takes over 2 s, as for a large change over slow links, and until it reaches the voters if it is cut off between the offer and the answers. The checker's promise of local answers allows
+They are refused [if a voter is silent for 2 s](slow_vote_refuses_writes.md), and until it reaches the voters if it is cut off between the offer and the answers. The checker's promise of local answers allows
 that refusal, until the node has taken a write again. After a large write, a change waits until most voters hold it: 30 s in the first case above, where it took 0.2 s.
 
 An independent test, run by a model, measured that cost on real processes. With five nodes in three regions, a write on the changing node waited up to 0.5 s. With five of them in four regions changing the schema at once, the 99th percentile
-was 1.2 s, where it had been 0.03 s. With no fault, one write in 521 was refused while four nodes changed the schema, and one in 407 on links that the node's own large writes kept full.
+was 1.2 s, where it had been 0.03 s. With no fault, one write in 521 was refused while four nodes changed the schema, and one in 407 on links that the node's own large writes kept full. Those refusals have [since been ended](slow_vote_refuses_writes.md).
 
 **Tests.** In the node's suite, `no_peer_shows_a_schema_change_before_its_nodes_earlier_write`, `no_peer_shows_a_schema_change_before_a_write_that_its_node_took_during_the_vote`
 and `a_schema_change_that_waits_for_a_large_write_holds_up_no_write_and_no_other_change`. `a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows` in the

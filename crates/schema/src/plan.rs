@@ -228,7 +228,10 @@ impl Draft {
             Ok(rewrites)
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
-        self.run_judged(sql, None, Some(name))
+        // SQLite looks for the functions in a key's default only when it compiles an insert that uses it.
+        let insert = format!("INSERT INTO {} DEFAULT VALUES", quote(&name));
+        self.run_judged(sql, None, Some(name))?;
+        Ok(self.conn.prepare(&insert).map(drop)?)
     }
 
     /// No fleet has what this still refuses, and a diff would overlook it.

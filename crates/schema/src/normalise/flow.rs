@@ -320,6 +320,19 @@ impl Flow {
         }
     }
 
+    /// A `min` or `max` beside a date compares dates, unless it is a choice for a timestamp of `kind`.
+    fn keep_hours(&mut self, choice: Id, kind: Type) {
+        let mut pending = vec![choice];
+        while let Some(id) = pending.pop() {
+            if self.values[id].compared == Some(Comparison { kind: Type::Date, orders: true }) {
+                self.ask(id, Comparison { kind, orders: true }, Reach::default());
+            } else {
+                pending
+                    .extend(self.parts(id).filter(|&part| self.values[part].role == Role::Choice));
+            }
+        }
+    }
+
     /// Notes that a value is written to a column. Of what a query gives, only the client's own
     /// values are put in a stored form.
     pub fn store(&mut self, id: Id, storage: Option<Storage>, is_copied: bool) {
@@ -327,6 +340,12 @@ impl Flow {
             self.keep_text(id);
         }
         let Some(storage) = storage else { return };
+        if let Storage::Form(kind) | Storage::StrictForm(kind) = storage
+            && kind > Type::Date
+            && self.values[id].role == Role::Choice
+        {
+            self.keep_hours(id, kind);
+        }
         self.walk(id, |value| {
             let is_choice = matches!(value.role, Role::Choice | Role::Tested);
             if is_choice && (value.site.is_empty() || storage == Storage::Json) {

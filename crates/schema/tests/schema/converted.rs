@@ -362,3 +362,33 @@ fn a_statement_that_multiplies_its_columns_is_refused() {
         assert!(typed.run_as_it_is(&statement).is_err());
     }
 }
+
+#[test]
+fn a_time_keeps_its_hours_when_it_is_stored_through_max_beside_a_date() {
+    let typed =
+        Typed::with("CREATE TABLE c (k INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, next DATE)");
+    typed.node.run("INSERT INTO c (k, day) VALUES (1, '2027-01-01')");
+    for (write, expected) in [
+        ("UPDATE c SET at = max(?, day) RETURNING at", "2027-03-05 09:30:00"),
+        ("UPDATE c SET at = min(?, day) RETURNING at", "2027-01-01 00:00:00"),
+        (
+            "UPDATE c SET at = coalesce(NULL, (SELECT max(day, ?))) RETURNING at",
+            "2027-03-05 09:30:00",
+        ),
+        ("INSERT INTO c (k, at) SELECT 2, max(?, day) FROM c RETURNING at", "2027-03-05 09:30:00"),
+        ("UPDATE c SET next = max(?, day) WHERE k = 1 RETURNING next", "2027-03-05"),
+    ] {
+        let (_, rows) = typed.try_with(write, &["2027-03-05T18:30:00+09:00".into()]).unwrap();
+        assert_eq!(rows, [[Cell::Text(expected.into())]], "{write}");
+    }
+}
+
+#[test]
+fn a_keys_default_must_call_functions_that_exist() {
+    let node = Node::with("CREATE TABLE t (id TEXT PRIMARY KEY DEFAULT (hex(randomblob(16))))");
+    for key in ["UUID PRIMARY KEY DEFAULT (gen_random_uuid())", "TEXT PRIMARY KEY DEFAULT (typo())"]
+    {
+        let refusal = node.migrate(&format!("CREATE TABLE u (id {key}, n INT)")).unwrap_err();
+        assert!(refusal.to_string().contains("unknown function"), "{key}: {refusal}");
+    }
+}

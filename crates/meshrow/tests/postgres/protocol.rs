@@ -97,6 +97,31 @@ async fn a_prepared_statement_follows_the_schema_unless_its_result_changes() {
     assert_eq!(client.query("SELECT * FROM accounts", &[]).await.unwrap()[0].len(), 3);
 }
 
+/// As pgJDBC does, the client has only a portal described, and later picks a format for each column.
+#[tokio::test]
+async fn formats_for_the_columns_of_an_older_schema_ask_for_a_new_statement() {
+    let (cluster, client) = Cluster::start(1).await;
+    let mut socket = raw_session(&cluster).await;
+    let mut error_of = async |messages: &[Vec<u8>]| {
+        let run = [message(b'E', b"\0\0\0\0\0"), message(b'S', b"")];
+        socket.write_all(&[messages, &run].concat().concat()).await.unwrap();
+        let mut error = String::new();
+        loop {
+            match read_message(&mut socket).await {
+                (b'Z', _) => return error,
+                (b'E', fields) => error = String::from_utf8(fields).unwrap(),
+                _ => {}
+            }
+        }
+    };
+    let bind = || message(b'B', b"\0s\0\0\0\0\0\0\x02\0\x01\0\0");
+    let parse = message(b'P', b"s\0SELECT * FROM accounts\0\0\0");
+    assert_eq!(error_of(&[parse, bind(), message(b'D', b"P\0")]).await, "");
+    client.batch_execute("ALTER TABLE accounts ADD owner TEXT").await.unwrap();
+    let error = error_of(&[bind()]).await;
+    assert!(error.contains("0A000") && error.contains("RevalidateCachedQuery"), "{error}");
+}
+
 #[tokio::test]
 async fn a_portal_gives_its_rows_in_parts() {
     let (_cluster, mut client) = Cluster::start(1).await;

@@ -189,6 +189,7 @@ impl Session {
             self.current_statement(bind.statement_name.as_deref().unwrap_or_default()).await?;
         let (prepared, announced) = (current.prepared.clone(), current.announced);
         let source = current.source.clone();
+        let is_outdated = current.told.as_ref().is_some_and(|it| it.planned != prepared.fields);
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             fail!(PROTOCOL_VIOLATION, "the statement takes {wanted} parameters, and got {given}");
@@ -196,7 +197,9 @@ impl Session {
         let (formats, results) =
             (&bind.parameter_format_codes, std::mem::take(&mut bind.result_column_format_codes));
         check_formats(formats, given, "parameters")?;
-        check_formats(&results, prepared.fields.len(), "columns")?;
+        // The client may have chosen them for the columns that it was last told of.
+        check_formats(&results, prepared.fields.len(), "columns")
+            .map_err(|error| if is_outdated { result_changed() } else { error })?;
         let decode = |at: usize| match &bind.parameters[at] {
             None => Ok(Value::Null),
             Some(bytes) => prepared.parameters[at]

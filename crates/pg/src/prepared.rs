@@ -108,6 +108,7 @@ impl Prepared {
                 (prepared.parameters, prepared.bound) = (vec![array_types::PARAMETER], 1);
             }
             Command::Catalog => {
+                catalog::check_format(tokens)?;
                 prepared.sql = catalog::translate(source, tokens);
                 let description = catalog::describe(&prepared.sql).map_err(|error| {
                     let lacks = |name: &str| {

@@ -1,5 +1,6 @@
 //! The DDL that takes a live schema to the one that a file describes.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use serde::Serialize;
@@ -10,7 +11,9 @@ use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
 use crate::normalise::ddl;
 use crate::plan::rehearse;
 use crate::rules::{is_checked_json, split_validity_tests};
+use crate::scratch::Scratch;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses};
+use crate::wildcards::{may_be_written_out, shows_the_same};
 use crate::{Catalog, Column, Error, Index, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
@@ -84,8 +87,9 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
         // One that is only made again keeps its mark, which a file need not have.
-        let lacks_mark = !view.is_marked()
-            && live.views.iter().any(|old| old.is_marked() && same_view(live, old, view));
+        let is_old = |old| same_view(live, old, view) || same_but_for_wildcards(live, old, view);
+        let lacks_mark =
+            !view.is_marked() && live.views.iter().any(|old| old.is_marked() && is_old(old));
         diff.push(if lacks_mark { View::marked(&view.sql) } else { view.sql.clone() }, false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
@@ -244,7 +248,13 @@ fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {
 /// The names of the live views that can stay. One that was converted for the types of a table or a
 /// view that goes is made again from the file, which alone has what its author wrote.
 fn kept_views<'a>(live: &'a Catalog, wanted: &Catalog) -> Vec<&'a str> {
-    let with_new = |old| Some((old, wanted.views.iter().find(|new| same_view(live, old, new))?));
+    let scratch = LazyCell::new(|| Scratch::new(wanted));
+    let is_same = |old, new| {
+        same_view(live, old, new)
+            || same_but_for_wildcards(live, old, new)
+                && scratch.as_ref().is_ok_and(|it| shows_the_same(it, old))
+    };
+    let with_new = |old| Some((old, wanted.views.iter().find(|new| is_same(old, new))?));
     let same: Vec<_> = live.views.iter().filter_map(with_new).collect();
     let is_outdated = |old: &View, new: &View| {
         let tokens = tokenize(&old.sql);
@@ -267,7 +277,12 @@ fn same_view(live: &Catalog, old: &View, new: &View) -> bool {
         && is_old(ddl::view(live, &new.sql).as_ref().unwrap_or(&new.sql))
 }
 
-/// The same for an index, to whose condition planning may have added tests.
+fn same_but_for_wildcards(live: &Catalog, old: &View, new: &View) -> bool {
+    old.name.eq_ignore_ascii_case(&new.name)
+        && may_be_written_out(&old.sql, ddl::view(live, &new.sql).as_ref().unwrap_or(&new.sql))
+}
+
+/// Like [`same_view`] for an index, to whose condition planning may have added tests.
 fn same_index(live: &Catalog, old: &Index, new: &Index) -> bool {
     let Some(table) = live.table(&old.table).filter(|_| old.name.eq_ignore_ascii_case(&new.name))
     else {

@@ -4,6 +4,7 @@
 //! or receives later. [`apply`] runs a change on a node's database and keeps the [`Catalog`] in
 //! step. [`diff`] finds the DDL that takes a live catalog to what a schema file describes.
 
+mod capture;
 mod catalog;
 mod change;
 pub mod computed;
@@ -21,7 +22,9 @@ mod rules;
 mod scratch;
 mod sizes;
 mod syntax;
+mod wildcards;
 
+pub use capture::view_changed_by;
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply};
 pub use diff::{Diff, DiffStep, diff, is_blank};

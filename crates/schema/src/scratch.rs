@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
-use crate::{Catalog, Error};
+use crate::{Catalog, Error, quote};
 
 /// A connection that can tell what a query uses.
 pub(crate) struct Scratch {
@@ -52,6 +52,18 @@ impl Scratch {
             Authorization::Allow
         }))?;
         Ok(Self { conn, seen })
+    }
+
+    /// The instructions that compute a view, without their texts. They give columns by their places.
+    pub fn program(&self, view: &str) -> rusqlite::Result<Vec<(String, [i64; 3])>> {
+        let mut explained = self.conn.prepare(&format!("EXPLAIN SELECT * FROM {}", quote(view)))?;
+        let rows = explained
+            .query_map([], |row| Ok((row.get(1)?, [row.get(2)?, row.get(3)?, row.get(4)?])))?;
+        let mut program: Vec<(String, _)> = rows.collect::<Result<_, _>>()?;
+        // This one holds the schema's version.
+        program.retain(|(opcode, _)| opcode != "Transaction");
+        self.seen.try_iter().for_each(drop);
+        Ok(program)
     }
 
     /// Compiles `query` without running it.

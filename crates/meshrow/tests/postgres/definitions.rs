@@ -85,6 +85,10 @@ const NAMES: Cases = &[
            CREATE VIEW w (Four) AS SELECT k FROM q; SELECT * FROM v, w"#,
         "k|one|two|Three|four: 1|1|1|1|1",
     ),
+    (
+        "CREATE VIEW v AS WITH w AS (SELECT 1 AS ServiceId) SELECT * FROM w; SELECT * FROM v",
+        "serviceid: 1",
+    ),
 ];
 
 fn check(mut client: Client, cases: Cases) {
@@ -181,6 +185,10 @@ const BY_VALUES: &[&str] = &[
     "x int CHECK (x >= 0 AND 60 % x < 1)",
     "x float8 CHECK (9 / (x - 1) > 2)",
     "x text DEFAULT 1.10",
+    "x char(3) DEFAULT 'a'",
+    "x varchar(3) DEFAULT 'abcdef'",
+    "x json DEFAULT '1.0'",
+    "x float8 DEFAULT 'Infinity'",
     "x bit(3) DEFAULT '001'",
     "x time DEFAULT CURRENT_TIMESTAMP",
 ];
@@ -273,6 +281,24 @@ fn check_accepted(client: &mut Client, columns: &str) {
     client
         .simple(&(table(columns) + "; ROLLBACK"))
         .unwrap_or_else(|it| panic!("{columns}: {it:?}"));
+}
+
+#[test]
+fn a_table_is_not_made_like_another() {
+    let cluster = Cluster::empty(1, &[]);
+    let like = table("a int") + "; CREATE TABLE r (LIKE q, id int PRIMARY KEY)";
+    check_refused(&mut cluster.raw("n0"), &like);
+}
+
+#[test]
+fn if_not_exists_passes_over_a_table_that_would_be_refused_today() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    let create = "CREATE TABLE IF NOT EXISTS bans (ip inet PRIMARY KEY)";
+    check_refused(&mut client, create);
+    for sql in ["SET meshrow.dialect = sqlite", create, "RESET meshrow.dialect", create] {
+        client.simple(sql).unwrap();
+    }
 }
 
 #[test]

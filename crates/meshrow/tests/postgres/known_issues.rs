@@ -56,6 +56,41 @@ known_issues! {
             "RESET meshrow.dialect",
             "INSERT INTO hosts VALUES ('10.0.0.1'), ('10.0.0.1/32')",
         ] => "23505";
+    known_issue_that_a_views_column_is_named_after_its_text:
+        ["CREATE VIEW v AS SELECT count(*) FROM t", "SELECT count FROM v"] => "1";
+    known_issue_that_a_views_column_follows_a_rename:
+        ["CREATE VIEW v AS SELECT id FROM t", "ALTER TABLE t RENAME id TO k", "SELECT id FROM v"] => "1";
+    known_issue_that_a_tables_name_keeps_its_capitals:
+        [
+            "CREATE TABLE Users (k int PRIMARY KEY)",
+            "SELECT count(*) FROM pg_tables WHERE tablename = 'users'",
+        ] => "1";
+    known_issue_that_a_column_added_in_sqlites_dialect_can_change_a_views_rows:
+        [
+            "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)",
+            "CREATE VIEW v AS SELECT id FROM t NATURAL JOIN u",
+            "SET meshrow.dialect = sqlite",
+            "ALTER TABLE u ADD r real",
+            "SELECT count(*) FROM v",
+        ] => "1";
+    known_issue_that_a_computed_default_has_sqlites_clock:
+        [
+            "CREATE TABLE stamps (k int PRIMARY KEY, at text DEFAULT CURRENT_TIMESTAMP)",
+            "SET TIME ZONE 'Asia/Tokyo'",
+            "INSERT INTO stamps (k) VALUES (1) RETURNING at::timestamptz = now()",
+        ] => "t";
+    known_issue_that_a_generated_value_ignores_its_length:
+        [
+            "CREATE TABLE codes (k text PRIMARY KEY, c varchar(3) GENERATED ALWAYS AS (k || 'x') STORED)",
+            "INSERT INTO codes (k) VALUES ('abc')",
+        ] => "22001";
+    known_issue_that_a_generated_integer_overflows_into_a_float:
+        [
+            "CREATE TABLE sizes (k bigint PRIMARY KEY, bytes bigint GENERATED ALWAYS AS (k * 4096) STORED)",
+            "INSERT INTO sizes (k) VALUES (9000000000000000000)",
+        ] => "22003";
+    known_issue_that_a_boolean_of_the_catalog_is_cast_to_a_digit:
+        ["SELECT pg_is_in_recovery()::text"] => "false";
     known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero:
         ["SELECT ifnull(id, 0) / 0 FROM t"] => "42883";
 }

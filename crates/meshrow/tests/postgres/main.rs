@@ -2,6 +2,7 @@
 //!
 //! The ignored tests need programs that `.ci/postgres-clients` installs.
 
+mod catalog;
 mod commits;
 #[path = "../convergence/mod.rs"]
 mod convergence;
@@ -20,6 +21,7 @@ mod schema_changes;
 mod shortcuts;
 mod transactions;
 mod typed;
+mod views;
 
 use convergence::CONVERGE_SECONDS;
 use meshrow_fleet::{Fleet, Options};

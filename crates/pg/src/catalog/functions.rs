@@ -58,7 +58,7 @@ pub(super) fn install(
     context: Context,
     objects: &Arc<Vec<Object>>,
 ) -> Result<()> {
-    let Context { settings, pid } = context;
+    let Context { settings, pid, computed } = context;
     let version = format!("PostgreSQL {SERVER_VERSION} (Meshrow {})", env!("CARGO_PKG_VERSION"));
     let texts = [
         ("version", version),
@@ -89,7 +89,11 @@ pub(super) fn install(
         unchanged.ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
     })?;
     define(conn, "pg_array_of", |call| Some(Type::of_oid(call.get(0).ok()?)?.array_oid().into()))?;
-    define(conn, "current_setting", move |call| Some(settings.get(text(call)?).ok()?.into()))?;
+    define(conn, "current_setting", move |call| {
+        let name = text(call)?;
+        let own = computed.iter().find(|it| it.0.eq_ignore_ascii_case(name));
+        own.map(|it| it.1.clone()).or_else(|| settings.get(name).ok()).map(Into::into)
+    })?;
     define(conn, "quote_ident", |call| Some(quote_if_needed(text(call)?).into()))?;
     define(conn, "pg_get_expr", |call| Some(text(call)?.to_owned().into()))?;
     define(conn, "format_type", |call| {

@@ -20,9 +20,10 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, types};
 
 pub(crate) use self::functions::result_type;
-pub(crate) use self::rewrite::translate;
+pub(crate) use self::rewrite::{check_format, translate};
 use crate::settings::Settings;
 
+const TABLES: &str = include_str!("tables.sql");
 /// The longest definition fits. The catalog's functions copy values outside SQLite, several times.
 const MAX_VALUE_BYTES: i32 = 4 << 20;
 
@@ -31,6 +32,8 @@ const MAX_VALUE_BYTES: i32 = 4 << 20;
 pub(crate) struct Context {
     pub settings: Settings,
     pub pid: i32,
+    /// The settings whose values the session works out, by name.
+    pub computed: Vec<(&'static str, String)>,
 }
 
 /// Whether a query names something of PostgreSQL's, and not one of the user's own tables.
@@ -124,7 +127,7 @@ fn open(schema: &Catalog, context: Context) -> rusqlite::Result<Connection> {
     let objects = Arc::new(fill::objects(schema));
     functions::install(&mut conn, context, &objects)?;
     budget::bound_functions(&mut conn)?;
-    conn.execute_batch(include_str!("tables.sql"))?;
+    conn.execute_batch(TABLES)?;
     fill::fill(&conn, &objects)?;
     conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     conn.pragma_update(None, "query_only", true)?;

@@ -2,10 +2,12 @@
 
 use std::collections::HashSet;
 
-use meshrow_schema::lexer::{Token, closing, outermost, quote, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, outermost, quote, starts_with};
 
+use super::TABLES;
+use crate::error::{Error, Result};
 use crate::sql::{Rewrite, result_list, without_alias};
-use crate::types::{Type, by_affinity};
+use crate::types::{Type, by_affinity, parse_bool};
 
 /// Functions that PostgreSQL calls without parentheses.
 pub(super) const NILADIC: &[&str] =
@@ -57,6 +59,26 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
         }
     }
     rewrite.render()
+}
+
+/// SQLite has a `format` too, and shares only `%s` and `%%` with PostgreSQL's.
+pub(crate) fn check_format(tokens: &[Token]) -> Result<()> {
+    let is_shared = |it: &Token| {
+        it.kind == Kind::String && !it.text.replace("%%", "").replace("%s", "").contains('%')
+    };
+    match tokens.windows(3).any(|it| starts_with(it, &["format", "("]) && !is_shared(&it[2])) {
+        true => Err(Error::unsupported("format with anything but a constant that has only %s")),
+        false => Ok(()),
+    }
+}
+
+/// The value of a string such as `'t'`, if it follows `=` or `<>` and a column of booleans.
+fn compared_truth(before: &[Token], string: &Token) -> Option<bool> {
+    let [.., column, sign] = before else { return None };
+    let is_compared = string.kind == Kind::String && sign.is_any(&["=", "<>", "!="]);
+    let is_boolean =
+        || TABLES.contains(&format!(" {} BOOL", column.unquoted().to_ascii_lowercase()));
+    (is_compared && is_boolean()).then(|| parse_bool(&string.unquoted()))?
 }
 
 /// A `regclass` is an OID, which is shown as its name: as a result, or when it is cast to text.
@@ -117,6 +139,12 @@ fn edit(rewrite: &mut Rewrite, at: usize) -> Option<usize> {
         _ if is(&["OPERATOR", "(", "pg_catalog", "."]) => {
             let operator: String = rest[4..group(1)? - 1].iter().map(|it| it.text).collect();
             (group(1)?, operator.replace("!~", " NOT ~").replace('~', " REGEXP "))
+        }
+        [string, after @ ..]
+            if let Some(truth) = compared_truth(&tokens[..at], string)
+                && !starts_with(after, &["::"]) =>
+        {
+            (1, format!(" {} ", u8::from(truth)))
         }
         _ if is(&["!", "~"]) => (2, " NOT REGEXP ".to_owned()),
         _ if is(&["~"]) => (1, " REGEXP ".to_owned()),

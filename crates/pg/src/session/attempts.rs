@@ -17,7 +17,7 @@ impl Session {
     ) -> Result<()> {
         let can_repeat = match command {
             Command::Copy(copy) => !matches!(copy.kind, CopyKind::From(..)),
-            other => matches!(other, Command::Read { .. } | Command::Write(_)),
+            other => matches!(other, Command::Read { .. } | Command::Write(_) | Command::Ddl(_)),
         };
         if error.message != SCHEMA_CHANGED || !can_repeat {
             return Err(error);

@@ -54,7 +54,7 @@ impl Session {
                 return Ok(Outcome::default());
             }
             Command::Ddl(tag) => {
-                let outcome = self.change_schema(&prepared.sql, last).await;
+                let outcome = self.change_schema(prepared, last).await;
                 outcome
                     .map_err(|error| error.of_ddl_in(prepared.reading.dialect))
                     .map(|()| &**tag)?
@@ -203,7 +203,11 @@ impl Session {
         layout: Layout,
     ) -> Result<Outcome> {
         let (schema, sql) = (self.schema().await?, prepared.sql.clone());
-        let context = Context { settings: self.settings.clone(), pid: self.link.seat.pid };
+        let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
+        let computed =
+            computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;
+        let context =
+            Context { settings: self.settings.clone(), pid: self.link.seat.pid, computed };
         let read =
             self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {
                 let mut writer = RowWriter::new(layout, readers.spool());

@@ -5,6 +5,7 @@ mod blocks;
 mod commands;
 mod commit;
 mod copy;
+mod ddl;
 mod doom;
 mod extended;
 mod finish;

@@ -1,4 +1,4 @@
-//! Reads, writes and DDL on the node, alone or as part of a [`Transaction`].
+//! Reads and writes on the node, alone or as part of a [`Transaction`].
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::lease::Lease;
 use super::locks::Check;
 use super::{Outcome, Session, Tag, doom};
-use crate::error::{Result, fail};
+use crate::error::Result;
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
 use crate::settings::Isolation;
@@ -149,7 +149,7 @@ impl Session {
     }
 
     /// Whether the transaction ends with a statement that is `last` before the client waits.
-    fn commits(&self, last: bool) -> bool {
+    pub(super) fn commits(&self, last: bool) -> bool {
         last && !self.transaction.as_deref().is_some_and(|it| it.explicit)
     }
 
@@ -238,27 +238,6 @@ impl Session {
         let (result, kept) = self.link.attend(run).await?;
         self.begin().rehearsal = kept.map(|(rehearsal, ends)| Lease::new(rehearsal, ends));
         Ok(result)
-    }
-
-    pub(super) async fn change_schema(&mut self, sql: &str, last: bool) -> Result<()> {
-        self.check_may(Role::Admin)?;
-        let has_read = !self.begin().sources.is_empty();
-        if self.commits(last) && self.begin().is_empty() && !has_read {
-            // No statement needs the new schema, so only the voters' schema judges the change.
-            self.begin().ddl.push(sql.to_owned());
-            return self.commit(Vec::new()).await.map(drop);
-        }
-        // At the commit the schema changes first, which is the same only for what is new.
-        let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
-        if self.begin().has_writes() && !creates {
-            fail!(
-                NOT_SUPPORTED,
-                "ALTER and DROP cannot follow a write in one transaction: COMMIT first"
-            );
-        }
-        let live = self.live_schema().await?.clone();
-        self.begin().has_answered_ddl |= has_read || !self.commit_follows;
-        self.begin().add_ddl(&live, sql)
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {

@@ -62,6 +62,13 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     if (1..tokens.len()).any(|at| is_sqlites_word(tokens, at) || is_foreign(at)) {
         return Ok(sql);
     }
+    // It does nothing, and what it names may be older than these rules.
+    if let [_, _, words @ ..] = tokens
+        && starts_with(words, &["IF", "NOT", "EXISTS"])
+        && definitions(tokens).is_some_and(|(table, _)| catalog.table(&table).is_some())
+    {
+        return Ok(settle_columns(&sql, request.schema));
+    }
     let typed = typed_columns(tokens, catalog);
     let kind_of = |name: &Token| match name.is_any(&["CURRENT_DATE", "CURRENT_TIMESTAMP"]) {
         true => Some(Type::Timestamptz),
@@ -199,6 +206,10 @@ fn difference_by_types(request: Request) -> Option<String> {
         false => &item[..1],
     });
     items.iter().find_map(|item| {
+        // SQLite would make a column of that name.
+        if starts_with(item, &["LIKE"]) {
+            return Some("LIKE".to_owned());
+        }
         let (name, declared) = column(item).unzip();
         let is_key =
             name.is_some_and(|name| key.iter().any(|it| it.unquoted().eq_ignore_ascii_case(&name)));

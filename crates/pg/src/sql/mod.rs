@@ -12,6 +12,7 @@ mod nulls;
 mod route;
 mod search_path;
 mod syntax;
+mod wildcards;
 
 pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};

@@ -32,6 +32,16 @@ impl Padding {
         }
     }
 
+    /// Whether PostgreSQL stores this text as it is in a column of this kind.
+    pub fn keeps(self, text: &str) -> bool {
+        let count = text.chars().count() as i64;
+        match self {
+            Self::Fixed(length) => count == length,
+            Self::Varying(Some(length)) => count <= length,
+            _ => true,
+        }
+    }
+
     /// That of a choice among these. Of the types of text, PostgreSQL keeps the first.
     pub fn common<'t>(terms: impl IntoIterator<Item = &'t Term>) -> Self {
         let first = terms.into_iter().find(|term| term.kind != Kind::Unknown);

@@ -350,7 +350,8 @@ impl Translator<'_> {
         }
         right.columns.retain(is_other);
         left.extend(right);
-        Ok(format!(" ON {}", tests.join(" AND ")))
+        // A natural join may find no shared column.
+        Ok(format!(" ON {}", if tests.is_empty() { "1".to_owned() } else { tests.join(" AND ") }))
     }
 
     fn source(&mut self, source: &TableFactor) -> Result<(String, Scope)> {

@@ -12,6 +12,7 @@ use sqlparser::ast::{Expr, FunctionArguments, Statement};
 use super::casts::Context;
 use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
+use super::padding::Padding;
 use super::sources::{Column, Scope, column_kind, stored};
 use super::term::{Kind, Origin, Term};
 use super::writes::keeps_text;
@@ -261,7 +262,13 @@ impl<'a> Translator<'a> {
         let differs = match (column_kind(declared).0, term.kind, term.text()) {
             (Kind::Known(to), Kind::Unknown, Some(text)) => {
                 let in_zone = |it: &Reading| meshrow_values::parse(text, to, &it.zone).ok();
-                to == Type::Bytes || in_zone(self.reading) != in_zone(&Reading::default())
+                let is_kept = match to {
+                    Type::Bytes => false,
+                    Type::Text => Padding::of(declared).keeps(text),
+                    Type::Float8 => text.trim().parse().is_ok_and(f64::is_finite),
+                    _ => !to.is_json() || !meshrow_values::becomes_another_number(text),
+                };
+                !is_kept || in_zone(self.reading) != in_zone(&Reading::default())
             }
             (Kind::Known(to), Kind::Known(from), _) if to.is_integer() => {
                 from.is_number() && !from.is_integer()

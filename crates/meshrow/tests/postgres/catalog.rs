@@ -1,0 +1,22 @@
+//! Queries of the catalog that SQLite would read in its own way.
+
+use crate::{Cluster, state, text};
+
+#[tokio::test]
+async fn a_query_of_the_catalog_gets_postgresqls_answer_or_a_refusal() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let columns = "FROM pg_attribute a WHERE attrelid = 'things'::regclass";
+    let token = text(&client, "SHOW meshrow.token").await;
+    for (sql, expected) in [
+        (&*format!("SELECT attname {columns} AND a.attnotnull = 't'"), "id"),
+        (&format!("SELECT count(*) {columns} AND attisdropped <> 'true' AND attname <> 'n'"), "6"),
+        ("SELECT 1, current_setting('transaction_read_only')", "1|off"),
+        ("SELECT current_setting('transaction_isolation') level", "read committed"),
+        ("SELECT 1, current_setting('meshrow.token')", &format!("1|{token}")),
+        ("SELECT format('%s: 5%%', viewname) FROM pg_views", "total: 5%"),
+    ] {
+        assert_eq!(text(&client, sql).await, expected, "{sql}");
+    }
+    let quoted = "SELECT format('DROP TABLE %I', tablename) FROM pg_tables";
+    assert_eq!(state(client.simple_query(quoted).await), "0A000");
+}

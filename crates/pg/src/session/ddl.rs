@@ -1,0 +1,69 @@
+//! DDL on the node, alone or as part of a transaction.
+
+use meshrow_node::{Role, block_in_place};
+use meshrow_schema::lexer::{starts_with, tokenize};
+use meshrow_schema::view_changed_by;
+use meshrow_store::{SCHEMA_CHANGED, budget};
+
+use super::Session;
+use crate::error::{Error, Result, fail};
+use crate::prepared::Prepared;
+use crate::settings::Dialect;
+
+impl Session {
+    pub(super) async fn change_schema(&mut self, prepared: &Prepared, last: bool) -> Result<()> {
+        self.check_may(Role::Admin)?;
+        let sql = &prepared.sql;
+        let has_read = !self.begin().sources.is_empty();
+        let is_alone = self.commits(last) && self.begin().is_empty() && !has_read;
+        if prepared.reading.dialect == Dialect::Postgres {
+            self.check_meaning(prepared, is_alone).await?;
+        }
+        if is_alone {
+            // No statement needs the new schema, so only the voters' schema judges the change.
+            self.begin().ddl.push(sql.to_owned());
+            return self.commit(Vec::new()).await.map(drop);
+        }
+        // At the commit the schema changes first, which is the same only for what is new.
+        let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
+        if self.begin().has_writes() && !creates {
+            fail!(
+                NOT_SUPPORTED,
+                "ALTER and DROP cannot follow a write in one transaction: COMMIT first"
+            );
+        }
+        let live = self.live_schema().await?.clone();
+        self.begin().has_answered_ddl |= has_read || !self.commit_follows;
+        self.begin().add_ddl(&live, sql)
+    }
+
+    /// Whether a view or an added column means what it does in PostgreSQL depends on the schema. So a
+    /// transaction's DDL starts from the agreed one, which has every change that any node has confirmed.
+    async fn check_meaning(&mut self, prepared: &Prepared, is_alone: bool) -> Result<()> {
+        let tokens = tokenize(&prepared.sql);
+        let depends = starts_with(&tokens, &["CREATE", "VIEW"])
+            || starts_with(&tokens, &["ALTER"])
+            || starts_with(&tokens, &["CREATE", "TABLE", "IF"]);
+        if self.begin().ddl.is_empty() && (depends || !is_alone) {
+            let agreed = self.server.node.agreed_catalog(self.settings.timeout);
+            self.link.attend(async { agreed.await.map_err(Error::of_ddl) }).await?;
+        }
+        if !depends {
+            return Ok(());
+        }
+        let catalog = self.schema().await?.catalog.clone();
+        if catalog.named_in(&tokens) != prepared.made_for.catalog().named_in(&tokens) {
+            fail!(SERIALIZATION, "{SCHEMA_CHANGED}");
+        }
+        match block_in_place(|| budget::confine(|| view_changed_by(&catalog, &prepared.sql)))?? {
+            None => Ok(()),
+            Some(view) => fail!(
+                NOT_SUPPORTED,
+                "giving a column this name is not supported while the view {} exists, whose rows it \
+                 would change. Drop that view first, and create it again with a table's name before \
+                 each column and without NATURAL",
+                view.name
+            ),
+        }
+    }
+}

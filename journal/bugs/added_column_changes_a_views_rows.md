@@ -1,0 +1,18 @@
+# An added column changed a view's rows
+
+**Found by** an independent test of the clients and connectors, run by a model.
+
+**How it showed.** A view from the PostgreSQL port had `NOT EXISTS (SELECT 1 FROM routes WHERE service = name)`, where `name` was the outer query's. Once `routes` got a
+column `name`, the view listed other rows. A `NATURAL JOIN` went empty, and a `*` in a subquery or before `IS DISTINCT FROM` took in the new column.
+
+**Cause.** SQLite keeps a view as text and resolves its names at each use. Only an outermost `*` was written out, and its `FROM` was found by the first such word.
+
+**Fix.** A `*` is [written out at any depth](star_view_blocks_rename_and_add.md). Before the port adds or renames a column, it compiles each view of that table twice: with the
+new name, and with the old or an unused one. If SQLite's two programs differ, the change gets `0A000`. A test of the view's words would also have refused harmless names.
+
+**Cost.** PostgreSQL accepts those changes. Here the view must be dropped first.
+
+**Open.** A change through HTTP or in SQLite's dialect is not checked, since a view there has SQLite's meaning and nothing says where a view was made. Nor does the check see a
+`NATURAL JOIN` that has one table on both sides. `known_issue_that_a_column_added_in_sqlites_dialect_can_change_a_views_rows` is expected to fail.
+
+**Tests.** `views::a_later_column_or_name_leaves_a_views_rows_as_they_are` and `views::a_name_that_would_change_a_views_rows_is_refused`, in the PostgreSQL suite.

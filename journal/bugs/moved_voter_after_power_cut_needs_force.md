@@ -16,4 +16,5 @@
 The other voters could recover from the moved disk's answer if they saw no [sign of a rollback](rolled_back_sole_voter_forks.md). But that original would still be running with its decree, so a mistake would be a fork and not a lost change.
 The voters that stayed cannot decide without it for the same reason as after [any power cut with one voter missing](power_cut_stops_decrees.md).
 
-**Test.** `doubles::images::a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_for`, in the simulator.
+**Tests.** `doubles::images::a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_for`, in the simulator.
+`known_issue_a_voter_that_boots_at_a_new_address_after_a_power_cut_stops_decrees` is expected to fail.

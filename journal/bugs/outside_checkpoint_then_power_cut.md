@@ -23,6 +23,6 @@ pairs of runs on a loaded machine.
 
 **What remains.** A program that turns syncs off and itself asks for `wal_checkpoint(TRUNCATE)` after a kill empties the WAL under both names.
 A power cut before the node is back can then still ruin the file. Journalling each commit's patches would take a third sync, and still leave
-the moment between the commit and that sync. `a_fleet_of_one_outlives_a_reader_that_truncates_its_wal_with_no_sync` shows it, and is expected to fail.
+the moment between the commit and that sync. `known_issue_that_a_reader_which_truncates_the_wal_with_no_sync_can_ruin_a_fleet_of_one` shows it, and is expected to fail.
 
 **Test.** `a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut`.

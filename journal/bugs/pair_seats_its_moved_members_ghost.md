@@ -17,3 +17,4 @@ and a timer strands the writes of an original that is down for longer. Only an o
 
 **Tests.** `doubles::images::a_pair_keeps_its_one_voter_when_the_other_disk_moves` in the simulator, and `images::voters_that_swap_addresses_at_a_boot_leave_no_seat_with_their_former_members`
 on real processes. The simulator names a node after its address, so there a swap is two replacements, and passed without the fix.
+`known_issue_a_disk_that_boots_at_a_new_address_leaves_its_former_member` is expected to fail.

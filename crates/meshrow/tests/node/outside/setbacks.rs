@@ -121,7 +121,7 @@ fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power
 
 #[test]
 #[should_panic = "the file is ruined"]
-fn a_fleet_of_one_outlives_a_reader_that_truncates_its_wal_with_no_sync() {
+fn known_issue_that_a_reader_which_truncates_the_wal_with_no_sync_can_ruin_a_fleet_of_one() {
     let temp = tempdir().unwrap();
     let (dir, file) = (temp.path(), temp.path().join("data.db"));
     let (mut program, synced) = (kill_beside_a_reader(dir), fs::read(&file).unwrap());

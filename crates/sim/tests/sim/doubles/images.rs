@@ -459,6 +459,37 @@ fn a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_fo
 }
 
 #[test]
+#[should_panic(expected = "it waits for an operator")]
+fn known_issue_a_voter_that_boots_at_a_new_address_after_a_power_cut_stops_decrees() {
+    play_with(3, &settings(true), |world| {
+        world.run(20 * SECOND)?;
+        world.hosts().for_each(|host| world.crash(host));
+        clone_of(world, 2);
+        world.destroy(2);
+        world.heal();
+        world.run(20 * SECOND)?;
+        assert!(passes_a_schema_change(world, 0)?, "it waits for an operator");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "its former member is left")]
+fn known_issue_a_disk_that_boots_at_a_new_address_leaves_its_former_member() {
+    play(4, |world| {
+        world.run(20 * SECOND)?;
+        world.crash(3);
+        let (former, moved) = (world.disk(3).member, clone_of(world, 3));
+        world.destroy(3);
+        world.start(moved)?;
+        world.run(60 * SECOND)?;
+        assert!(world.answers(moved));
+        assert!(world.disk(0).ledger.is_retired(former), "its former member is left");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_pair_keeps_its_one_voter_when_the_other_disk_moves() {
     play(2, |world| {
         world.run(20 * SECOND)?;
